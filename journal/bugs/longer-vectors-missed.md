@@ -7,6 +7,7 @@ An independent test of search. A later test of the clients found the same with l
 ## How it showed
 
 600 vectors of length 4 joined 500,000 of length 1, and recall fell to 0.55 for over 100 s. With one vector in 100 three times as long from the start, it was as low as 0.75 after training.
+After a first fix, vectors only a fifth longer still brought it to 0.8. Where all vectors point much the same way, 1.5% was enough for 0.89.
 
 ## Cause
 
@@ -14,18 +15,23 @@ Scores are dot products, but cells, strays and the signs of drift all went by di
 
 ## Fix
 
-Under codebooks of version 4, a row is a stray if it is a quarter longer than the middle row at training and longer than 96% of them. It never settles, so the settler does not count it. When
-a tenth of the rows are that long, the trainer trains again. Earlier codebooks keep their rules, so old commits answer as before, and the trainer replaces them at once.
+Under codebooks of version 4, a row is a stray if its length over its cell's is 0.2% above what 96% of the rows had at training. The settler does not count such rows, but during a drift it
+offers them new cells. When a tenth of the rows are that long, the trainer trains again. Strays' sketches get twice the margin.
+Earlier codebooks keep their rules, so old commits answer as before, and the trainer replaces them at once.
 
 ## Test
 
-`longer_vectors_are_found_from_their_first_commit_however_many_come` in the vector tests had a recall of 0.63 without the rule. A second test has long vectors from the start; it passes without the rule too, and guards the choice of the limit.
+In the vector tests, `longer_vectors_are_found_from_their_first_commit_however_many_come` had a recall of 0.63 with no rule, and `slightly_longer_vectors_are_found_where_all_share_a_direction` 0.74 with the first.
+A third has long vectors from the start; it passes without a rule too, and guards the choice of the limit.
 
 ## Cost
 
-A version of the codebook, and one training and move after the upgrade. Where lengths vary much, every search scans up to 4% of the rows as strays. A flood of longer vectors is scanned whole until the next audit.
+A version of the codebook, and one training and move after the upgrade. Where lengths vary at all, every search scans about 4% of the rows as strays. A flood of longer vectors is scanned whole until the next audit,
+and up to a tenth of the rows for good. More strays pass their sketches and are scored.
 
 ## What failed
 
-The limit was first a tenth above the middle length. On vectors with a large common offset, recall with every cell probed then fell just under the 0.995 that a test requires, presumably because a stray's sketch has no centre to
-be taken from. Another test failed because its later rows were 30% longer by accident; they now have the same length.
+- The first limit was a quarter above the middle length, for all cells. A tighter one had cost recall on vectors with a large common offset, because a stray's sketch has no centre. The wider margin mends that.
+- One limit for all cells is also too loose where over 4% of the trained rows are long and lie together.
+- With the tight limit, a drift to new subjects got no cells, since many of its rows were too long for the old ones and did not count.
+- One test failed because its later rows were 30% longer by accident; they now have the same length.

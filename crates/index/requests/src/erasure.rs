@@ -16,6 +16,8 @@ pub struct FindSealed {
 pub struct SealedFound {
     /// What each index must delete to stop holding revisions that another has sealed.
     pub deletes: PerIndex<Vec<Delete>>,
-    /// For each hold, whether its scores rest on a sealed row.
+    /// For each hold, whether its scores rest on a sealed row, or on a centroid that may be a copy of one.
     pub keeping: Vec<bool>,
+    /// The dense index still uses a codebook that may have such centroids. Its trainer will replace that.
+    pub has_old_codebook: bool,
 }

@@ -35,6 +35,8 @@ const CALL_TIME: Duration = Duration::from_secs(10);
 const SURVEY_TIME: Duration = Duration::from_secs(30);
 /// The most deletes for each index in one reply to a survey. They take 2.4 MB.
 const SURVEYED_DELETES: u32 = 100_000;
+/// Between two surveys, while an earlier version's codebook is being replaced.
+const CODEBOOK_PAUSE: Duration = Duration::from_secs(5);
 /// One in this many of a partition's replicas rewrites its files at a time, and at least one.
 const REPLICAS_A_TURN: usize = 3;
 /// A shard that is up, but cut from this leader for so long, counts as away. It hears of the erasure from other voters.
@@ -158,7 +160,8 @@ impl Leader {
         Ok(())
     }
 
-    /// Has each index delete the sealed revisions that it still holds. Returns commits at which none does.
+    /// Has each index delete the sealed revisions that it still holds. Returns commits at which none does, and at
+    /// which no codebook in use can have a copy of one.
     async fn spread_deletes(&self, seals: Commits) -> Result<Commits, Failure> {
         let request = FindSealed { seals, holds: Vec::new(), limit: SURVEYED_DELETES };
         let partitions = self.map.borrow().settings.partitions;
@@ -167,6 +170,11 @@ impl Leader {
             while std::mem::take(&mut has_more) {
                 let found =
                     self.client.survey(partition, applied, &request, Instant::now() + SURVEY_TIME).await?;
+                if found.has_old_codebook {
+                    tracing::info!("an erasure waits for the dense rows to move to a new codebook");
+                    sleep(CODEBOOK_PAUSE).await;
+                    has_more = true;
+                }
                 for (index, deletes) in found.deletes.iter() {
                     has_more |= deletes.len() == request.limit as usize;
                     for deletes in deletes.chunks(MAX_BATCH_OPS) {

@@ -2,6 +2,7 @@
 
 use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::MemoryDisk;
+use tidemark_requests::FindSealed;
 use tidemark_segment::SectionWriter;
 use tidemark_store::{Erasing, Store, Tier};
 use tidemark_vector::{Directive, Generation, Reach};
@@ -81,33 +82,74 @@ fn an_erasure_waits_for_the_floor_of_a_store_that_restarted_from_an_old_checkpoi
     assert!(matches!(step(), Erasing::Next(_)));
 }
 
-/// 0.1.0's trainer could make a centroid of one row, and an erasure does not look at codebooks.
-#[test]
-#[should_panic(expected = "a known bug: the sealed vector is still in")]
-fn a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased() {
-    const PLANE: [u8; DENSE_DIMS] = [127, 3, 90, 17, 64, 41, 8, 111];
-    let (mut codebook, mut cells) = (Vec::new(), [1; 16 * 16]);
-    cells[..DENSE_DIMS].copy_from_slice(&PLANE);
+const LONE: [u8; DENSE_DIMS] = [127, 3, 90, 17, 64, 41, 8, 111];
+
+/// The vectors of the other filings, each of which has a cell: the axes, in both directions.
+fn axis(document: u32) -> [i8; DENSE_DIMS] {
+    let mut plane = [0; DENSE_DIMS];
+    plane[document as usize / 2] = if document.is_multiple_of(2) { 127 } else { -127 };
+    plane
+}
+
+/// Installs a codebook whose first centroid is this, and moves the rows to it.
+fn train(history: &mut History, generation: u32, version: u32, centroid: [u8; DENSE_DIMS]) {
+    let (mut codebook, mut cells) = (Vec::new(), [0; 16 * 16]);
+    for (cell, plane) in (0..).zip(cells.chunks_mut(16)) {
+        let values = if cell == 0 { centroid } else { axis(cell).map(|value| value as u8) };
+        plane[..DENSE_DIMS].copy_from_slice(&values);
+    }
     let mut out = SectionWriter::new(&mut codebook);
-    out.section("c.header", &[1, 1, DENSE_DIMS as u32, 0.7_f32.to_bits()].map(u32::to_le_bytes).concat())
-        .unwrap();
+    let header = [version, generation, DENSE_DIMS as u32, 0.7_f32.to_bits()];
+    out.section("c.header", &header.map(u32::to_le_bytes).concat()).unwrap();
     out.section("c.cells", &cells).unwrap();
     out.section("c.length", &1_f32.to_le_bytes().repeat(16)).unwrap();
+    if version > 2 {
+        out.section("c.rules", &[0, 0, 16].map(u32::to_le_bytes).concat()).unwrap();
+        out.section("c.long", &1e3_f32.to_le_bytes()).unwrap();
+    }
     out.finish().unwrap();
-
-    let (disk, mut history) = (MemoryDisk::new(0), History::new());
-    let store = open(&disk);
-    let sealed = Filing { vector: PLANE.map(f32::from).to_vec(), ..Filing::from_seed(0) };
-    history.commit_to_all((1..20).map(|document| put(document, 1)).chain([Op::Put(0, 1, sealed)]));
     let install = Directive::Install { codebook: codebook.into(), reach: Reach::EVERYTHING };
-    history.directives =
-        vec![install.encode(), Directive::Move { generation: Generation(1), below: 256 }.encode()];
-    history.commit_to_all([Op::Delete(0, 1)]);
-    history.hold(history.newest());
-    history.expire();
-    history.feed(&store);
-    compact(&store);
-    erase(&store, history.newest());
-    let files = files_with(&disk, &PLANE);
-    assert!(files.is_empty(), "a known bug: the sealed vector is still in {files:?}");
+    let moved = Directive::Move { generation: Generation(generation), below: 256 };
+    history.directives = vec![install.encode(), moved.encode()];
+    history.commit_to_all([]);
+}
+
+/// 0.1.0's trainer could make a centroid of one row.
+#[test]
+fn a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased() {
+    for (sealed, is_copied) in [(0, true), (20, false)] {
+        let (disk, mut history) = (MemoryDisk::new(0), History::new());
+        let store = open(&disk);
+        let lone = Filing { vector: LONE.map(f32::from).to_vec(), ..Filing::from_seed(0) };
+        let other = |document| {
+            Op::Put(document, 1, Filing { vector: axis(document).map(f32::from).to_vec(), ..lone.clone() })
+        };
+        history.commit_to_all((1..16).map(other).chain([put(20, 1), Op::Put(0, 1, lone.clone())]));
+        train(&mut history, 1, 1, LONE);
+        history.commit_to_all([Op::Delete(sealed, 1)]);
+        let held = history.newest();
+        history.hold(held);
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+        let request = FindSealed { seals: held, holds: vec![held], limit: 0 };
+        let found = store.find_sealed(&request).unwrap();
+        assert_eq!((found.keeping, found.has_old_codebook), (vec![is_copied], true));
+
+        train(&mut history, 2, 4, [1; DENSE_DIMS]);
+        history.feed(&store);
+        let found = store.find_sealed(&request).unwrap();
+        assert_eq!((found.keeping, found.has_old_codebook), (vec![is_copied], false));
+
+        if is_copied {
+            assert!(files_with(&disk, &LONE).iter().any(|path| path.ends_with("codebook")));
+            let cut = history.newest();
+            history.held = Default::default();
+            history.expire();
+            history.feed(&store);
+            Index::ALL.into_iter().for_each(|index| _ = store.checkpoint(index).unwrap());
+            erase(&store, cut);
+            assert_eq!(files_with(&disk, &LONE), [""; 0]);
+        }
+    }
 }

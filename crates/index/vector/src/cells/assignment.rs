@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::DocKey;
 use tidemark_segment::Damaged;
 
-use super::{Codebook, Codebooks, Directive, Generation, Reach};
+use super::{Centroids, Codebook, Codebooks, Directive, Generation, Reach};
 use crate::{
     DenseSegment,
     dense::{Place, Row, Sketcher},
@@ -223,8 +223,9 @@ impl Assignment {
                 let is_stray =
                     codebook.zip(codebook.and_then(Codebook::rules)).is_some_and(|(codebook, rules)| {
                         let fit = codebook.centroids().cosine(row.coarse, places[0].cell());
+                        let length = Centroids::length(row.coarse) * row.coarse_scale();
                         fit < settling_fit.unwrap_or(rules.least_fit)
-                            || rules.is_too_long(row.coarse, row.coarse_scale())
+                            || codebook.is_too_long(length, places[0].cell())
                     });
                 let (places, start) =
                     (if is_stray { [Place::STRAY, Place::default()] } else { places }, contents.len());

@@ -28,7 +28,7 @@ const RULES: &str = "c.rules";
 /// Without it, no row has a second cell.
 const SECOND_BELOW: &str = "c.second";
 /// From version 4 on.
-const MOST_LENGTH: &str = "c.long";
+const MOST_STRETCH: &str = "c.long";
 /// A cell has a 16-bit number.
 pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
 /// A gateway sends at most this many cells with a query. A shard that needs more ranks the cells itself.
@@ -47,7 +47,7 @@ pub enum CodebookVersion {
     /// A search also stops once its cells no longer yield, most rows have a second cell, rows that fit badly
     /// are strays, and cells can be added.
     Yield = 3,
-    /// Rows that are much longer than the trained ones are strays too.
+    /// Rows that are longer than those that trained their cell are strays too, and fewer strays are skipped.
     Lengths = 4,
 }
 
@@ -75,8 +75,9 @@ pub(crate) struct Rules {
     pub least_fit: f32,
     /// It gets a second cell too if that cosine is below this.
     pub second_below: f32,
-    /// A longer row is a stray however well it fits, and never settles. Version 3 has no such limit.
-    pub most_length: Option<f32>,
+    /// A row that is over this many times as long as its cell's centre is a stray however well it fits, and never settles.
+    /// Version 3 has no such limit.
+    pub most_stretch: Option<f32>,
     /// The rest were added.
     pub trained_cells: usize,
 }
@@ -90,13 +91,8 @@ struct StoredRules {
 }
 
 impl Rules {
-    /// Takes a row's coarse plane, and what one step of that is worth.
-    pub fn is_too_long(&self, coarse: &[u8], scale: f32) -> bool {
-        self.most_length.is_some_and(|most| Centroids::length(coarse) * scale > most)
-    }
-
     fn version(&self) -> CodebookVersion {
-        if self.most_length.is_some() { CodebookVersion::Lengths } else { CodebookVersion::Yield }
+        if self.most_stretch.is_some() { CodebookVersion::Lengths } else { CodebookVersion::Yield }
     }
 
     fn read(sections: &Sections) -> Result<Self, Damaged> {
@@ -108,7 +104,7 @@ impl Rules {
         };
         Ok(Self {
             second_below: optional(SECOND_BELOW)?.unwrap_or(f32::NEG_INFINITY),
-            most_length: optional(MOST_LENGTH)?,
+            most_stretch: optional(MOST_STRETCH)?,
             tolerance: stored.tolerance.get(),
             least_fit: stored.least_fit.get(),
             trained_cells: stored.trained_cells.get() as usize,
@@ -144,7 +140,7 @@ impl Codebook {
             dims: (dims as u32).into(),
             fit: fit.into(),
         };
-        let (second_below, most_length) = (F32::new(rules.second_below), rules.most_length.map(F32::new));
+        let (second_below, most_stretch) = (F32::new(rules.second_below), rules.most_stretch.map(F32::new));
         let rules = StoredRules {
             tolerance: rules.tolerance.into(),
             least_fit: rules.least_fit.into(),
@@ -161,7 +157,7 @@ impl Codebook {
             (LENGTHS, lengths.as_bytes()),
         ]
         .into_iter()
-        .chain(most_length.as_ref().map(|length| (MOST_LENGTH, length.as_bytes())))
+        .chain(most_stretch.as_ref().map(|most| (MOST_STRETCH, most.as_bytes())))
         .try_for_each(|(name, section)| out.section(name, section))
         .and_then(|()| out.finish())
         .expect("writing to memory cannot fail");
@@ -274,6 +270,12 @@ impl Codebook {
                 second.map_or_else(Place::default, |cell| Place::second(generation, cell)),
             ]
         })
+    }
+
+    /// Whether a row of this length, in its coarse plane, could score far more than the level of this cell supposes.
+    pub(crate) fn is_too_long(&self, length: f32, cell: u16) -> bool {
+        let most_stretch = self.rules.and_then(|rules| rules.most_stretch);
+        most_stretch.is_some_and(|most| length > most * self.lengths[usize::from(cell)])
     }
 
     pub(crate) fn has_sketches(&self) -> bool {

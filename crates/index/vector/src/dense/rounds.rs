@@ -13,7 +13,7 @@ use super::{
     loose::{Levelled, Picked},
     scan::Scan,
 };
-use crate::{Generation, cells::LEVELS};
+use crate::{CodebookVersion, Generation, cells::LEVELS};
 
 /// Testing a row against a filter takes about as long as scanning this many.
 const TEST_COST: usize = 150;
@@ -27,7 +27,8 @@ pub(super) struct Rounds<'a, C> {
     matching: Vec<Matching<'a>>,
     lister: Lister,
     picked: Vec<Picked>,
-    strays_are_due: bool,
+    /// That of the newest codebook, until the strays have been scanned, if there can be any.
+    strays_due: Option<CodebookVersion>,
 }
 
 impl<'a, C: DenseCollector> Rounds<'a, C> {
@@ -39,7 +40,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
             matching: segments.iter().map(|_| Matching::default()).collect(),
             lister: Lister::default(),
             picked: Vec::new(),
-            strays_are_due: false,
+            strays_due: None,
         }
     }
 
@@ -56,14 +57,14 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
     pub fn probe<'l>(
         &mut self,
         layers: impl Iterator<Item = Layer<'l>>,
-        has_strays: bool,
+        strays: Option<CodebookVersion>,
     ) -> Result<(), Stopped> {
         // With so few matches it would go through every cell, and skip no row.
         let loose_rows: usize = self.matching.iter().map(|matching| matching.loose.len()).sum();
         if self.is_only_loose() && loose_rows < self.scan.leaders.lacking() {
             return self.scan_everything();
         }
-        self.strays_are_due = has_strays;
+        self.strays_due = strays;
         let layers = &mut layers.collect::<Vec<_>>();
         loop {
             while self.advance(layers, false)? {}
@@ -94,9 +95,8 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
     }
 
     fn scan_strays(&mut self) -> Result<(), Stopped> {
-        if !std::mem::take(&mut self.strays_are_due) {
-            return Ok(());
-        }
+        let Some(version) = self.strays_due.take() else { return Ok(()) };
+        self.scan.has_wide_margin = version >= CodebookVersion::Lengths;
         self.scan.leaders.found = Found::AmongStrays;
         self.scan.allow_signs(true);
         self.scan.begin_round(Some(0.0), None);
@@ -127,6 +127,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         self.scan.leaders.found = Found::InCells(layer.generation, layer.found_after());
         let [lowest, highest] = [layer.tiers(levels).next(), Some(levels.clone())]
             .map(|tier| layer.sketched_centres_at_most(&tier?));
+        self.scan.has_wide_margin = false;
         self.scan.allow_signs(layer.stops_by_yield());
         self.scan.begin_round(lowest, highest.zip(layer.ranking_step()));
         self.lister.blocks.passes_all = self.scan.is_ranking();

@@ -79,6 +79,8 @@ pub(super) struct Scan<'a, C> {
     pub band: Range<f32>,
     /// How many rows the collector has been given to test.
     pub tested: usize,
+    /// Whether the coming rounds' sketches get the margin of strays.
+    pub has_wide_margin: bool,
     /// The rows that have been tested. A row may have two entries, and a filter may list it twice.
     seen: HashSet<(u32, u32), foldhash::fast::FixedState>,
     segments: &'a [&'a DenseSegment],
@@ -121,6 +123,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             leaders: Leaders::none(),
             band: ALL_SCORES,
             tested: 0,
+            has_wide_margin: false,
             seen: HashSet::with_capacity_and_hasher(MOST_PASSED, Default::default()),
             segments,
             sketches: Vec::new(),
@@ -174,7 +177,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             self.sketches =
                 (0..self.segments.len() as u32).map(|segment| self.sketches_of(segment).unnoted()).collect();
         }
-        self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale, self.is_of_signs))
+        self.screen
+            .get_or_insert_with(|| Screen::new(&self.query, self.query_scale, self.is_of_signs))
+            .with_wide_margin(self.has_wide_margin)
     }
 
     fn sketches_of(&self, segment: u32) -> &'a Paged {

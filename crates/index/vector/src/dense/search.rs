@@ -187,6 +187,8 @@ impl DenseSearch<'_> {
         band: Range<f32>,
     ) -> Result<(), Stopped> {
         rounds.scan.begin(leaders, band);
-        rounds.probe(self.assignment.in_use().map(|used| Layer::new(self, used)), self.stops_by_yield())
+        let newest = self.codebooks.get(&self.assignment.newest()).filter(|_| self.stops_by_yield());
+        rounds
+            .probe(self.assignment.in_use().map(|used| Layer::new(self, used)), newest.map(|it| it.version()))
     }
 }

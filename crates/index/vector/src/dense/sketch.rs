@@ -25,6 +25,9 @@ const ERROR_SPREAD: f32 = 0.324;
 /// A row passes if its estimate is within this many spreads of the bar. Its cell's score counts as the highest
 /// of its tier, which adds about 0.7 more under version 2, and 0.3 under version 3.
 const MARGIN: f32 = 1.5;
+/// A stray's sketch has no centre, so it errs so much that most of the best strays lie within a spread of the bar. Version 4
+/// gives them this many times the margin.
+const STRAY_MARGIN_TIMES: f32 = 2.0;
 
 /// A sketch is its codes, then the top 16 bits of its `f32` factor.
 pub(crate) fn sketch_bytes(dims: usize) -> usize {
@@ -149,6 +152,8 @@ pub(super) struct Screen {
     pub query: SketchQuery,
     /// The score that one step of a sketch's dot product is worth, at factor 1.
     unit: f64,
+    /// The query's offset with the usual margin, and with the wide one.
+    offsets: [i32; 2],
 }
 
 impl Screen {
@@ -162,12 +167,20 @@ impl Screen {
             true => (SIGNS_MARGIN * SIGNS_ERROR_SPREAD, 0.5, SIGNS_FACTOR),
             false => (MARGIN * ERROR_SPREAD, 1.5, 1.0),
         };
-        let offset = (margin * sum(|value| value * value).sqrt() - middle * sum(|value| value)).ceil() as i32;
+        let offsets = [margin, STRAY_MARGIN_TIMES * margin].map(|margin| {
+            (margin * sum(|value| value * value).sqrt() - middle * sum(|value| value)).ceil() as i32
+        });
         values.resize(values.len().next_multiple_of(SKETCH_DIMS << usize::from(is_of_signs)), 0);
         Self {
-            query: SketchQuery { values: values.as_chunks().0.to_vec(), offset, is_of_signs },
+            query: SketchQuery { values: values.as_chunks().0.to_vec(), offset: offsets[0], is_of_signs },
+            offsets,
             unit: f64::from(scale) * f64::from(narrow_scale) * factor,
         }
+    }
+
+    pub fn with_wide_margin(&mut self, is_wide: bool) -> &Self {
+        self.query.offset = self.offsets[usize::from(is_wide)];
+        self
     }
 
     /// What the kernel must ask of a row that has to score this much more than the centre of its cell.

@@ -79,7 +79,7 @@ pub(super) fn centroids(
 /// mean of several, or by zeros if there are not so many. Blank rows hide nothing, and do not count.
 fn hide_lone_rows(centroids: &mut [u8], sample: &Sample) {
     const MIXED_ROWS: usize = 8;
-    let real = Vec::from_iter((0..sample.len()).filter(|&row| !sample.is_blank(row)));
+    let real = Vec::from_iter(sample.real_rows());
     let mut counts = vec![0; centroids.len() / sample.width()];
     real.iter().for_each(|&row| counts[usize::from(sample.cells[row])] += 1);
     let mixed_rows = if real.len() < MIXED_ROWS { 0 } else { MIXED_ROWS };

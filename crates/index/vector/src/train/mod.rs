@@ -2,6 +2,7 @@
 
 mod fit;
 mod k_means;
+mod lone_rows;
 mod new_cells;
 mod sample;
 mod settler;

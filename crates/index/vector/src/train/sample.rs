@@ -7,7 +7,7 @@ use tidemark_core::SlotRange;
 use super::{Stop, mean};
 use crate::{
     Assignment, Codebook, Codebooks, DenseSegment,
-    cells::{Centroids, Rules},
+    cells::Centroids,
     dense::{Row, row_width},
 };
 
@@ -64,6 +64,12 @@ impl Sample {
         self.cells.push(header.places[0].cell());
     }
 
+    pub(super) fn push_blank(&mut self) {
+        self.plane.resize(self.plane.len() + self.width(), 0);
+        self.scales.push(0.0);
+        self.cells.push(0);
+    }
+
     pub fn len(&self) -> usize {
         self.scales.len()
     }
@@ -89,10 +95,17 @@ impl Sample {
         self.row(row).iter().all(|&value| value == 0)
     }
 
-    /// The rows that are not too long for a cell, and their share of all.
-    pub(super) fn without_long(&self, rules: &Rules) -> (Self, f64) {
+    pub(super) fn real_rows(&self) -> impl Iterator<Item = usize> {
+        (0..self.len()).filter(|&row| !self.is_blank(row))
+    }
+
+    /// The rows that are not too long for their cells, and their share of all. They must be filed under this codebook.
+    pub(super) fn without_long(&self, codebook: &Codebook) -> (Self, f64) {
         let mut rest = Self::new(self.dims);
-        rest.extend(self, (0..self.len()).filter(|&row| !rules.is_too_long(self.row(row), self.scales[row])));
+        rest.extend(
+            self,
+            (0..self.len()).filter(|&row| !codebook.is_too_long(self.length(row), self.cells[row])),
+        );
         let share = if self.is_empty() { 1.0 } else { rest.len() as f64 / self.len() as f64 };
         (rest, share)
     }

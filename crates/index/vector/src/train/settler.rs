@@ -8,7 +8,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use super::{Corpus, DRIFT, MOVE_BYTES, Sample, Stop, k_means, new_cells::NewCells, quantile};
 use crate::{
-    Assignment, Directive,
+    Assignment, Directive, Generation,
     dense::{Leaders, row_width},
     kernel::BLOCK_CELLS,
 };
@@ -46,11 +46,13 @@ pub struct Settler {
     dims: usize,
     random: StdRng,
     planned: VecDeque<Directive>,
+    /// How many strays were last found too long for this generation's cells.
+    long: (Generation, usize),
 }
 
 impl Settler {
     pub fn new(dims: usize, seed: u64) -> Self {
-        Self { dims, random: StdRng::seed_from_u64(seed), planned: VecDeque::new() }
+        Self { dims, random: StdRng::seed_from_u64(seed), planned: VecDeque::new(), long: Default::default() }
     }
 
     /// Does the work that is due. Commit the directive, if there is one, and step again once it is applied.
@@ -70,30 +72,36 @@ impl Settler {
         // A move makes strays of a small subject's rows one by one, and they need room to gather.
         let moving = assignment.moved().map_or(0, |_| documents / MOVING_STRAYS);
         let limit = |Allowance { rows, one_in }| rows.max(documents / one_in) + moving;
-        if corpus.strays(0, &mut Sample::new(self.dims)) <= limit(CALM_STRAYS) {
-            return None;
-        }
-        // Long rows never settle, so they do not count. The trainer sees to it that they stay few.
-        let settling = |rows| {
-            let mut all = Sample::new(self.dims);
-            let count = corpus.strays(rows, &mut all);
-            let (strays, share) = all.without_long(&rules);
-            (strays, (count as f64 * share) as usize)
-        };
-        let count = settling(MEASURED_STRAYS).1;
-        if count <= limit(CALM_STRAYS) {
+        // Rows that are too long for their cells do not settle, so they do not count. The trainer sees to it that they stay few.
+        let all = corpus.strays(0, &mut Sample::new(self.dims));
+        let known_long = if self.long.0 == generation.trained() { self.long.1.min(all) } else { 0 };
+        self.long = (generation.trained(), known_long);
+        if all - known_long <= limit(CALM_STRAYS) {
             return None;
         }
         let mut newest = Sample::new(self.dims);
         corpus.newest(NEWEST_ROWS, &mut newest);
         newest.assign(codebook.centroids(), stop)?;
-        let most = limit(if newest.has_drifted(codebook, DRIFT) { DRIFTING_STRAYS } else { CALM_STRAYS });
+        let has_drifted = newest.has_drifted(codebook, DRIFT);
+        let most = limit(if has_drifted { DRIFTING_STRAYS } else { CALM_STRAYS });
+        if all - known_long <= most {
+            return None;
+        }
+        let sampled = |rows| {
+            let mut strays = Sample::new(self.dims);
+            corpus.strays(rows, &mut strays);
+            strays.assign(codebook.centroids(), stop).map(|()| strays)
+        };
+        let short = (all as f64 * sampled(MEASURED_STRAYS)?.without_long(codebook).1) as usize;
+        self.long.1 = all - short;
+        // Rows on new subjects may get cells as long as they are.
+        let count = if has_drifted { all } else { short };
         if count <= most {
             return None;
         }
 
-        let mut strays = settling(SAMPLE_BYTES / width).0;
-        strays.assign(codebook.centroids(), stop)?;
+        let strays = sampled(SAMPLE_BYTES / width)?;
+        let mut strays = if has_drifted { strays } else { strays.without_long(codebook).0 };
         let mut fits = strays.fits(codebook.centroids());
         let least_gaining = LEAST_GAINING.max(Leaders::promised(corpus.slots()).0 / GAINING_ONE_IN);
         let mut cells = NewCells::new(codebook);
@@ -108,13 +116,13 @@ impl Settler {
         self.planned.extend(cells.directive(&mut self.random));
         // Those that fit worst stay. Rows on a subject that comes slowly can thus gather until they make a cell.
         let least_fit = quantile(&mut fits, most as f64 / 2.0 / count as f64).min(rules.least_fit);
-        let all = usize::from(Assignment::SHARES);
+        let shares = usize::from(Assignment::SHARES);
         // Settling goes on all the time, so its steps are usually shorter than those of a move.
         let rows = (count / MOST_STEPS).clamp(MOVE_BYTES / 4 / width, 2 * MOVE_BYTES / width);
-        let step = (rows * all / count).max(1);
-        self.planned.extend((0..all).step_by(step).map(|first| Directive::Settle {
+        let step = (rows * shares / count).max(1);
+        self.planned.extend((0..shares).step_by(step).map(|first| Directive::Settle {
             generation,
-            shares: first as u16..all.min(first + step) as u16,
+            shares: first as u16..shares.min(first + step) as u16,
             least_fit,
         }));
         Some(())

@@ -44,18 +44,24 @@ const URGENT_STEP: usize = 8;
 /// If a load will bring enough rows for the largest codebook within this time, a smaller one would only
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
-/// A first codebook's tolerance, until its first audit.
-const FIRST_TOLERANCE: f32 = 0.04;
+/// Until its first audit, a codebook has this part of the last one's tolerance. A first one has none: some data need a
+/// tenth of the usual.
+const UNAUDITED_TOLERANCE: f32 = 0.5;
+/// That of a codebook which no trainer audits.
+const USUAL_TOLERANCE: f32 = 0.04;
 /// Rows that fit worse than this share of the trained ones are strays.
 const DOUBTED_SHARE: f64 = 0.04;
 /// In a small index the share is larger, up to this many rows' worth, since there few rows fit well and a new subject
 /// does not stand out.
 const DOUBTED_ROWS: f64 = 65_536.0;
-/// Scores grow with length, and a cell's level supposes the usual one. So rows are strays if they are this many times as
-/// long as the middle one,
-const LONG_TIMES: f32 = 1.25;
-/// and among this share of the longest at training.
+/// Scores grow with length, and a cell's level supposes that of the rows which trained it. So the limit on a row's length,
+/// over its cell's, is one that only this share of the rows pass at training.
 const LONG_SHARE: f64 = 0.04;
+/// Lengths are measured in the coarse plane, so equal ones differ a little, and the limit is raised clear of them. Where
+/// all vectors point much the same way, a row that is a hundredth longer outscores those of far nearer cells.
+const LENGTH_ERROR: f32 = 1.002;
+/// Rows among that share which are this many times as long as the middle one do not count towards their cell's length.
+const OUTLYING_LENGTH: f32 = 1.25;
 /// Once this share of all rows are that long, the limit is out of date.
 const MOST_LONG_SHARE: f64 = 0.1;
 /// This share of the rows get a second cell. The rest fit their first best, and are seldom missed there.
@@ -137,6 +143,10 @@ impl Trainer {
         let rules = codebook.and_then(|codebook| codebook.rules());
         if documents < LEAST_ROWS {
             self.measured = None;
+            // An erasure waits for such a codebook to go.
+            if codebook.is_some_and(|codebook| codebook.may_copy_rows()) {
+                return self.retrain(corpus, generation, 0.0, now, stop);
+            }
             return scan_everything(&assignment, rules);
         }
         let (cells, most_cells) = (self.cells_for(documents), self.cells_for(usize::MAX));
@@ -151,7 +161,7 @@ impl Trainer {
         let Some((codebook, rules)) =
             codebook.filter(|it| it.version() == CodebookVersion::NEWEST).zip(rules)
         else {
-            let tolerance = rules.map_or(FIRST_TOLERANCE, |rules| rules.tolerance);
+            let tolerance = rules.map_or(0.0, |rules| rules.tolerance);
             return self.retrain(corpus, generation, tolerance, now, stop);
         };
         let rested = self.trained_at.is_none_or(|then| now >= then + self.retraining_pause);
@@ -214,7 +224,7 @@ impl Trainer {
         let most = most.next_multiple_of(BLOCK_CELLS);
         // Only a full sample makes the largest codebook, since that one is kept however the index grows.
         let limit = if documents < self.sampled_rows(most) { most - BLOCK_CELLS } else { most };
-        (documents / ROWS_A_CELL).next_multiple_of(BLOCK_CELLS).min(limit)
+        (documents / ROWS_A_CELL).max(1).next_multiple_of(BLOCK_CELLS).min(limit)
     }
 
     fn sampled_rows(&self, cells: usize) -> usize {
@@ -234,8 +244,12 @@ impl Trainer {
         let (mut sample, rows) = (Sample::new(self.dims), self.sampled_rows(cells));
         corpus.sample(rows, &mut sample);
         corpus.newest(rows / FRESH_SHARE, &mut sample);
+        if documents == 0 {
+            sample.push_blank();
+        }
         let is_urgent = self.is_outgrown(corpus.assignment().1.get(&last), documents);
         let plan = k_means::QUICK.on(if is_urgent { self.threads } else { 1 });
+        let tolerance = UNAUDITED_TOLERANCE * tolerance;
         let directive =
             install(last.retrained(), sample, (cells, plan), (documents, tolerance), &mut self.random, stop)?;
         (self.drifted, self.trained_at, self.next_look) = (false, Some(now), now);
@@ -287,7 +301,7 @@ impl Trainer {
         corpus.sample(rows, &mut sources);
         let mut sources = sources.split().1;
         sources.assign(codebook.centroids(), stop)?;
-        let long_share = 1.0 - sources.without_long(&rules).1;
+        let long_share = 1.0 - sources.without_long(codebook).1;
         self.drifted = sources.has_drifted(codebook, DRIFT) || long_share > MOST_LONG_SHARE;
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
             self.retraining_pause = FIRST_RETRAINING_PAUSE;
@@ -336,14 +350,17 @@ pub fn train(
 ) -> Option<Directive> {
     let cells = cells.clamp(1, MOST_CELLS).next_multiple_of(BLOCK_CELLS);
     let random = &mut StdRng::seed_from_u64(seed);
-    install(generation, sample.clone(), (cells, k_means::QUICK), (usize::MAX, FIRST_TOLERANCE), random, stop)
+    install(generation, sample.clone(), (cells, k_means::QUICK), (usize::MAX, USUAL_TOLERANCE), random, stop)
 }
 
-fn most_length(sample: &Sample) -> f32 {
-    let real = (0..sample.len()).filter(|&row| !sample.is_blank(row));
-    let mut lengths = Vec::from_iter(real.map(|row| sample.length(row)));
-    // Lengths are measured in the coarse plane, so equal ones differ a little, and the limit must not fall among them.
-    (LONG_TIMES * quantile(&mut lengths, 0.5)).max(1.02 * quantile(&mut lengths, 1.0 - LONG_SHARE))
+/// How long each cell's usual rows are.
+fn usual_lengths(training: &Sample, cells: usize) -> Vec<f32> {
+    let mut lengths = Vec::from_iter(training.real_rows().map(|row| training.length(row)));
+    let most =
+        (OUTLYING_LENGTH * quantile(&mut lengths, 0.5)).max(1.02 * quantile(&mut lengths, 1.0 - LONG_SHARE));
+    let mut usual = Sample::new(training.dims);
+    usual.extend(training, training.real_rows().filter(|&row| training.length(row) <= most));
+    k_means::lengths(&usual, cells)
 }
 
 /// Trains on most of a sample of so many documents, and measures on the rest.
@@ -357,7 +374,6 @@ fn install(
 ) -> Option<Directive> {
     /// Enough for a mean and a quantile.
     const MEASURED_ROWS: usize = 1 << 15;
-    let most_length = most_length(&sample);
     let (mut training, unseen) = sample.split();
     if training.is_empty() {
         return None;
@@ -368,18 +384,18 @@ fn install(
     measured.assign(&centroids, stop)?;
     let mut fits = measured.fits(&centroids);
     let fit = mean(fits.iter().copied());
+    // A row's own direction is only partly its centroid's.
+    let lengths =
+        Vec::from_iter(usual_lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)));
+    let stretch = |row| measured.length(row) / lengths[usize::from(measured.cells[row])];
+    let mut stretches = Vec::from_iter(measured.real_rows().map(stretch).filter(|it| it.is_finite()));
     let rules = Rules {
         tolerance,
         least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
         second_below: quantile(&mut fits, SECOND_SHARE),
-        most_length: Some(most_length),
+        most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
         trained_cells: cells,
     };
-    // A row's own direction is only partly its centroid's.
-    let lengths: Vec<f32> = k_means::lengths(&training.without_long(&rules).0, cells)
-        .into_iter()
-        .map(|length| length * fit.max(0.01))
-        .collect();
     let codebook = Codebook::new(generation, training.dims, (&rows, &lengths), fit, rules);
     let codebook = codebook.expect("training makes whole blocks of cells").bytes().clone();
     Some(Directive::Install { codebook, reach: Reach::EVERYTHING })

@@ -17,7 +17,7 @@ use crate::{
 
 const QUERIES_OF_A_KIND: usize = 192;
 /// Each query is followed among one row in each of these many.
-const FILTERS: [usize; 3] = [1, 8, 64];
+const FILTERS: [usize; 4] = [1, 4, 16, 64];
 /// A query's list is this many times as long as the rows that a search follows.
 const LIST_DEPTH: usize = 3;
 /// Recall is measured on at least this many of a list's best rows.
@@ -59,8 +59,8 @@ impl Kind {
             Self::Document => 0.97,
             Self::Subject | Self::Blend => 0.967,
             Self::Noisy | Self::Difference | Self::Random | Self::Fresh => 0.96,
-            // Real queries of a few words were far easier than these at 64 dimensions, and as hard at 384.
-            Self::Detail => 0.935 + 0.037 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
+            // Real queries of a few words were as hard as these at 384 dimensions.
+            Self::Detail => 0.96 + 0.012 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
         }
     }
 }
@@ -346,5 +346,12 @@ impl<'a> Lists<'a> {
                 }
             },
         );
+    }
+}
+
+#[test]
+fn every_kind_of_query_aims_clear_above_the_promise() {
+    for (kind, dims) in KINDS.into_iter().flat_map(|kind| [8, 64, 384].map(|dims| (kind, dims))) {
+        assert!(kind.target_recall(dims) >= 0.96, "{kind:?} at {dims} dimensions");
     }
 }

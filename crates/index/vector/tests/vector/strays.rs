@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_vector::{Corpus, Directive, Sample, Trainer, Vectors};
 
 use crate::{
-    Topics,
+    Topics, noise,
     partition::{Partition, Search, recall},
 };
 
@@ -158,5 +158,33 @@ fn recall_holds_where_some_vectors_were_longer_from_the_start() {
             let recall = recall(&partition, &Vec::from_iter(queries.iter().map(search)));
             assert!(recall >= 0.95, "one in {one_in}, {share} eligible: {recall}");
         }
+    }
+}
+
+/// Real embeddings share a direction, so a little length outweighs much likeness.
+#[test]
+fn slightly_longer_vectors_are_found_where_all_share_a_direction() {
+    // In the last case, over 4% of the trained rows were as long, but lay in other cells.
+    for (offset, length, long_at_first) in [(2.0, 1.2, 0), (6.0, 1.02, 0), (3.0, 1.2, 4000)] {
+        let random = &mut StdRng::seed_from_u64(6);
+        let (topics, common) = (Topics::new(random, DIMS, 300), noise(random, DIMS, offset));
+        let mut made = |among: usize, count, length: f32| {
+            let mut vectors = Topics(topics.0[..among].to_vec()).vectors(random, count, 1.0);
+            for vector in vectors.chunks_mut(DIMS) {
+                vector.iter_mut().zip(&common).for_each(|(value, common)| *value += common);
+                let factor = length / vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+                vector.iter_mut().for_each(|value| *value *= factor);
+            }
+            vectors
+        };
+        let mut partition = Partition::new(DIMS);
+        partition.partitions = 1;
+        partition.add(&[made(300, 70_000, 1.0), made(3, long_at_first, length)].concat(), true);
+        partition.settle(&mut Trainer::new(DIMS, 1), 0);
+        partition.add(&[made(300, 600, length), made(300, 9000, 1.0)].concat(), true);
+        partition.settle_strays();
+        let queries = made(300, 40, 1.0);
+        let queries = Vec::from_iter(queries.chunks(DIMS).map(|it| Vectors::quantize(it, DIMS).unwrap()));
+        assert_recall(&partition, &queries, &format!("offset {offset}, length {length}"));
     }
 }

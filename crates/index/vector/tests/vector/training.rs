@@ -316,3 +316,24 @@ fn an_index_that_is_left_alone_gets_no_directives() {
     assert!(partition.settle(&mut trainer, 500).is_empty());
     assert!(recall_of(&partition, &topics.queries(random, 100), 1, None) >= 0.95);
 }
+
+#[test]
+fn recall_holds_for_sparse_vectors_under_a_filter_before_the_first_audit() {
+    const WIDE: usize = 128;
+    let random = &mut StdRng::seed_from_u64(16);
+    let mut vectors = noise(random, 100_040 * WIDE, 1.0);
+    vectors.iter_mut().filter(|_| random.random_bool(0.9)).for_each(|value| *value = 0.0);
+    let (queries, documents) = vectors.split_at(40 * WIDE);
+    let queries = Vec::from_iter(queries.chunks(WIDE).map(|query| Vectors::quantize(query, WIDE).unwrap()));
+    let (mut partition, mut trainer) = (Partition::new(WIDE), Trainer::new(WIDE, 1));
+    partition.partitions = 4;
+    partition.add(documents, true);
+    partition.apply(&trainer.step(&partition, Duration::ZERO, &|| false).unwrap());
+    partition.apply(&Directive::Move { generation: Generation(1), below: 256 });
+    partition.settle_strays();
+    let eligible: FixedBitSet = (0..100_000).step_by(50).collect();
+    let unaudited = recall_of(&partition, &queries, 4, Some(&eligible));
+    partition.settle(&mut trainer, 0);
+    let audited = recall_of(&partition, &queries, 4, Some(&eligible));
+    assert!(unaudited.min(audited) >= 0.95, "{unaudited}, then {audited}");
+}
