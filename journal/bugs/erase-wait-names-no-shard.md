@@ -29,4 +29,5 @@ None.
 
 ## What failed
 
-Nothing.
+The count first ran from the erasure's beginning. A test of that fix found that the command then gave up while commits were still expiring, when no node is
+listed, and also for a shard that was only rebooting. It now leaves that phase out, and names the partition.

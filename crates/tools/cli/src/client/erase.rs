@@ -62,8 +62,14 @@ pub async fn run(args: Args) -> Result<()> {
     let mut last_unblocked = Instant::now();
     while args.wait && !is_done(&erasure) {
         let mut progress = progress(&erasure);
-        let lacks_a_replica = client.status().await.is_ok_and(|status| lacks_a_replica(&status));
-        if !lacks_a_replica && !needs_an_absent_shard(&erasure) {
+        // While commits expire, it would be waiting anyway.
+        let short = match erasure.phase {
+            ErasurePhase::Expiring => None,
+            _ => client.status().await.ok().and_then(|status| short_partition(&status)),
+        };
+        if let Some(partition) = short {
+            progress += &format!("\n  partition {partition} has too few live shards");
+        } else if !needs_an_absent_shard(&erasure) {
             last_unblocked = Instant::now();
         }
         if last_unblocked.elapsed() > BLOCKED_PATIENCE {
@@ -105,8 +111,8 @@ fn covers(latest: &Erasure, awaited: &Erasure) -> bool {
     }
 }
 
-/// Whether some partition has fewer live shards than the log waits for. An erasure does not list a forgotten one.
-fn lacks_a_replica(status: &Status) -> bool {
+/// A partition that has fewer live shards than the log waits for. An erasure does not list a forgotten one.
+fn short_partition(status: &Status) -> Option<u16> {
     let live = |partition| {
         status
             .nodes
@@ -114,7 +120,7 @@ fn lacks_a_replica(status: &Status) -> bool {
             .filter(|node| node.partition == Some(partition) && node.state != NodeState::Down)
             .count()
     };
-    (0..status.partitions).any(|partition| live(partition) < status.replicas.min(2).into())
+    (0..status.partitions).find(|&partition| live(partition) < status.replicas.min(2).into())
 }
 
 /// Whether a shard is away, and only log nodes have yet to finish. They keep what a lone replica has.

@@ -68,4 +68,5 @@ async fn the_command_gives_up_when_a_needed_replica_has_been_forgotten() {
     let mut erase = Command::new(PROGRAM);
     let said = outcome(erase.args(["erase", "--wait", "--timeout", "200s", "--url", &cluster.url])).await;
     assert!(said.as_ref().unwrap_err().contains("cannot finish until a shard"), "{said:?}");
+    assert!(said.unwrap_err().contains("partition 0 has too few live shards"));
 }
