@@ -120,7 +120,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
                 | "open_receipt" => [true, false, false, true],
                 "write" | "remove_writer" => [false, true, false, true],
                 "missing" => [true, true, false, true],
-                "status" | "metrics" | "clock" => [true; 4],
+                "status" | "metrics" => [true; 4],
                 _ => [false, false, false, true],
             };
             let line = format!(
