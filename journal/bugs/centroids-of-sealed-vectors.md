@@ -33,11 +33,13 @@ The limits come from a model of 0.1.0's trainer on five shapes of data with 8, 6
 
 ## Cost
 
-While a hold uses such a codebook, a survey of holds reads partition 0's dense rows once or twice. The first erasure after an upgrade waits for the move.
+While a hold uses such a codebook, a survey of holds reads partition 0's dense rows two to four times at most. The first erasure after an upgrade waits for the move.
 
 ## What failed
 
 - The k-means test first made every tenth row real, and passed without the fix: the eight rows of a mean lie at even steps, so they were all real or all blank.
 - "A cell with under three rows" is no guide. Copies' cells had up to ten after growth, and many means have two.
 - Looking only at a cell's own rows doubted 5 to 10 true means of 624, since the rows that made them had been filed elsewhere.
+  Adding the nearest rows still ended two of three harmless holds on 0.1.0's real codebooks: a far row had made a centroid too. Such a row is now looked for by what the others leave unexplained.
+  That does not find them all. On the first test's data, with 200 ordinary filings sealed, one run of four still ended a hold whose codebook copied none of them.
 - "Has anything been sealed" first looked only at the table, which frees a deleted document once its tombstone is in a file.

@@ -7,7 +7,10 @@
 use std::ops::Range;
 
 use super::quantile;
-use crate::{Codebook, CodebookVersion, DenseSegment, cells::Centroids, kernel::BLOCK_CELLS};
+use crate::{
+    Codebook, CodebookVersion, DenseSegment, cells::Centroids, dense::row_width, kernel::BLOCK_CELLS,
+    quantize::narrowed,
+};
 
 /// A cell is thin if it has under this part of the mean number of rows.
 const THIN: f32 = 0.25;
@@ -19,6 +22,8 @@ const NEARER_THAN_NEAREST: f32 = 0.35;
 const NEIGHBOURS: usize = 12;
 /// That compares them with every row, so it is done for this many centroids at most.
 const MOST_LOOKED_FOR: usize = 512;
+/// If few are then left, further rounds add the rows that are nearest to what is not yet accounted for.
+const ROUNDS: usize = 3;
 
 impl Codebook {
     /// Whether the version that trained it may have made a centroid of one row.
@@ -52,13 +57,30 @@ impl Codebook {
 
         // Rows may be filed elsewhere than in the cell that they trained.
         let planes = Vec::from_iter(rows.map(|(segment, row)| segment.coarse_row(row)));
-        let nearest = nearest_rows(&Vec::from_iter(left.iter().map(|(centroid, _)| *centroid)), &planes);
         // Enough rows would span any centroid.
         let most = NEIGHBOURS.min(self.dims() / 4);
-        left.iter().zip(nearest).any(|((centroid, own), nearest)| {
-            let neighbours = own.iter().take(most).chain(nearest.iter().take(most));
-            !is_in_span(centroid, neighbours.map(|&(_, plane)| plane))
-        })
+        let mut spans = Vec::from_iter(left.iter().map(|(centroid, _)| Span::new(centroid)));
+        let mut count = most;
+        for round in 0..ROUNDS {
+            let aims =
+                Vec::from_iter(spans.iter().flat_map(|span| narrowed(&span.outside).0.map(|it| it as u8)));
+            for (span, nearest) in spans.iter_mut().zip(nearest_rows(&aims, row_width(self.dims()), &planes))
+            {
+                span.add(&nearest[..count.min(nearest.len())]);
+            }
+            if round == 0 {
+                spans
+                    .iter_mut()
+                    .zip(&left)
+                    .for_each(|(span, (_, own))| span.add(&own[..most.min(own.len())]));
+            }
+            spans.retain(|span| !span.has_centroid());
+            count = most / 4;
+            if spans.is_empty() || spans.len() > BLOCK_CELLS {
+                break;
+            }
+        }
+        !spans.is_empty()
     }
 
     fn doubted_cells(&self) -> Range<u16> {
@@ -110,11 +132,11 @@ fn is_mean_of(centroid: &[u8], members: &[Neighbour<'_>], thin: f32) -> bool {
     })
 }
 
-/// For each centroid, its nearest rows in order.
-fn nearest_rows<'a>(centroids: &[&[u8]], planes: &[&'a [u8]]) -> Vec<Vec<Neighbour<'a>>> {
-    let (mut rows, width) = (centroids.concat(), centroids[0].len());
-    rows.resize(centroids.len().next_multiple_of(BLOCK_CELLS) * width, 0);
-    let mut nearest = vec![Vec::<Neighbour<'a>>::new(); centroids.len()];
+/// For each int8 direction, its nearest rows in order.
+fn nearest_rows<'a>(aims: &[u8], width: usize, planes: &[&'a [u8]]) -> Vec<Vec<Neighbour<'a>>> {
+    let mut rows = aims.to_vec();
+    rows.resize(aims.len().next_multiple_of(BLOCK_CELLS * width), 0);
+    let mut nearest = vec![Vec::<Neighbour<'a>>::new(); aims.len() / width];
     Centroids::new(&rows, width).for_each_scores(planes, |row, scores| {
         let length = Centroids::length(planes[row]).max(1.0);
         for (own, fit) in nearest.iter_mut().zip(scores.iter().map(|score| score / length)) {
@@ -130,22 +152,40 @@ fn nearest_rows<'a>(centroids: &[&[u8]], planes: &[&'a [u8]]) -> Vec<Vec<Neighbo
     nearest
 }
 
-/// Whether a centroid is a weighted sum of these rows, but for rounding.
-fn is_in_span<'a>(centroid: &[u8], planes: impl Iterator<Item = &'a [u8]>) -> bool {
-    let rest = |plane, axes: &[Vec<f32>]| {
-        let mut rest = Vec::from_iter(Centroids::direction(plane));
-        for axis in axes {
-            let along = dot(&rest, axis);
-            rest.iter_mut().zip(axis).for_each(|(value, axis)| *value -= along * axis);
+/// The weighted sums of some rows, and the part of a centroid that lies outside them.
+struct Span {
+    axes: Vec<Vec<f32>>,
+    outside: Vec<f32>,
+    rounding: f32,
+}
+
+impl Span {
+    fn new(centroid: &[u8]) -> Self {
+        Self {
+            axes: Vec::new(),
+            outside: Centroids::direction(centroid).collect(),
+            rounding: rounding(centroid),
         }
-        rest
-    };
-    let mut axes = Vec::new();
-    for plane in planes {
-        let own = rest(plane, &axes);
-        let length = dot(&own, &own).sqrt();
-        axes.extend((length > 1e-3).then(|| Vec::from_iter(own.iter().map(|value| value / length))));
     }
-    let outside = rest(centroid, &axes);
-    dot(&outside, &outside) / 2.0 <= rounding(centroid)
+
+    fn add(&mut self, rows: &[Neighbour<'_>]) {
+        let take_out = |rest: &mut [f32], axis: &[f32]| {
+            let along = dot(rest, axis);
+            rest.iter_mut().zip(axis).for_each(|(value, axis)| *value -= along * axis);
+        };
+        for (_, plane) in rows {
+            let mut own = Vec::from_iter(Centroids::direction(plane));
+            self.axes.iter().for_each(|axis| take_out(&mut own, axis));
+            let length = dot(&own, &own).sqrt();
+            if length > 1e-3 {
+                own.iter_mut().for_each(|value| *value /= length);
+                take_out(&mut self.outside, &own);
+                self.axes.push(own);
+            }
+        }
+    }
+
+    fn has_centroid(&self) -> bool {
+        dot(&self.outside, &self.outside) / 2.0 <= self.rounding
+    }
 }

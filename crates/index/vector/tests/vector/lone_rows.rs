@@ -51,11 +51,13 @@ fn filed(vectors: &[f32], codebook: &Bytes) -> Partition {
 #[test]
 fn a_centroid_is_doubted_only_if_it_copies_a_row_that_is_gone() {
     let random = &mut StdRng::seed_from_u64(1);
-    let clusters = Vec::from_iter((2..CELLS).map(|_| Topics::new(random, DIMS, 1).vectors(random, 40, 0.5)));
+    let clusters = Vec::from_iter((3..CELLS).map(|_| Topics::new(random, DIMS, 1).vectors(random, 40, 0.5)));
     let [odd, lone] = [(); 2].map(|()| noise(random, DIMS, 1.0));
     // Two of the rows that made this centroid are filed with their cluster.
     let mixed = mean(&[&odd, &clusters[0][..2 * DIMS]].concat());
-    let centroids = [mixed, mean(&lone)].into_iter().chain(clusters.iter().map(|rows| mean(rows)));
+    // So are those of this one, and the last is not among its nearest.
+    let deserted = mean(&[&clusters[1][..3 * DIMS], &clusters[2][..DIMS]].concat());
+    let centroids = [mixed, mean(&lone), deserted].into_iter().chain(clusters.iter().map(|rows| mean(rows)));
     let centroids = Vec::from_iter(centroids.flatten());
     // Each cluster has lost a row since.
     let rest = [odd, Vec::from_iter(clusters.iter().flat_map(|rows| &rows[..39 * DIMS]).copied())].concat();
