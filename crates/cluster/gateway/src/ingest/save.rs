@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{CommitStamp, Index, PerIndex};
+use tidemark_core::{CommitStamp, Commits, Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_log::{LogClient, Screen, Submission};
 use tidemark_wire::map::{ClusterMap, NodeState};
@@ -25,6 +26,7 @@ pub struct Ingest {
     pub(super) log: LogClient,
     pub(super) views: Arc<Views>,
     pub pulse: Arc<Pulse>,
+    pub(super) acknowledged: Mutex<Commits>,
     queues: PerIndex<Queues>,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
@@ -40,7 +42,7 @@ impl Ingest {
     ) -> Self {
         let pulse = Pulse::start(&env);
         let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, &pulse, metrics, index));
-        Self { env, log, views, pulse, queues, map, started: Instant::now() }
+        Self { env, log, views, pulse, acknowledged: Mutex::default(), queues, map, started: Instant::now() }
     }
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {

@@ -39,7 +39,7 @@ impl Gateway {
 
     /// To be called when a write's head has come.
     pub(crate) fn begin_upload(&self, index: Index) -> Upload {
-        Upload::begin(self.services().map_or(Commit::ZERO, |it| it.views.barriers.saved()[index]))
+        self.services().map_or_else(|_| Upload::begin(Commit::ZERO), |it| it.ingest.begin_upload(index))
     }
 
     /// As [`Gateway::write_json`], for a body that has just come in whole.
@@ -95,7 +95,7 @@ impl Gateway {
         let at_risk_since = can_undo(&submission).then_some(arrived);
         let save = async {
             if let Some(held_up) = held_up.filter(|_| can_undo(&submission)) {
-                held_up.check(views, index, &submission.puts).await?;
+                held_up.check(ingest, index, session[index], &submission.puts).await?;
             }
             if index == Index::Keyword && !submission.puts.is_empty() {
                 ingest.save_screened(submission, deletes).await
@@ -105,6 +105,7 @@ impl Gateway {
         };
         let stamp = ingest.pulse.unless_paused(at_risk_since, save).await?;
         let stamp = stamp.map_err(|error| landing::with_session_advice(landing, error))?;
+        ingest.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, counts);
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.

@@ -12,6 +12,7 @@ use axum::{
 use serde_json::{Value, json};
 use tidemark_client::{Client, ClientOptions, Error};
 use tidemark_core::Index;
+use tidemark_wire::map::Role;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -131,8 +132,28 @@ async fn land_within_needs_a_session() {
     refusal.assert(400, "invalid_request", "needs `session`");
 }
 
-/// Sends the head of a batch, runs `meanwhile` once the gateway has read it, and then sends the body.
+#[tokio::test]
+async fn a_malformed_bound_is_refused() {
+    let cluster = Cluster::start().await;
+    let session = cluster.write("dense", json!([])).await["session"].take();
+    for (session, bound) in [(session.as_str().unwrap(), "-1"), ("soon", "100")] {
+        let body = json!({"session": session, "land_within": bound.parse::<i64>().unwrap()});
+        assert_eq!(cluster.post("/v1/erasures", body).await.unwrap_err().status, 400);
+        let path = format!("/v1/indexes/dense/writers/w?session={session}&land_within={bound}");
+        assert_eq!(cluster.delete(&path).await.unwrap_err().status, 400);
+    }
+}
+
 async fn held_up(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> String {
+    let meanwhile = async {
+        meanwhile.await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    };
+    body_after(gateway, ops, meanwhile).await
+}
+
+/// Sends the head of a batch, runs `meanwhile` once the gateway has read it, and then sends the body.
+async fn body_after(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> String {
     let body = json!({"ops": ops}).to_string();
     let head = format!(
         "POST /v1/indexes/keyword/write HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
@@ -143,7 +164,6 @@ async fn held_up(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> Stri
     stream.write_all(head.as_bytes()).await.unwrap();
     stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
     meanwhile.await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
     stream.write_all(body.as_bytes()).await.unwrap();
     let mut answer = String::new();
     stream.read_to_string(&mut answer).await.unwrap();
@@ -165,4 +185,35 @@ async fn a_batch_whose_body_was_held_up_replaces_only_what_came_before_it() {
 
     let answer = held_up(&cluster, &put("a", "draft"), cluster.write("keyword", put("b", "other"))).await;
     assert_eq!(text().await, "draft", "{answer}");
+}
+
+#[tokio::test]
+async fn a_held_up_batch_is_judged_without_waiting_for_a_lagging_index() {
+    let delay = |node: &mut tidemark_local::Node| {
+        let is_shard = node.plan.role == Role::Shard;
+        node.arguments.extend(is_shard.then(|| "--apply-delay=keyword=6s".into()));
+    };
+    let cluster = Cluster::start_with(SETTINGS, delay).await;
+    let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
+    let correct = async {
+        cluster.write("keyword", put("a", "draft")).await;
+        cluster.write("keyword", put("a", "corrected")).await;
+    };
+    let answer = body_after(&cluster, &put("a", "draft"), correct).await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+
+    let answer = held_up(&cluster, &put("b", "draft"), cluster.write("keyword", put("c", "other"))).await;
+    assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_slow_body_may_correct_a_put_that_was_acknowledged_just_before_its_head() {
+    let cluster = Cluster::start().await;
+    let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
+    for _ in 0..10 {
+        cluster.write("keyword", put("draft")).await;
+        let pause = async { tokio::time::sleep(Duration::from_millis(40)).await };
+        let answer = body_after(&cluster, &put("corrected"), pause).await;
+        assert!(!answer.contains("same revision"), "{answer}");
+    }
 }
