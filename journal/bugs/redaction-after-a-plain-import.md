@@ -21,13 +21,19 @@ higher one, unless those vectors came with a redaction, since they may have been
 
 ## Test
 `imports::a_redaction_is_refused_at_a_revision_that_a_plain_import_has_corrected` and
-`a_redaction_is_refused_at_a_revision_whose_vectors_it_would_leave`.
+`a_redaction_is_refused_at_a_revision_whose_vectors_it_would_leave`. For the faults below,
+`a_redaction_needs_to_write_only_to_the_indexes_that_it_has_content_for` and `a_redaction_seals_the_text_before_it_waits_for_a_lagging_vector_index`.
 
 ## Cost
 A redaction that is repeated from another machine, or after a plain import, needs a higher revision. Each id is read in all three
-indexes.
+indexes, and the input is read once more. If the input brings vectors too, only the first eight batches' texts go ahead of a lagging index.
 
 ## What failed
+The first check of the vector indexes took a session from an empty write for each 2,000 filings. An independent test showed that
+this needed the roles to write vectors, and waited out a lag each time with nothing sealed. Now one status gives the commits. Under
+lag the check runs beside the writing of the texts, and only vectors wait for it. The cache notes apart that a text left no vectors,
+or the repeat of a redaction that had failed in that check would pass.
+
 Asking only whether the lower revisions are sealed was considered. It passes when a revision that was itself a redaction is
 corrected in place. The cluster keeps no list of the texts that one revision has had, so it can't answer alone. For the same
 reason a repeat does not notice another writer that replaced the redacted text at its revision and then put it back.

@@ -8,7 +8,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_api::{HeldDocument, Op, ReadRequest, Session, WriteRequest, WriteResponse};
+use tidemark_api::{
+    ApiError, ErrorCode, HeldDocument, Op, ReadRequest, Session, Status, WriteRequest, WriteResponse,
+};
 use tidemark_core::{Commit, Index, PerIndex};
 use tokio::time::Instant;
 
@@ -93,11 +95,61 @@ impl Loader {
 
     /// What the index holds of each id, with all that it had saved when this was called.
     pub async fn read(&self, index: Index, ids: &[String]) -> Result<Vec<HeldDocument>, Error> {
-        let (mut held, mut step, mut pauses) = (Vec::new(), IDS_A_READ, None);
-        let session = if ids.is_empty() { None } else { Some(self.next_commit(index).await?) };
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let session = match self.next_commit(index).await {
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) => saved_in(&self.status().await?),
+            session => session?,
+        };
+        self.read_with(index, ids, session, None).await
+    }
+
+    /// What the index held of each id at the time of `status`, or later if that commit has expired.
+    pub async fn read_as_of(
+        &self,
+        index: Index,
+        ids: &[String],
+        status: &Status,
+    ) -> Result<Vec<HeldDocument>, Error> {
+        let session = saved_in(status);
+        match self.read_with(index, ids, session, Some(session.0[index])).await {
+            Err(error) if error.status() == Some(410) => self.read_with(index, ids, session, None).await,
+            held => held,
+        }
+    }
+
+    /// A status that every index's leader has answered for, so that it has their newest commits. Any key may ask.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let mut pauses = Pauses::until(Instant::now() + self.patience);
+        loop {
+            let error = match self.client.status().await {
+                Ok(status) if status.indexes.values().all(|index| index.log.is_some()) => return Ok(status),
+                Ok(_) => {
+                    let error =
+                        ApiError::new(ErrorCode::Unavailable, "an index has no leader; see /v1/status");
+                    Error::Refused { status: 503, error, retry_after: None }
+                }
+                Err(error) if error.is_transient() => error,
+                Err(error) => return Err(error),
+            };
+            if !pauses.wait(&error).await {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn read_with(
+        &self,
+        index: Index,
+        ids: &[String],
+        session: Session,
+        at: Option<Commit>,
+    ) -> Result<Vec<HeldDocument>, Error> {
+        let (mut held, mut step, mut pauses, session) = (Vec::new(), IDS_A_READ, None, Some(session));
         while held.len() < ids.len() {
             let ids = ids[held.len()..].iter().take(step).cloned().collect();
-            match self.client.read(index, &ReadRequest { ids, session, ..ReadRequest::default() }).await {
+            match self.client.read(index, &ReadRequest { ids, session, at, ..ReadRequest::default() }).await {
                 Ok(response) => {
                     held.extend(response.documents);
                     pauses = None;
@@ -216,6 +268,10 @@ impl Learned {
                 Some((in_time as usize).max(FIRST_SLOW_BYTES / 2)).filter(|&it| it < FAST_BYTES);
         }
     }
+}
+
+fn saved_in(status: &Status) -> Session {
+    Session(status.indexes.map(|index| index.saved_commit))
 }
 
 /// The first ops, up to about `most_bytes` of JSON but at least those of one id. Also their size.

@@ -12,12 +12,12 @@ use std::{collections::HashSet, fs, path::Path};
 use serde_json::json;
 use tidemark_client::{
     Loader,
-    api::{ErrorCode, Fields, HeldDocument, Op, OpKind},
+    api::{ErrorCode, Fields, HeldDocument, Op, OpKind, Status},
 };
 use tidemark_core::{Index, PerIndex, Revision};
 
 use crate::{
-    Error, Filing, Input,
+    BadInput, Error, Filing, Input,
     blanks::{held_values, is_blank},
     error::excerpt,
     memory::{Digest, Memory, digest},
@@ -30,6 +30,8 @@ const ORIGINS: &str = "origins";
 /// Each redacted content that passed the check, since the last import into its index without `--redact`.
 const REDACTIONS: PerIndex<&str> =
     PerIndex { keyword: "redactions", dense: "dense-redactions", token: "token-redactions" };
+/// Each of those texts that was found to leave no vectors. Under lag that is known only after the text is saved.
+const CLEARED: &str = "cleared-redactions";
 /// How far a stored vector may be from the one that was sent, as a share of its length, since the index rounds it.
 const ROUNDING: f64 = 0.02;
 
@@ -102,6 +104,9 @@ pub fn can_conflict(input: &Input, filing: &Filing) -> bool {
 /// A plain import may put other content at the revision of a redaction, whose repeat would then not remove it.
 pub fn forget_redactions(history: &Path, index: Index) {
     let _ = fs::remove_file(history.join(REDACTIONS[index]));
+    if index == Index::Keyword {
+        let _ = fs::remove_file(history.join(CLEARED));
+    }
 }
 
 /// What the comparison found.
@@ -114,57 +119,108 @@ pub struct Compared {
 }
 
 impl Compared {
-    /// The first id that somebody else has written since. An import may take hours, so each batch asks.
-    pub fn changed<'a>(&self, held: &'a [HeldDocument]) -> Option<&'a str> {
+    /// The ids that somebody else has written since. An import may take hours, so each batch asks.
+    pub fn changed(&self, held: &[HeldDocument]) -> Vec<String> {
         let is_new = |held: &&HeldDocument| version_held(held).is_some_and(|it| !self.expected.contains(&it));
-        held.iter().find(is_new).map(|held| held.id.as_str())
+        held.iter().filter(is_new).map(|held| held.id.clone()).collect()
     }
+}
+
+/// The filings that have vectors which their redaction would leave.
+#[derive(Default)]
+pub struct Uncovered {
+    pub ids: HashSet<String>,
+    /// For the first few.
+    pub faults: Vec<BadInput>,
 }
 
 pub struct Conflicts<'a> {
     input: &'a Input,
     origins: Memory,
     redactions: PerIndex<Memory>,
+    cleared: Memory,
+    /// The texts whose redaction the cluster holds already, and which left no vectors then.
+    repeats: HashSet<Digest>,
 }
 
 impl<'a> Conflicts<'a> {
     pub fn new(input: &'a Input, history: Option<&Path>) -> Self {
         let open = |name| Memory::open(history.map(|history| history.join(name)));
-        Self { input, origins: open(ORIGINS), redactions: PerIndex::from_fn(|index| open(REDACTIONS[index])) }
+        let redactions = PerIndex::from_fn(|index| open(REDACTIONS[index]));
+        Self { input, origins: open(ORIGINS), redactions, cleared: open(CLEARED), repeats: HashSet::new() }
     }
 
-    pub async fn check(mut self, loader: &Loader) -> Result<Compared, Error> {
+    pub async fn check_texts(&mut self, loader: &Loader) -> Result<Compared, Error> {
         let (mut compared, mut faults) = (Compared::default(), Vec::new());
         let mut groups = self.input.groups(|input, filing| input.redact || filing.is_whole_file);
         while let Some(group) = groups.recv().await {
             let group = group.map_err(|bad| Error::Rejected(vec![bad]))?;
-            for (filing, all) in group.iter().zip(self.read(loader, &group).await?) {
-                let held = &all.keyword;
-                faults.extend(self.fault(filing, &all).map(|cause| filing.place.bad(cause)));
+            for (filing, held) in group.iter().zip(&self.read_texts(loader, &group).await?) {
+                faults.extend(self.fault(filing, held).map(|cause| filing.place.bad(cause)));
                 let is_replaced = held.revision < Some(filing.revision);
                 compared.strangers += u64::from(is_replaced && self.is_stranger(filing, held));
                 compared.expected.extend(version_held(held).into_iter().chain(version_of(filing)));
-                self.remember(filing);
+                self.remember(filing, held);
             }
             if faults.len() >= MAX_FAULTS {
                 break;
             }
         }
         faults.truncate(MAX_FAULTS);
-        if !faults.is_empty() {
-            return Err(Error::Rejected(faults));
-        }
-        self.origins.save();
-        self.redactions.values().for_each(Memory::save);
-        Ok(compared)
+        if faults.is_empty() { Ok(compared) } else { Err(Error::Rejected(faults)) }
     }
 
-    fn remember(&mut self, filing: &Filing) {
+    /// To be called before the first text is written.
+    pub fn save_texts(&self) {
+        self.origins.save();
+        self.redactions.keyword.save();
+    }
+
+    /// Compares a redaction with the vectors that were saved at the time of `status`. `unread` makes the error of a read.
+    pub async fn check_vectors(
+        &mut self,
+        loader: &Loader,
+        status: &Status,
+        unread: fn(Box<tidemark_client::Error>) -> Error,
+    ) -> Result<Uncovered, Error> {
+        let (mut uncovered, mut groups) = (Uncovered::default(), self.input.groups(|_, _| true));
+        while let Some(group) = groups.recv().await {
+            let group = group?;
+            let ids: Vec<_> = group.iter().map(|filing| filing.id.clone()).collect();
+            let read = |index| loader.read_as_of(index, &ids, status);
+            let (dense, token) = tokio::try_join!(read(Index::Dense), read(Index::Token))
+                .map_err(|error| unread(error.into()))?;
+            for (filing, (dense, token)) in group.iter().zip(dense.iter().zip(&token)) {
+                let fault = self.redaction_fault(filing, Index::Dense, dense);
+                if let Some(cause) = fault.or_else(|| self.redaction_fault(filing, Index::Token, token)) {
+                    uncovered.ids.insert(filing.id.clone());
+                    uncovered.faults.push(filing.place.bad(cause));
+                    uncovered.faults.truncate(MAX_FAULTS);
+                    continue;
+                }
+                version_of(filing).into_iter().for_each(|text| self.cleared.add(text));
+                for index in [Index::Dense, Index::Token] {
+                    content_of(filing, index).into_iter().for_each(|it| self.redactions[index].add(it));
+                }
+            }
+        }
+        Ok(uncovered)
+    }
+
+    /// To be called before the first vector is written.
+    pub fn save_vectors(&self) {
+        [&self.cleared, &self.redactions.dense, &self.redactions.token].into_iter().for_each(Memory::save);
+    }
+
+    fn remember(&mut self, filing: &Filing, held: &HeldDocument) {
         if let Some(text) = filing.text.as_ref().filter(|_| filing.is_whole_file) {
             self.origins.add(origin(&filing.place.file, text));
         }
-        for index in Index::ALL.into_iter().filter(|_| self.input.redact) {
-            content_of(filing, index).into_iter().for_each(|content| self.redactions[index].add(content));
+        if let Some(text) = version_of(filing).filter(|_| self.input.redact) {
+            if self.cleared.knows(&text) && self.is_repeat(filing, Index::Keyword, held) {
+                self.repeats.insert(text);
+            }
+            self.redactions.keyword.add(text);
         }
     }
 
@@ -177,9 +233,10 @@ impl<'a> Conflicts<'a> {
             && held.text.as_ref().is_some_and(is_from_elsewhere)
     }
 
-    fn fault(&self, filing: &Filing, all: &PerIndex<HeldDocument>) -> Option<String> {
-        let held = &all.keyword;
-        if let Some(fault) = self.input.redact.then(|| self.redaction_fault(filing, all)).flatten() {
+    fn fault(&self, filing: &Filing, held: &HeldDocument) -> Option<String> {
+        if let Some(fault) =
+            self.input.redact.then(|| self.redaction_fault(filing, Index::Keyword, held)).flatten()
+        {
             return Some(fault);
         }
         // A redaction can't be undone, so there a warning afterwards would come too late.
@@ -194,9 +251,9 @@ impl<'a> Conflicts<'a> {
     }
 
     /// Why the redaction would leave something that it is meant to remove.
-    fn redaction_fault(&self, filing: &Filing, all: &PerIndex<HeldDocument>) -> Option<String> {
-        let (held, id, below) = (&all.keyword, excerpt(&filing.id), Revision(filing.revision.0 - 1));
-        if held.revision.is_none() && held.deleted_revision.is_none() {
+    fn redaction_fault(&self, filing: &Filing, index: Index, held: &HeldDocument) -> Option<String> {
+        let (id, below) = (excerpt(&filing.id), Revision(filing.revision.0 - 1));
+        if index == Index::Keyword && held.revision.is_none() && held.deleted_revision.is_none() {
             let advice = match filing.is_whole_file {
                 true => {
                     "An id is the file's path below the folder that is named, so name the same folder as at first, or give --id-prefix"
@@ -208,62 +265,58 @@ impl<'a> Conflicts<'a> {
                  to arrive, first run `tidemark seal ID --through {below}`"
             ));
         }
-        Index::ALL.into_iter().find_map(|index| {
-            let (revision, content) = (self.uncovered(filing, index, all)?, if index == Index::Keyword { "text" } else { "vectors" });
-            let other_way = match filing.has_content_for(index) {
-                true => String::new(),
-                false => format!(
-                    ". If they were made from the redacted text, run `tidemark seal ID --through {below}` and import without --redact"
-                ),
-            };
-            Some(format!(
-                "the {index} index holds {id} at revision {revision}, and a redaction at revision {} would not remove any \
-                 {content} that this revision has had; give it revision {}{other_way}",
-                filing.revision,
-                revision.0 + 1
-            ))
-        })
+        let revision = self.uncovered(filing, index, held)?;
+        let content = if index == Index::Keyword { "text" } else { "vectors" };
+        let other_way = match filing.has_content_for(index) {
+            true => String::new(),
+            false => format!(
+                ". If they were made from the redacted text, run `tidemark seal ID --through {below}` and import without --redact"
+            ),
+        };
+        Some(format!(
+            "the {index} index holds {id} at revision {revision}, and a redaction at revision {} would not remove any \
+             {content} that this revision has had; give it revision {}{other_way}",
+            filing.revision,
+            revision.0 + 1
+        ))
     }
 
     /// The revision that the index shows, if the redaction would leave content of it that should go.
-    fn uncovered(&self, filing: &Filing, index: Index, all: &PerIndex<HeldDocument>) -> Option<Revision> {
-        let (held, values) = (&all[index], held_values(&all[index]));
+    fn uncovered(&self, filing: &Filing, index: Index, held: &HeldDocument) -> Option<Revision> {
+        let values = held_values(held);
         // Without content, what is held is sealed already.
         let revision =
             held.revision.filter(|&it| it >= filing.revision && (held.text.is_some() || values.is_some()))?;
-        let follows_a_seal = |index| {
-            let held: &HeldDocument = &all[index];
-            held.revision == Some(filing.revision)
-                && held.deleted_revision >= Some(Revision(filing.revision.0 - 1))
-        };
-        let is_repeat = |index| {
-            follows_a_seal(index)
-                && holds_same(filing, index, &all[index])
-                && content_of(filing, index).is_some_and(|it| self.redactions[index].knows(&it))
-        };
         let is_harmless = if filing.has_content_for(index) {
             // The redaction of a text leaves zeros until its vectors come.
-            is_repeat(index) || (follows_a_seal(index) && values.is_some_and(|values| is_blank(&values)))
+            self.is_repeat(filing, index, held)
+                || (follows_a_seal(filing, held) && values.is_some_and(|values| is_blank(&values)))
         } else {
             // Vectors may tell of the old text, unless they came with a redaction or after this one.
-            filing.text.is_none() || follows_a_seal(index) || is_repeat(Index::Keyword)
+            follows_a_seal(filing, held) || version_of(filing).is_none_or(|text| self.repeats.contains(&text))
         };
         (!is_harmless).then_some(revision)
     }
 
-    /// Only a redaction needs the vector indexes.
-    async fn read(&self, loader: &Loader, filings: &[Filing]) -> Result<Vec<PerIndex<HeldDocument>>, Error> {
+    fn is_repeat(&self, filing: &Filing, index: Index, held: &HeldDocument) -> bool {
+        follows_a_seal(filing, held)
+            && holds_same(filing, index, held)
+            && content_of(filing, index).is_some_and(|it| self.redactions[index].knows(&it))
+    }
+
+    async fn read_texts(&self, loader: &Loader, filings: &[Filing]) -> Result<Vec<HeldDocument>, Error> {
         let ids: Vec<_> = filings.iter().map(|filing| filing.id.clone()).collect();
-        let mut all = vec![PerIndex::<HeldDocument>::default(); ids.len()];
         // It has been said that whatever is there may go.
         let may_go_unread = self.input.replace && !self.input.redact;
-        for index in Index::ALL.into_iter().filter(|&index| self.input.redact || index == Index::Keyword) {
-            match loader.read(index, &ids).await {
-                Ok(held) => all.iter_mut().zip(held).for_each(|(all, held)| all[index] = held),
-                Err(error) if error.code() == Some(ErrorCode::Forbidden) && may_go_unread => {}
-                Err(error) => return Err(Error::Uncompared(error.into())),
+        match loader.read(Index::Keyword, &ids).await {
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) && may_go_unread => {
+                Ok(vec![HeldDocument::default(); ids.len()])
             }
+            held => held.map_err(|error| Error::Uncompared(error.into())),
         }
-        Ok(all)
     }
+}
+
+fn follows_a_seal(filing: &Filing, held: &HeldDocument) -> bool {
+    held.revision == Some(filing.revision) && held.deleted_revision >= Some(Revision(filing.revision.0 - 1))
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::{HashSet, VecDeque},
     mem,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -13,17 +13,17 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
     Client, Loaded, Loader,
-    api::{MadeBy, Op, OpKind, Session, Wait, WriteRequest},
+    api::{ErrorCode, MadeBy, Op, OpKind, Session, Wait, WriteRequest},
 };
 use tidemark_core::{DocKey, Index, PerIndex};
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
     Encode, Error, Input, Place, Survey,
     batch::{Batch, Batcher},
     blanks,
     bookmark::Bookmark,
-    conflicts::{Compared, Conflicts, forget_redactions, replacing_nothing},
+    conflicts::{Compared, Conflicts, Uncovered, forget_redactions, replacing_nothing},
     error::excerpt,
     resume,
     unfinished::Mark,
@@ -31,6 +31,8 @@ use crate::{
 
 /// Each waits some tens of milliseconds for its commit to become readable. This also bounds the memory.
 const BATCHES_IN_FLIGHT: usize = 8;
+/// A redaction waits for no more lag than this in a vector index before it seals its texts.
+const SHORT_LAG_MS: u64 = 1000;
 
 pub struct Import {
     pub client: Client,
@@ -88,13 +90,61 @@ impl Import {
         let abandoned = marks.as_deref().map(Mark::abandoned).unwrap_or_default();
         if !abandoned.is_empty() {
             let widened = abandoned.iter().filter_map(Mark::land_within).max();
-            try_join_all(Index::ALL.map(|index| loader.outwait_earlier_loads(index, widened))).await?;
+            let outwait = async |index| match loader.outwait_earlier_loads(index, widened).await {
+                // This import can then put nothing there for a late request to undo.
+                Err(error) if error.code() == Some(ErrorCode::Forbidden) => Ok(()),
+                outcome => outcome,
+            };
+            try_join_all(Index::ALL.map(outwait)).await?;
             abandoned.iter().for_each(Mark::remove);
         }
-        let mut compared = Compared::default();
-        if self.input.redact || self.survey.whole_files > 0 {
-            compared = Conflicts::new(&self.input, history.as_deref()).check(&loader).await?;
+        let (history, marks) = (history.as_deref(), marks.as_deref());
+        if !self.input.redact && self.survey.whole_files == 0 {
+            let uncovered = SetOnce::new_with(Some(HashSet::new()));
+            return self.deliver(loader, history, marks, &Compared::default(), &uncovered).await;
         }
+        let mut conflicts = Conflicts::new(&self.input, history);
+        let compared = conflicts.check_texts(&loader).await?;
+        // Under lag the vectors are checked while the texts are written, and only the vectors wait for that.
+        let mut lagging = None;
+        if self.input.redact {
+            let status = loader.status().await.map_err(|error| Error::Uncompared(error.into()))?;
+            if status.indexes.dense.lag_ms.max(status.indexes.token.lag_ms) > SHORT_LAG_MS {
+                lagging = Some(status);
+            } else {
+                let faults = conflicts.check_vectors(&loader, &status, Error::Uncompared).await?.faults;
+                if !faults.is_empty() {
+                    return Err(Error::Rejected(faults));
+                }
+                conflicts.save_vectors();
+            }
+        }
+        conflicts.save_texts();
+        let uncovered = SetOnce::new();
+        let check = async {
+            let mut found = Uncovered::default();
+            if let Some(status) = &lagging {
+                let loader = Loader::new(self.client.clone(), self.patience);
+                found = conflicts.check_vectors(&loader, status, Error::VectorsUnchecked).await?;
+                conflicts.save_vectors();
+            }
+            let _ = uncovered.set(found.ids);
+            Ok(found.faults)
+        };
+        let (faults, outcome) =
+            tokio::try_join!(check, self.deliver(loader, history, marks, &compared, &uncovered))?;
+        if faults.is_empty() { Ok(outcome) } else { Err(Error::VectorsLeft(faults)) }
+    }
+
+    /// No vectors are written until `uncovered` is known, and then none for its ids.
+    async fn deliver(
+        &self,
+        loader: Loader,
+        history: Option<&Path>,
+        marks: Option<&Path>,
+        compared: &Compared,
+        uncovered: &SetOnce<HashSet<String>>,
+    ) -> Result<Outcome, Error> {
         let bookmark = Bookmark::new(
             self.bookmarks.as_deref(),
             &self.cluster,
@@ -106,13 +156,13 @@ impl Import {
         let resumed = resume::find(&loader, &self.input, bookmarked, self.encode.is_some()).await?;
         let resumed_after = resumed.after;
 
-        if let Some(history) = history.as_deref().filter(|_| !self.input.redact) {
+        if let Some(history) = history.filter(|_| !self.input.redact) {
             let is_fed = |&index: &Index| {
                 self.survey.content[index] > 0 || (self.encode.is_some() && self.survey.encodable > 0)
             };
             Index::ALL.into_iter().filter(is_fed).for_each(|index| forget_redactions(history, index));
         }
-        let mark = Arc::new(marks.as_deref().and_then(Mark::place));
+        let mark = Arc::new(marks.and_then(Mark::place));
         let noted = mark.clone();
         let note = move |commits| noted.iter().for_each(|mark| mark.note_land_within(commits));
         let loader = Arc::new(loader.on_widening(note));
@@ -145,11 +195,15 @@ impl Import {
             };
             if let Some(mut batch) = next.take_if(may_go) {
                 keys_in_flight.push_back(mem::take(&mut batch.keys));
-                in_flight.push_back(self.save(&loader, &compared, batch));
+                in_flight.push_back(self.save(&loader, compared, uncovered, batch));
             }
             tokio::select! {
                 batch = batches.recv(), if has_more && next.is_none() => (has_more, next) = (batch.is_some(), batch),
                 Some(saved) = in_flight.next() => {
+                    if matches!(saved, Err(Error::Overtaken { .. })) {
+                        // The texts of these may be saved already, and must get their vectors.
+                        while in_flight.next().await.is_some() {}
+                    }
                     let saved = saved?;
                     keys_in_flight.pop_front();
                     outcome.add(&saved);
@@ -171,35 +225,45 @@ impl Import {
         &self,
         loader: &Arc<Loader>,
         compared: &Compared,
+        uncovered: &SetOnce<HashSet<String>>,
         mut batch: Batch,
     ) -> Result<Saved, Error> {
         let [texts, dense, token] = Index::ALL.map(|index| mem::take(&mut batch.ops[index]));
         let from = &batch.from;
         let unread = |index, cause| Error::Unread { index, from: from.clone(), cause: Box::new(cause) };
-        let compare = async || {
-            let held = loader.read(Index::Keyword, &batch.compared).await;
-            let held = held.map_err(|cause| unread(Index::Keyword, cause))?;
-            match compared.changed(&held) {
-                Some(id) => Err(Error::Overtaken { id: excerpt(id), from: from.clone() }),
-                None => Ok(held),
-            }
+        let read = async || {
+            loader.read(Index::Keyword, &batch.compared).await.map_err(|cause| unread(Index::Keyword, cause))
+        };
+        let stop_at = |changed: &[String]| match changed.first() {
+            Some(id) => Err(Error::Overtaken { id: excerpt(id), from: from.clone() }),
+            None => Ok(()),
         };
         let save_texts = async {
-            let yielding = replacing_nothing(compare().await?, &texts);
-            let parts = self.write(loader, Index::Keyword, texts, &yielding, from).await?;
-            compare().await.map(|_| parts)
+            let held = read().await?;
+            stop_at(&compared.changed(&held))?;
+            let yielding = replacing_nothing(held, &texts);
+            self.write(loader, Index::Keyword, texts, &yielding, from).await
         };
-        let save_vectors =
-            try_join_all([(Index::Dense, dense), (Index::Token, token)].map(async |(index, ops)| {
+        let save_vectors = async |lost: &[String]| {
+            let vectors = [(Index::Dense, dense), (Index::Token, token)].into_iter();
+            try_join_all(vectors.filter(|(_, ops)| !ops.is_empty()).map(async |(index, ops)| {
+                let uncovered = uncovered.wait().await;
                 let kept =
                     blanks::drop_needless(loader, index, ops, &batch.blanks[index], self.input.redact).await;
-                let (ops, zeros) = kept.map_err(|cause| unread(index, cause))?;
+                let (mut ops, zeros) = kept.map_err(|cause| unread(index, cause))?;
+                ops.retain(|op| !uncovered.contains(&op.id) && !lost.contains(&op.id));
                 self.write(loader, index, ops, &zeros, from).await
-            }));
+            }))
+            .await
+        };
         let (mut parts, vectors) = if batch.compared.is_empty() {
-            tokio::try_join!(save_texts, save_vectors)?
+            tokio::try_join!(save_texts, save_vectors(&[]))?
         } else {
-            (save_texts.await?, save_vectors.await?)
+            let parts = save_texts.await?;
+            let lost = compared.changed(&read().await?);
+            let vectors = save_vectors(&lost).await?;
+            stop_at(&lost)?;
+            (parts, vectors)
         };
         parts.extend(vectors.into_iter().flatten());
         Ok(Saved { parts, filings: batch.filings, input_bytes: batch.input_bytes })

@@ -74,8 +74,8 @@ pub enum Error {
     )]
     Uncompared(Box<tidemark_client::Error>),
     #[error(
-        "another writer changed {id} after the input was compared with the cluster, so the import stopped at {from}. \
-         What came before is saved. Run the same command again to compare anew"
+        "another writer changed {id} after the input was compared with the cluster, so the import stopped. What came \
+         before {from} is saved, and some later filings may be too. Run the same command again to compare anew"
     )]
     Overtaken { id: String, from: Place },
     #[error(
@@ -83,6 +83,15 @@ pub enum Error {
          --blank-vectors need a key that also has the role search. Run the same command again to resume"
     )]
     Unread { index: Index, from: Place, cause: Box<tidemark_client::Error> },
+    #[error(
+        "the redaction is saved, apart from the vectors of these filings, whose old ones are not sealed:{}",
+        .0.iter().map(|bad| format!("\n  {bad}")).collect::<String>()
+    )]
+    VectorsLeft(Vec<BadInput>),
+    #[error(
+        "the redaction is unfinished, because its filings' vectors could not be checked: {0}. Run the same command again"
+    )]
+    VectorsUnchecked(Box<tidemark_client::Error>),
     #[error(transparent)]
     Cluster(#[from] tidemark_client::Error),
 }

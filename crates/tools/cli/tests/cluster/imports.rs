@@ -15,6 +15,7 @@ use axum::{
 };
 use serde_json::{Value, json};
 use tidemark_client::api::ErrorBody;
+use tidemark_wire::map::Role;
 
 use crate::{
     analyst::{Desk, assert_says},
@@ -291,6 +292,81 @@ async fn a_text_file_does_not_replace_one_that_arrived_after_the_last_look() {
     assert_says(&refusal, &["another writer changed"]);
     assert_eq!(text_of(&cluster, "motion.txt").await, "Doe v. Acme");
     assert_eq!(held_in(&cluster, "dense", "motion.txt").await["revision"], Value::Null);
+}
+
+#[tokio::test]
+async fn an_import_that_loses_a_race_for_one_id_gives_the_other_texts_their_vectors() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    for name in ["motion.txt", "order.txt"] {
+        fs::write(desk.path().join(name), "Smith v. Jones").unwrap();
+    }
+    let put = json!({"op": "put", "id": "motion.txt", "revision": 1, "text": "Doe v. Acme"});
+    let racing = writing_after_read(&cluster, "keyword", 2, put).await;
+    let refusal = desk.run(&racing, "import motion.txt order.txt --blank-vectors").await.unwrap_err();
+    assert_says(&refusal, &["another writer changed"]);
+    for index in ["dense", "token"] {
+        assert_eq!(held_in(&cluster, index, "motion.txt").await["revision"], Value::Null);
+        assert_eq!(held_in(&cluster, index, "order.txt").await["revision"], 1);
+    }
+}
+
+#[tokio::test]
+async fn a_redaction_needs_to_write_only_to_the_indexes_that_it_has_content_for() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let only_to = async |indexes: &'static [&str]| {
+        let is_other = |path: &str| path.ends_with("/write") && !indexes.iter().any(|it| path.contains(it));
+        let client = cluster.client.clone();
+        let app = axum::Router::new().fallback(move |request: Request| async move {
+            let (head, body) = request.into_parts();
+            if is_other(head.uri.path()) {
+                let error = json!({"error": {"code": "forbidden", "message": "the key lacks the role"}});
+                return (StatusCode::FORBIDDEN, Bytes::from(error.to_string()));
+            }
+            let body = to_bytes(body, usize::MAX).await.unwrap();
+            let request = tidemark_client::Request::new(head.method, head.uri.to_string());
+            let answer = client.send(&tidemark_client::Request { body, ..request }).await;
+            answer.map_or((StatusCode::BAD_GATEWAY, Bytes::new()), |body| (StatusCode::OK, body))
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async { axum::serve(listener, app).await });
+        Gateway::new(url)
+    };
+    desk.write("named.jsonl", [json!({"id": "a", "text": "Jane Doe"})]);
+    desk.write("text.jsonl", [json!({"id": "a", "text": "a minor"})]);
+    desk.write("vector.jsonl", [json!({"id": "a", "vector": [0, 1, 0, 0]})]);
+    desk.run(&cluster, "import named.jsonl --blank-vectors").await.unwrap();
+    desk.run(&only_to(&["keyword"]).await, "import text.jsonl --redact --revision 2").await.unwrap();
+    desk.run(&only_to(&["dense"]).await, "import vector.jsonl --redact --revision 2").await.unwrap();
+    assert_eq!(held_in(&cluster, "keyword", "a").await["text"], "a minor");
+    assert_eq!(held_in(&cluster, "dense", "a").await["revision"], 2);
+}
+
+#[tokio::test]
+async fn a_redaction_seals_the_text_before_it_waits_for_a_lagging_vector_index() {
+    let delay = |node: &mut tidemark_local::Node| {
+        let is_shard = node.plan.role == Role::Shard;
+        node.arguments.extend(is_shard.then(|| "--apply-delay=dense=4s".into()));
+    };
+    let (cluster, desk) = (Cluster::start_with(SETTINGS, delay).await, Desk::new());
+    desk.write("named.jsonl", ["a", "b"].map(|id| json!({"id": id, "text": "Jane Doe"})));
+    let redacted = |id| json!({"id": id, "text": "a minor", "vector": [0, 1, 0, 0]});
+    desk.write("redacted.jsonl", ["a", "b"].map(redacted));
+    desk.run(&cluster, "import named.jsonl").await.unwrap();
+    cluster.write("dense", json!([{"op": "put", "id": "a", "revision": 2, "vector": [1, 0, 0, 0]}])).await;
+
+    let refusal = desk.run(&cluster, "import redacted.jsonl --redact --revision 2").await.unwrap_err();
+    assert_says(&refusal, &["dense index holds \"a\"", "give it revision 3"]);
+    for (id, first) in [("a", 1.0), ("b", 0.0)] {
+        assert_eq!(held_in(&cluster, "keyword", id).await["text"], "a minor");
+        let vector = async || {
+            let held = cluster.post("/v1/indexes/dense/read", json!({"ids": [id]})).await.ok()?;
+            held["documents"][0]["vector"][0].as_f64()
+        };
+        assert_eq!(eventually("the vector is readable", vector).await.round(), first);
+    }
+    let again = desk.run(&cluster, "import redacted.jsonl --redact --revision 2").await;
+    assert_says(&again.unwrap_err(), &["give it revision 3"]);
 }
 
 #[tokio::test]
