@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
-use crate::faults::Faults;
+use crate::{faults::Faults, run::RECOVERY_PATIENCE};
 
 const COMMAND_TIME: Duration = Duration::from_secs(10);
 
@@ -26,11 +26,14 @@ impl Faults {
             ensure!(outcome.is_err(), "a recovery from {named:?} was accepted");
             named = self.some_log_nodes(self.draw(1..4) as usize);
         }
+        // It has never voted, so it has no Raft files.
+        let spare = self.cluster.add(Role::Log, false);
+        self.cluster.until_healthy(RECOVERY_PATIENCE).await?;
         self.amid_faults(async {
             for _ in 0..self.draw(2..6) {
                 sleep(self.duration()).await;
-                let (named, settings) =
-                    (self.some_log_nodes(self.pick(&[1, 1, 3])), self.cluster.shape.settings());
+                let named = self.pick(&[vec![spare.clone()], self.some_log_nodes(1), self.some_log_nodes(3)]);
+                let settings = self.cluster.shape.settings();
                 tracing::info!(?named, "a stray init");
                 let outcome =
                     tidemark_map::init(&env, operator, &named, settings, Instant::now() + COMMAND_TIME).await;
