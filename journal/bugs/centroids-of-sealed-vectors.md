@@ -29,7 +29,7 @@ The limits come from a model of 0.1.0's trainer on five shapes of data with 8, 6
 
 ## Test
 
-`no_centroid_is_a_copy_of_a_row_among_blank_ones` in the trainer's k-means, `lone_rows.rs` in the vector tests, and `a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased` in the store's.
+`no_centroid_is_a_copy_of_a_row_among_blank_ones` in the trainer's k-means, `lone_rows.rs` in the vector tests, and `a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased` in the store's. `a_copied_centroid_is_found_in_a_cell_that_other_rows_fill_evenly` shows the miss, and is expected to fail.
 
 ## Cost
 

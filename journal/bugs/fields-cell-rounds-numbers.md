@@ -11,7 +11,6 @@ JSON Lines had a reader that keeps digits, and a cell went to the plain one. Lis
 
 ## Fix
 One reader takes `fields` from a line or a cell, and one function says which numbers keep their spelling, for JSON and Parquet.
-A JSON decimal of over 17 digits is text, as in CSV.
 
 ## Test
 `formats::fields_keep_their_digits_however_a_file_holds_them` and `a_parquet_decimal_that_names_something_keeps_its_zero`.
@@ -21,4 +20,5 @@ A key that is written twice in such a cell is refused. Filings that were rounded
 
 ## What failed
 Making text of every JSON decimal that a double changes would have caught `0.10000000000000001`, which is how some programs write 0.1.
+Doing so only past 17 digits was tried, and undone: a test of the fix showed that SQLite writes 19.99 with 20, so seals of 19.99 missed it.
 A Parquet float in `docket` stays a number: it has no spelling to keep, and as a number it is in doubt for a seal of `1.10`.

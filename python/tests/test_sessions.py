@@ -2,7 +2,7 @@
 
 import pytest
 
-from tidemark import ApiError, Client, Commits, Put
+from tidemark import ApiError, Client, Commits, Delete, Put
 
 
 def test_a_session_from_another_cluster_is_reported_once_and_then_given_up(url):
@@ -13,6 +13,16 @@ def test_a_session_from_another_cluster_is_reported_once_and_then_given_up(url):
         saved = client.write("keyword", [Put("a", 1, text="filing")])
         assert client.session.keyword == saved.commit
         assert client.read("keyword", ["a"])[0].revision == 1
+
+
+@pytest.mark.parametrize("op", [Put("c", 1, text="filing"), Delete("d", 1)])
+def test_a_client_that_only_writes_is_told_too(url, op):
+    with Client(url) as client:
+        client.advance(Commits(10**9, 0, 0))
+        with pytest.raises(ApiError) as refusal:
+            client.write("keyword", [op])
+        assert refusal.value.unknown_session
+        assert client.write("keyword", [op]).commit == client.session.keyword
 
 
 def test_a_mistaken_at_does_not_cost_the_session(url):

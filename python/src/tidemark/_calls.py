@@ -196,10 +196,16 @@ class Calls:
         return self._fail_over(attempt, ANSWER_SECONDS, patience, is_write=True)
 
     def _save(self, url: str, index: Index, ops: list[bytes], options: Json, seconds: float) -> Call[Saved]:
-        body = encode_write(ops, {"models": self._models, **options})
-        saved = Saved.from_json(
-            (yield from self._ask(url, "POST", f"/v1/indexes/{index}/write", body, seconds))
-        )
+        # The answer moves the session on, so this is the last chance to learn that its commit was lost.
+        session = str(Commits(**{index: getattr(self.session, index)}))
+        body = encode_write(ops, {"models": self._models, "session": session, **options})
+        try:
+            answer = yield from self._ask(url, "POST", f"/v1/indexes/{index}/write", body, seconds)
+        except ApiError as error:
+            if error.unknown_session:
+                self._landings[index].forget()
+            raise
+        saved = Saved.from_json(answer)
         self._landings[index].note_commit(saved.commit)
         return saved
 

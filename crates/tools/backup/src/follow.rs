@@ -147,10 +147,23 @@ impl<'a> Follower<'a> {
             Err(refusal) => Err(Failure::passing(refusal)),
         };
         let records = self.cluster.retry("read the log", read).await?;
-        // Numbers are skipped after a forced recovery, and the shards may have kept deletes that the log lost there.
         let befores = std::iter::once(through).chain(records.iter().map(|record| record.stamp));
-        let is_unbroken = records.iter().zip(befores).all(|(record, before)| record.continues(before));
-        Ok((is_unbroken && !records.is_empty()).then_some(records))
+        for (record, before) in records.iter().zip(befores) {
+            if !record.continues(before) && !self.skips_only_numbers(index, before, record).await? {
+                return Ok(None);
+            }
+        }
+        Ok((!records.is_empty()).then_some(records))
+    }
+
+    /// True after a restart of the log. After a forced recovery, the shards may have kept deletes that the log lost.
+    async fn skips_only_numbers(&self, index: Index, before: CommitStamp, record: &Record) -> Result<bool> {
+        if record.previous_hash != before.hash || !record.may_follow(before.commit) {
+            return Ok(false);
+        }
+        let ask =
+            async |deadline| self.cluster.log.recoveries(index, 0, deadline).await.map_err(Failure::passing);
+        Ok(self.cluster.retry("read the log's recoveries", ask).await?.resumed() <= before.commit)
     }
 
     async fn file_recent(&mut self, index: Index) -> Result<()> {

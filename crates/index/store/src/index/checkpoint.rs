@@ -24,7 +24,7 @@ use crate::{
     assignments::Assignments,
     formats::IndexFormat,
     retention::Retention,
-    segment::{Merge, Segment},
+    segment::{Merge, Segment, Span},
 };
 
 /// For the manifest, and for what a file takes beyond its rows.
@@ -77,9 +77,14 @@ impl<F: IndexFormat> IndexStore<F> {
             return Ok(commit);
         }
 
-        let unsaved =
+        let mut rest =
             &snapshot.segments[snapshot.segments.partition_point(|segment| segment.file.is_some())..];
-        if !unsaved.is_empty() {
+        while let Some(first) = rest.first() {
+            // Skipped numbers can make them too far apart for one file.
+            let is_near =
+                |segment: &Arc<Segment<F>>| segment.span().last.0 - first.span().first.0 <= Span::MAX_COMMITS;
+            let unsaved;
+            (unsaved, rest) = rest.split_at(rest.partition_point(is_near).max(1));
             let mut merge = Merge::new(unsaved, &snapshot.retention);
             // After a failure they go back to the merges in memory, or a full disk would pile them up.
             let thaw = |_: &StoreError| *self.frozen.lock() = Commit(unsaved[0].span().first.0 - 1);

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Index, SlotRange};
+use tidemark_core::{Index, SlotRange, View, record::HeldChange};
 use tidemark_env::{Disk, MemoryDisk, state_file};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
     history::{DENSE_DIMS, History, Op, TOKEN_DIMS, compact, eager_config, open, put, restart},
-    queries::Search,
+    queries::{Search, finds},
     scenarios::loaded,
 };
 
@@ -189,4 +189,27 @@ fn a_copy_of_a_peers_files_gives_the_same_answers() {
     assert_eq!(copy.applied().dense.0, 3);
     history.feed(&copy);
     assert_eq!(Search::default().run(&copy, history.view()), Search::default().run(&peer, history.view()));
+}
+
+#[test]
+fn commits_that_are_too_far_apart_for_one_file_are_saved_in_several() {
+    let (disk, mut history) = (MemoryDisk::new(0), History::new());
+    let store = open(&disk);
+    let mut commit = |store: &Store, ops: Vec<Op>| {
+        history.commit_to_all(ops);
+        for index in Index::ALL {
+            let commits = &mut history.commits[index];
+            let (record, _) = commits.last_mut().unwrap();
+            record.stamp.commit.0 += 1 << 30;
+            record.held = HeldChange::All(Vec::new());
+            store.apply(index, &commits[commits.len() - 1..]);
+        }
+        store.applied()
+    };
+    let views = Vec::from_iter((0..7).map(|document| commit(&store, vec![put(document, 1)])));
+    compact(&store);
+    let store = restart(store, &disk);
+    let seals = commit(&store, vec![put(6, 2), Op::Delete(5, 1)]);
+    let shown = |at| Vec::from_iter((0..7).filter(|&it| finds(&store, View { at, seals }, it)));
+    assert_eq!([shown(views[3]), shown(seals)], [vec![0, 1, 2, 3], vec![0, 1, 2, 3, 4, 6]]);
 }

@@ -153,3 +153,36 @@ fn a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased() {
         }
     }
 }
+
+/// Whether a survey finds that a hold keeps the first centroid, a copy of a sealed row, beside these other rows.
+fn finds_the_copy(others: impl Iterator<Item = Op>) -> bool {
+    let (disk, mut history) = (MemoryDisk::new(0), History::new());
+    let store = open(&disk);
+    let sealed = Filing { vector: LONE.map(f32::from).to_vec(), ..Filing::from_seed(0) };
+    history.commit_to_all(others.chain([Op::Put(0, 1, sealed)]));
+    train(&mut history, 1, 1, LONE);
+    history.commit_to_all([Op::Delete(0, 1)]);
+    let held = history.newest();
+    history.hold(held);
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    store.find_sealed(&FindSealed { seals: held, holds: vec![held], limit: 0 }).unwrap().keeping[0]
+}
+
+#[test]
+fn a_copied_centroid_is_found_among_unrelated_rows() {
+    assert!(finds_the_copy((1..20).map(|document| put(document, 1))));
+}
+
+/// Once the sealed row is merged away, a copy can only be inferred from how the other rows lie around it.
+#[test]
+#[should_panic(expected = "a known bug: the hold is not ended")]
+fn a_copied_centroid_is_found_in_a_cell_that_other_rows_fill_evenly() {
+    let around =
+        |cell| LONE.iter().zip(axis(cell)).map(|(&at, by)| f32::from(at) + f32::from(by) / 4.0).collect();
+    let vectors = (1..16).map(|cell| axis(cell).map(f32::from).to_vec()).chain((0..16).map(around));
+    let others =
+        (1..).zip(vectors).map(|(id, vector)| Op::Put(id, 1, Filing { vector, ..Filing::from_seed(0) }));
+    assert!(finds_the_copy(others), "a known bug: the hold is not ended");
+}

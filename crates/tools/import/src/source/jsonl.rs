@@ -131,11 +131,7 @@ impl Entries<'_> {
     }
 }
 
+/// A decimal is taken for a double, however long: SQLite writes 19.99 as 19.989999999999998436.
 fn is_too_long(number: &str) -> bool {
-    /// Some programs write every double with this many, and 0.1 as 0.10000000000000001.
-    const DOUBLE_DIGITS: usize = 17;
-    let digits = || number.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
-    is_numeral(number)
-        && value::exact_number(number).is_none()
-        && (!number.contains('.') || digits() > DOUBLE_DIGITS)
+    is_numeral(number) && !number.contains('.') && value::exact_number(number).is_none()
 }

@@ -230,6 +230,26 @@ async fn a_seal_that_only_the_shards_kept_through_a_forced_recovery_reaches_the_
 }
 
 #[tokio::test]
+async fn a_follower_needs_no_shard_after_the_log_nodes_have_restarted() {
+    let (folder, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::start_with(SMALL, |_| {}).await);
+    let place = Place::folder(folder.path());
+    cluster.load(&ranked(0..2)).await;
+    place.run("backup create", Some(&cluster)).await.unwrap();
+    place.run("backup follow --once", Some(&cluster)).await.unwrap();
+    for name in ["shard-1", "log-1", "log-2", "log-3"] {
+        cluster.node(name).kill().await;
+    }
+    for name in ["log-1", "log-2", "log-3"] {
+        cluster.node(name).start().unwrap();
+    }
+    let seal = json!({"ops": deletes([0], 1)});
+    eventually("the seal is saved", async || cluster.try_write("keyword", seal.clone()).await.ok()).await;
+    let follow = tokio::time::timeout(PATIENCE, place.run("backup follow --once", Some(&cluster)));
+    follow.await.unwrap().unwrap();
+    assert!(!place.run("backup verify", None).await.unwrap().contains(" 0 deletes"));
+}
+
+#[tokio::test]
 async fn a_filing_that_matches_a_rule_and_is_sealed_already_stays_in_the_restored_statistics() {
     let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
     let (source, target) = tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start());
