@@ -25,3 +25,6 @@ with a full disk, so there is nowhere to put them.
 ## What failed
 Giving the second event only a number and the outcome would have kept the log's size, but it would have broken programs that read ids
 and outcome from one line.
+
+A test of the runbook for a closed cluster then fell over an event that was true but misleading. Just after a lift, a gateway still screens by its
+old rules, names a delete for ever, and logs it as `not saved`. The runbook said to repeat every delete, and now says to skip those.

@@ -10,10 +10,13 @@ An independent test of import and the clients.
 `.item()` gives a `date` for those units.
 
 ## Fix
-They are sent as they print. Pandas' `NaT`, which was sent as the text `NaT`, is now no value, like NumPy's.
+They are sent as they print.
 
 ## Test
-`test_a_numpy_value_is_sent_as_it_prints` and `test_pandas_missing_time_is_no_value`.
+`test_a_numpy_value_is_sent_as_it_prints`.
 
 ## Cost
 None.
+
+## What failed
+Pandas' `NaT` was also sent as null, in place of the text `NaT`. A test of the fix showed that the API refuses null, so one missing date stopped a writer. That was undone.

@@ -1,6 +1,5 @@
 import base64
 import json
-from datetime import datetime
 from typing import Any
 
 import numpy as np
@@ -38,14 +37,6 @@ def test_a_put_sends_its_tokens_as_bytes_unless_that_is_too_coarse() -> None:
 )
 def test_a_numpy_value_is_sent_as_it_prints(value, expected):
     assert json.loads(encode_op(Put("a", 1, fields={"filed": value})))["fields"]["filed"] == expected
-
-
-def test_pandas_missing_time_is_no_value():
-    class NaT(datetime):
-        def __eq__(self, other):
-            return False
-
-    assert json.loads(encode_op(Put("a", 1, fields={"filed": NaT(1, 1, 1)})))["fields"] == {"filed": None}
 
 
 def test_a_numpy_duration_is_refused():

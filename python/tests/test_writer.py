@@ -28,6 +28,7 @@ class Gateway(BaseHTTPRequestHandler):
         if len(body) > self.server.proxy_limit:
             return self.send_error(413)
         batch = json.loads(body)
+        del batch["session"]
         status = 200
         # An empty write only asks for the time, or for the newest commit.
         if batch != {"ops": []}:

@@ -150,8 +150,7 @@ def _plain(value: object) -> object:
     if isinstance(value, np.generic) and not isinstance(value, np.timedelta64):
         return value.item()
     if isinstance(value, date | datetime):
-        # Pandas' NaT is a datetime that equals nothing.
-        return value.isoformat() if value == value else None
+        return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"a {type(value).__name__} cannot be sent")
