@@ -28,4 +28,6 @@ initials, so `08-1234 gun /s rifle` would have lost its `gun`. Initials now have
 `action` leads a docket number but not a statute. A range of pages, `120-21`, has a docket number's shape and had to be told apart by its place.
 
 An independent test of the fix found that a footnote, as in `384 U. S. 436, 444, n. 4 (1966)`, still ended the item.
-Another found that any words before a year passed for a court, as in `429 U.S. 97 (prison guards 1976)`. Each must now have a capital or a dot, or follow a dot.
+Another found that any words before a year passed for a court, as in `429 U.S. 97 (prison guards 1976)`. Asking a capital or a dot of each
+was undone, because a third test found it worse: the year of `(sdny 2002)` or `(decided June 1, 2002)` became a term, which gave filings without the citation.
+Without case, only a list of all courts tells `(new york 2002)` from `(prison guards 1976)`. So such words only improve the rank, and `open_bugs.rs` has the case.

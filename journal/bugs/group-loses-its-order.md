@@ -15,10 +15,11 @@ A group that has no such short form is refused with the cause: one with several 
 
 ## Test
 `order.rs`. The naive matcher of the keyword index's random test had the same mistake. It now measures `+` from a group's whole match, and does not spell
-groups out, so it checks the parser's rewriting.
+groups out, so it checks the parser's rewriting. It also predicts each refusal from the manual's rule.
 
 ## Cost
-Held searches of this form replay with the corrected reading, or get 400.
+Held searches of this form replay with the corrected reading, or get 400. Each unordered group doubles the chains. An independent test
+found four such groups refused as unclear, by a limit that the manual lacked. It now allows six, is documented, and gives `too_large`.
 
 ## What failed
 Matching by each group's whole extent would need no refusal, but under `/p` a filing has as many extents as the square of its matches.

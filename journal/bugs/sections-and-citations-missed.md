@@ -11,7 +11,7 @@ The sign was dropped from the start of a query. Only numbers that are written ou
 kept its volume.
 
 ## Fix
-- A plain number after a query's first `§` needs a sign, a word such as `section`, a list or a range in the filing. 0.1.0's filings have no mark for the sign, so there any such number still matches.
+- A plain number after a query's first `§` must be [marked as a possible section](section-rules-lose-filings.md) in the filing. Older filings have no such mark, so there any such number still matches.
 - Under the fourth rules a range adds words for aligned blocks of its sections (`ranges.rs`), and a query for a section looks for the five blocks that have it. No plain word finds a block.
 - They also mark a number's thousands, and a short page must not be followed by that mark.
 - The first 90 volumes of the United States Reports are converted both ways.
@@ -23,8 +23,7 @@ of sections, 29 are not found as sections, leaving out volumes. One of those is 
 `spellings.jsonl`, on the text and on the index, and the keyword index's `rules.rs`.
 
 ## Cost
-A section in a query has five more terms to look up. A block is a rare word, so for a bare section a filing with only the range can outrank one that names it.
-Two state sections such as `§§ 20-54 and 1-14` can pass for ranges. A filing gets about one implied word for each 8 bytes at most, and later ranges keep only their ends.
+A section in a query has five more terms to look up. A filing gets about one implied word for each 8 bytes at most, and later ranges keep only their ends.
 
 ## What failed
 A word for every section would have broken phrases across long ranges. The blocks first stood after a range's end, where they cut off a footnote mark that followed:

@@ -39,7 +39,11 @@ pub(crate) fn weigh(query: &Query, statistics: &Statistics) -> Vec<(TermId, f32)
     let terms = query.terms().iter().enumerate().filter(|(_, term)| term.repeats > 0);
     let mut weights: Vec<(TermId, f32)> = terms
         .map(|(id, term)| {
-            let with = statistics.frequencies.get(id).copied().unwrap_or(0);
+            // A range says little of any one of its sections, however rare the range is.
+            let with = match term.is_implied() {
+                true => statistics.documents,
+                false => statistics.frequencies.get(id).copied().unwrap_or(0),
+            };
             let without = statistics.documents.saturating_sub(with);
             // The system's logarithm differs between machines in its last bit; this one does not.
             let idf = libm::log1p((without as f64 + 0.5) / (with as f64 + 0.5));

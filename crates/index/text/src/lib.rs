@@ -15,7 +15,8 @@ mod words;
 pub use matching::Places;
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Condition, Connector, Pattern, Problem, Query, QueryError, Reach, Slot, Syntax, Term, TermId,
+    Condition, Connector, EarlierQuery, Pattern, Problem, Query, QueryError, Reach, Slot, Syntax, Term,
+    TermId,
 };
 pub use snippet::{Snippet, Snippets, snippet};
 pub use statistics::Statistics;

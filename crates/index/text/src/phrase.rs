@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use fixedbitset::FixedBitSet;
+
 use crate::{List, Mark, Places, Rules, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
 
 /// The most positions from the end of a word to the next. A running header, a rejoined word, a footnote's number and
@@ -11,7 +13,9 @@ pub const MAX_PHRASE_STEP: u32 = MAX_PRINTED_WORDS + 5;
 /// The positions in a document that are not simply the next word of its text.
 pub(crate) struct Interruptions {
     asides: Vec<u32>,
-    rejoined: Vec<u32>,
+    /// The same again, as a phrase asks about each of its words.
+    aside_set: FixedBitSet,
+    rejoined: FixedBitSet,
     /// Those of the rejoined words that are not asides themselves.
     rejoined_in_text: Vec<u32>,
     /// For each page's footnotes, their first word and the first after them.
@@ -20,15 +24,16 @@ pub(crate) struct Interruptions {
 
 impl Interruptions {
     pub fn of(places: &mut impl Places) -> Self {
-        let [asides, rejoined, resumed] =
-            [Mark::Aside, Mark::Rejoined, Mark::Resumed].map(|mark| places.marked(mark).to_vec());
+        let [asides, resumed] = [Mark::Aside, Mark::Resumed].map(|mark| places.marked(mark).to_vec());
+        let (aside_set, rejoined) = (set_of(&asides), places.marked(Mark::Rejoined));
         let rejoined_in_text =
-            rejoined.iter().copied().filter(|at| asides.binary_search(at).is_err()).collect();
+            rejoined.iter().copied().filter(|&at| !aside_set.contains(at as usize)).collect();
+        let rejoined = set_of(rejoined);
         let footnotes = resumed.into_iter().filter_map(|end| {
             let starts = places.marked(Mark::Footnotes);
             Some(*starts[..starts.partition_point(|&start| start < end)].last()?..end)
         });
-        Self { asides, rejoined, rejoined_in_text, footnotes: footnotes.collect() }
+        Self { asides, aside_set, rejoined, rejoined_in_text, footnotes: footnotes.collect() }
     }
 
     /// The footnotes that end by `position`, and those that begin after it.
@@ -48,7 +53,7 @@ impl Interruptions {
 
     /// The stretch of text that the word at `position` covers: both halves, if it is rejoined.
     fn cover(&self, position: u32) -> Span {
-        if self.rejoined.binary_search(&position).is_err() {
+        if !self.rejoined.contains(position as usize) {
             return Span { first: position, last: position };
         }
         let last = if self.is_aside(position) { position + 1 } else { self.next_in_text(position) };
@@ -57,19 +62,17 @@ impl Interruptions {
 
     /// The position after `last`, passing over the whole of a word whose first half is there.
     fn next(&self, last: u32) -> u32 {
-        last + 1 + u32::from(self.rejoined.binary_search(&(last + 1)).is_ok())
+        last + 1 + u32::from(self.rejoined.contains(last as usize + 1))
     }
 
     fn is_aside(&self, position: u32) -> bool {
-        self.asides.binary_search(&position).is_ok()
+        self.aside_set.contains(position as usize)
     }
 
     /// The first position after `last` that is no aside, nor the whole of a word whose first half is at `last`.
     fn next_in_text(&self, last: u32) -> u32 {
         let from = self.next(last);
-        let asides = &self.asides[self.asides.partition_point(|&at| at < from)..];
-        let run = asides.iter().zip(from..from + MAX_PHRASE_STEP).take_while(|&(&at, wanted)| at == wanted);
-        from + run.count() as u32
+        from + (from..from + MAX_PHRASE_STEP).take_while(|&at| self.is_aside(at)).count() as u32
     }
 
     /// Lengthens each span by a word at one of `positions`, and drops those that no such word follows.
@@ -167,6 +170,12 @@ impl Interruptions {
     }
 }
 
+fn set_of(positions: &[u32]) -> FixedBitSet {
+    let mut set = FixedBitSet::with_capacity(positions.last().map_or(0, |&last| last as usize + 1));
+    positions.iter().for_each(|&at| set.insert(at as usize));
+    set
+}
+
 fn skip_before(positions: &mut &[u32], least: u32) {
     *positions = &positions[positions.iter().take_while(|&&position| position < least).count()..];
 }
@@ -206,12 +215,12 @@ pub(crate) fn spelled_spans(slots: &[Slot], places: &mut impl Places) -> Vec<Spa
         if let Some(sign) = slots[0].sign.filter(|_| index == 1) {
             for spelling in &slot.spellings {
                 let alone = interruptions.run(None, spelling, false, places);
-                // The first rules mark no sign, so one that the query has is taken on trust.
+                // Older rules do not mark every section, so a sign that the query has is taken on trust.
                 let is_written = slots[0].spellings[0].is_empty();
                 if is_written
                     && !alone.is_empty()
                     && places.marked(sign).is_empty()
-                    && places.rules() == Rules::First
+                    && places.rules() < Rules::Fourth
                 {
                     spans.extend(&alone);
                 }

@@ -24,6 +24,10 @@ const CITED: &[(&str, &str, &str)] = &[
     ("212 F. Supp. 2d 105 (D. Me. 2002)", "212 F. Supp. 2d 105", "me in 2002"),
     ("2002 WL 123456, at *3 (S.D.N.Y. May 5, 2002)", "2002 WL 123456", "at 3 on May 5, 2002"),
     ("212 F. Supp. 2d 105 (n.d. ohio 2002)", "212 F. Supp. 2d 105", "Ohio in 2002"),
+    ("312 F.3d 1052 (sdny 2002)", "312 F.3d 1052", "sdny in 2002"),
+    ("312 F.3d 1052 (new york 2002)", "312 F.3d 1052", "New York in 2002"),
+    ("312 F.3d 1052 (9th Cir. en banc 2002)", "312 F.3d 1052", "en banc in 2002"),
+    ("312 F.3d 1052 (decided june 1, 2002)", "312 F.3d 1052", "decided in June 2002"),
     ("Cal. Penal Code § 187 (West 2002)", "Cal. Penal Code § 187", "west in 2002"),
     ("312 F.3d 1052 (9th Cir. 2002) (en banc)", "312 F.3d 1052", "en banc in 2002"),
 ];
@@ -52,8 +56,6 @@ fn what_goes_with_a_citation_still_scores_and_other_words_stay_items() {
     assert_eq!(parse("No. 08-1234 (JSR) AND sanctions").sought(), "no 08 1234 jsr sanctions");
     assert!(parse("abortion 410 U.S. 113 (1973)").matches("in 1973"));
     assert!(parse("410 U.S. 113 (privacy) AND abortion").matches("abortion and privacy"));
-    assert!(parse("429 U.S. 97 (prison guards 1976) AND care").matches("care by prison guards"));
-    assert!(!parse("429 U.S. 97 (prison guards 1976)").binds());
     assert!(parse("410 U.S. 113 (42 U.S.C. § 1983)").matches("42 U.S.C. § 1983"));
     assert!(parse("08-1234 gun /s rifle").matches("a gun or rifle"));
     assert!(parse("wrongful /s action 42 U.S.C. § 1983").matches("a wrongful action"));

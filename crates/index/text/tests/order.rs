@@ -20,8 +20,18 @@ fn an_ordered_connector_takes_the_whole_group() {
 }
 
 #[test]
+fn six_unordered_groups_may_follow_one_another_and_more_are_too_large() {
+    let groups = |count: usize| Query::parse(&vec!["(a /1 b)"; count].join(" +1 "), Syntax::Legal);
+    for count in 2..=6 {
+        let (query, text) = (groups(count).unwrap(), "a b ".repeat(count - 1));
+        assert!(query.matches(&format!("{text} b a")) && !query.matches(&format!("{text} b b")));
+    }
+    assert!([7, 16].into_iter().all(|count| groups(count).unwrap_err().is_too_large()));
+}
+
+#[test]
 fn a_group_that_cannot_be_put_in_order_is_refused() {
-    for query in ["(a /5 b /5 c) +5 d", "x /5 (a +5 b) +5 c", &["(a /5 b)"; 16].join(" +5 ")] {
+    for query in ["(a /5 b /5 c) +5 d", "x /5 (a +5 b) +5 c"] {
         let problem = Query::parse(query, Syntax::Legal).map_err(|error| error.problem);
         assert_eq!(problem, Err(Problem::UnclearOrder), "{query}");
     }

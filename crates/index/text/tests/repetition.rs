@@ -48,6 +48,7 @@ const PIECES: &[&str] = &[
     "§§ 1-1999 ",
     "\n\n1 A",
     "\u{c}",
+    "s. 1 (",
 ];
 /// Reading 128 KiB takes a few milliseconds. A square law takes seconds.
 const LONGEST: Duration = Duration::from_millis(500);

@@ -1,7 +1,7 @@
 //! Words, their offsets, and where sentences and paragraphs end.
 
 use proptest::prelude::*;
-use tidemark_text::{Mark, Query, Rules, Syntax, Words, snippet, words};
+use tidemark_text::{Mark, Query, Rules, Syntax, Words, query_words, snippet, words};
 
 #[test]
 fn words_fold_and_split_as_the_manual_says() {
@@ -120,7 +120,8 @@ proptest! {
             }
             prop_assert!(end <= word.start);
             end = word.end;
-            prop_assert_eq!(words(&format!("{}.", &text[word.start..end])), [word.text]);
+            // In a filing, what follows initials decides whether a sentence may end among them. In a query none does.
+            prop_assert_eq!(query_words(&format!("{}.", &text[word.start..end])), [word.text]);
             let head = word.text.bytes().chain([0; 16]).take(16);
             prop_assert!(word.head.to_le_bytes().into_iter().eq(head));
         }

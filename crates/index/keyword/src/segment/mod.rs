@@ -33,7 +33,7 @@ use crate::{
 const FIELDS: Names = ["k.fields", "k.f.ends"];
 const TEXTS: Names = ["k.texts", "k.t.ends"];
 
-/// The positions of each mark are listed like words, under names that no word has.
+/// The positions of each mark are listed like words, under names of up to 12 bytes that no word has.
 pub(crate) fn mark_word(mark: Mark) -> &'static [u8] {
     match mark {
         Mark::Sentence => b".sentence",
@@ -49,6 +49,7 @@ pub(crate) fn mark_word(mark: Mark) -> &'static [u8] {
         Mark::Thousands => b".thousands",
         Mark::Footnotes => b".footnotes",
         Mark::Resumed => b".resumed",
+        Mark::MaybeSection => b".section?",
     }
 }
 

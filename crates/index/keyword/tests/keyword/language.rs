@@ -45,8 +45,9 @@ fn random_queries_agree_with_the_naive_matcher() {
         let (whole, split) = (Searcher::new(&whole, &visible), Searcher::new(&parts, &visible));
         for _ in 0..100 {
             let is_read = |test: &Test| {
-                !Query::parse(&test.written(), Syntax::Legal)
-                    .is_err_and(|it| it.problem == Problem::UnclearOrder)
+                let refusal = Query::parse(&test.written(), Syntax::Legal).err().map(|error| error.problem);
+                assert_eq!(refusal, test.is_unclear().then_some(Problem::UnclearOrder), "{}", test.written());
+                refusal.is_none()
             };
             let test = std::iter::repeat_with(|| Test::random(random, 3)).find(is_read).unwrap();
             // A plain word beside the rest adds to the score and changes no verdict.
@@ -137,6 +138,15 @@ fn a_citation_outranks_any_number_of_its_scattered_parts_however_the_query_is_pu
         for query in ["? immunity", "immunity (?)", "immunity OR ?", "\"immunity\" ?", "immun! ? NOT tax"] {
             assert_eq!(found(&texts, &query.replace('?', citation)), [1, 0], "{query}");
         }
+    }
+}
+
+#[test]
+fn a_filing_that_names_a_section_outranks_one_whose_range_has_it() {
+    let mut texts = vec!["under 9 U.S.C. §§ 1-16".to_owned(), format!("§ 5 {}", "applies here ".repeat(20))];
+    texts.extend(vec!["5 days in one section".to_owned(); 50]);
+    for query in ["§ 5", "\"section 5\""] {
+        assert_eq!(found(&texts, query), [1, 0], "{query}");
     }
 }
 

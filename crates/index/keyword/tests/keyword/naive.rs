@@ -91,6 +91,39 @@ impl Place {
         }
     }
 
+    fn is_group(&self) -> bool {
+        match self {
+            Self::Phrase(_) => false,
+            Self::Either(parts) => parts.iter().any(Self::is_group),
+            Self::Chain(..) => true,
+        }
+    }
+
+    /// Whether it has only `+` connectors, or one `/` connector alone.
+    fn has_order(&self) -> bool {
+        match self {
+            Self::Phrase(_) => true,
+            Self::Either(parts) => parts.iter().all(Self::has_order),
+            Self::Chain(parts, connectors) => {
+                connectors.iter().all(|how| how.starts_with('+'))
+                    || (connectors.len() == 1 && !parts.iter().any(Self::is_group))
+            }
+        }
+    }
+
+    fn is_unclear(&self) -> bool {
+        match self {
+            Self::Phrase(_) => false,
+            Self::Either(parts) => parts.iter().any(Self::is_unclear),
+            Self::Chain(parts, connectors) => parts.iter().enumerate().any(|(at, part)| {
+                let beside = [at.checked_sub(1), Some(at)].map(|at| connectors.get(at?));
+                let is_beside = |sign: char| beside.iter().flatten().any(|how| how.starts_with(sign));
+                part.is_unclear()
+                    || (part.is_group() && is_beside('+') && (is_beside('/') || !part.has_order()))
+            }),
+        }
+    }
+
     fn found(&self, text: &Text) -> BTreeSet<Found> {
         match self {
             Self::Phrase(terms) => {
@@ -152,6 +185,16 @@ impl Test {
             Self::And(left, right) => format!("({} AND {})", left.written(), right.written()),
             Self::Or(left, right) => format!("({} OR {})", left.written(), right.written()),
             Self::Not(left, right) => format!("({} NOT {})", left.written(), right.written()),
+        }
+    }
+
+    /// Whether the manual's rule on a group beside a `+` connector has it refused.
+    pub fn is_unclear(&self) -> bool {
+        match self {
+            Self::Has(place) => place.is_unclear(),
+            Self::And(left, right) | Self::Or(left, right) | Self::Not(left, right) => {
+                left.is_unclear() || right.is_unclear()
+            }
         }
     }
 

@@ -53,7 +53,7 @@ fn a_row_of_the_second_rules_keeps_its_words() {
 
 #[test]
 fn the_fourth_rules_leave_older_rows_found_as_they_are_written() {
-    let texts = vec!["[t]he R. A. V. of Hawaiʻi, sh[oul]d, § 7, §§ 1981-1988".to_owned(); 3];
+    let texts = vec!["[t]he R. A. V. of Hawaiʻi, sh[oul]d, § 7, §§ 1981-1988. 9 days".to_owned(); 3];
     let rules = [Rules::First, Rules::Third, Rules::Fourth];
     let parts = [0, 1, 2].map(|document| Part::build_under(rules[document], &texts, &[document]));
     let parts = [Part::merge(&parts, |_| true)];
@@ -63,6 +63,7 @@ fn the_fourth_rules_leave_older_rows_found_as_they_are_written() {
         ("§ 7", &[0, 1, 2]),
         ("\"the RAV of Hawaii should\"", &[2]),
         ("§ 1985", &[2]),
+        ("§ 9", &[0, 1]),
     ] {
         let mut found = Vec::from_iter(searcher.best(&parse(query), 9).iter().map(|hit| hit.0));
         found.sort();

@@ -70,15 +70,6 @@ impl Tokens<'_> {
         }
     }
 
-    /// Whether the item may be part of the name of a court, a month or a publisher: it has a capital or a dot, or
-    /// stands after a dot, as in `(n.d. ohio 2002)`.
-    fn is_name(&self, place: usize) -> bool {
-        self.text[self.all[place].0..].starts_with(char::is_uppercase)
-            || self.gap(place + 1).starts_with('.')
-            || self.gap(place).starts_with('.')
-            || matches!(self.word(place), "circuit" | "of")
-    }
-
     /// The end of the parenthesis that opens at `place`, if it only says which court decided, when or how.
     fn parenthesis_end(&self, place: usize) -> Option<usize> {
         let close = (place + 1..).find(|&inner| self.role(inner).is_none())?;
@@ -86,9 +77,7 @@ impl Tokens<'_> {
             return None;
         }
         let is_incidental = |inner| self.role(inner) == Some(Role::Incidental);
-        let has_year = is_incidental(close - 1)
-            && matches!(self.word(close - 1).parse(), Ok(1600..2200))
-            && (place + 1..close).all(|inner| is_incidental(inner) || self.is_name(inner));
+        let has_year = is_incidental(close - 1) && matches!(self.word(close - 1).parse(), Ok(1600..2200));
         let words = Vec::from_iter((place + 1..close).map(|inner| self.word(inner))).join(" ");
         (has_year || (place + 1..close).all(is_incidental) || DECISIONS.contains(&words.as_str()))
             .then_some(close + 1)

@@ -8,6 +8,8 @@ pub(super) const MAX_DEPTH: usize = 32;
 pub(super) const MAX_ROOTS: usize = 32;
 /// Each connector may keep a list of places as long as the filing.
 pub(super) const MAX_CONNECTORS: usize = 32;
+/// Each unordered group beside an ordered connector doubles the chains, and each connector is a pass over the filing.
+pub(super) const MAX_SPELLED_CONNECTORS: usize = 1024;
 /// One letter would stand for a tenth of the index.
 pub(super) const MIN_ROOT_CHARACTERS: usize = 2;
 
@@ -40,7 +42,7 @@ pub enum Problem {
     )]
     NotPlaceable,
     #[error(
-        "a group here has too many possible orders to stand beside a + connector; use + inside it and on both its sides"
+        "a group here has no clear order, so it cannot stand beside a + connector; use + inside it and on both its sides"
     )]
     UnclearOrder,
     #[error("this only excludes filings; say what to find too, as in: fraud NOT securities")]
@@ -53,6 +55,10 @@ pub enum Problem {
     TooManyRoots,
     #[error("a query may have at most {MAX_CONNECTORS} connectors")]
     TooManyConnectors,
+    #[error(
+        "written out in every order that its groups allow, this has over {MAX_SPELLED_CONNECTORS} connectors; use + inside the groups"
+    )]
+    TooManyOrders,
     #[error("parentheses may nest at most {MAX_DEPTH} deep")]
     TooDeep,
     #[error("a query may have at most {MAX_QUERY_WORDS} words")]
@@ -88,6 +94,7 @@ impl QueryError {
                 | Problem::TooLong
                 | Problem::TooManyRoots
                 | Problem::TooManyConnectors
+                | Problem::TooManyOrders
                 | Problem::TooDeep
         )
     }

@@ -101,8 +101,8 @@ pub(super) fn nearby_start(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_STRETCH_BYTES)]
 }
 
-pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), QueryError> {
-    let mut lexer = Lexer { text, terms: Terms::default(), tokens: Vec::new(), pending: 0, cited: None };
+pub(super) fn tokenize(text: &str, terms: Terms) -> Result<(Vec<(usize, Token)>, Terms), QueryError> {
+    let mut lexer = Lexer { text, terms, tokens: Vec::new(), pending: 0, cited: None };
     let mut at = 0;
     while let Some(character) = text[at..].chars().next() {
         at = match character {

@@ -2,6 +2,7 @@
 
 mod citation;
 mod cited;
+mod earlier;
 mod error;
 mod lexer;
 mod lower_case;
@@ -17,7 +18,9 @@ use std::convert::Infallible;
 use serde::{Deserialize, Serialize};
 use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 
+pub use earlier::EarlierQuery;
 pub use error::{Problem, QueryError};
+use terms::Terms;
 
 use crate::{
     List, Mark, Rules, Unit,
@@ -46,6 +49,13 @@ pub struct Term {
     pub repeats: u32,
     /// A place in [`Query::groups`], if it scores only in documents that have that group.
     pub group: Option<usize>,
+}
+
+impl Term {
+    /// Whether it stands for sections that a range has without naming them.
+    pub fn is_implied(&self) -> bool {
+        is_implied(&self.text)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,13 +134,17 @@ pub struct Query {
 impl Query {
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
+        Self::parse_into(text, syntax, Terms::default())
+    }
+
+    fn parse_into(text: &str, syntax: Syntax, terms: Terms) -> Result<Self, QueryError> {
         if text.len() > MAX_QUERY_TEXT_BYTES {
             let at = text.floor_char_boundary(MAX_QUERY_TEXT_BYTES);
             return Err(QueryError::new(text, at, Problem::TooLong));
         }
         match syntax {
-            Syntax::Legal => parser::parse_legal(text),
-            Syntax::Plain => parser::parse_plain(text),
+            Syntax::Legal => parser::parse_legal(text, terms),
+            Syntax::Plain => parser::parse_plain(text, terms),
         }
     }
 
@@ -144,7 +158,7 @@ impl Query {
         let sought = self
             .terms
             .iter()
-            .filter(|term| term.repeats > 0 && !is_unspaced_word(&term.text) && !is_implied(&term.text));
+            .filter(|term| term.repeats > 0 && !is_unspaced_word(&term.text) && !term.is_implied());
         Vec::from_iter(sought.map(|term| term.text.as_str())).join(" ")
     }
 

@@ -21,8 +21,7 @@ use super::{
 };
 use crate::matching::distinct;
 
-pub(super) fn parse_plain(text: &str) -> Result<Query, QueryError> {
-    let mut terms = Terms::default();
+pub(super) fn parse_plain(text: &str, mut terms: Terms) -> Result<Query, QueryError> {
     let words = terms.read(text, 0..text.len())?;
     let unsplit = runs(&words).flat_map(|run| unsplit_words(text, run));
     for word in
@@ -34,8 +33,8 @@ pub(super) fn parse_plain(text: &str) -> Result<Query, QueryError> {
     Ok(Query { terms: terms.list, ..Query::default() })
 }
 
-pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
-    let (tokens, terms) = tokenize(text)?;
+pub(super) fn parse_legal(text: &str, terms: Terms) -> Result<Query, QueryError> {
+    let (tokens, terms) = tokenize(text, terms)?;
     if tokens.is_empty() {
         return Ok(Query::default());
     }
@@ -197,7 +196,7 @@ impl Parser<'_> {
                 .ok_or_else(|| self.error(at, Problem::NotPlaceable))
         });
         let chain = order::chain(&patterns.collect::<Result<Vec<_>, _>>()?, &connectors)
-            .ok_or_else(|| self.error(start, Problem::UnclearOrder))?;
+            .map_err(|problem| self.error(start, problem))?;
         Ok(Part { condition: Condition::Has(chain), optional: false, whole: true })
     }
 

@@ -184,9 +184,9 @@ fn range_spellings(words: &[Written<'_>]) -> Option<Variants> {
 fn section_lead(words: &[Written<'_>]) -> Option<Variants> {
     let is_bare = words[0].is_number() && words.get(1).is_none_or(|next| next.gap != "(");
     (is_bare && words[0].marks.has(Mark::Section)).then(|| Variants {
-        sign: Some(Mark::Section),
+        sign: Some(Mark::MaybeSection),
         list: Some(List::Sections),
-        ..Variants::of(0, &[SECTION_WORDS, CODES, &["subsection", "subsections"]].concat())
+        ..Variants::default()
     })
 }
 
@@ -202,6 +202,27 @@ fn name_word(words: &[Written<'_>], is_name: bool) -> Option<Variants> {
             (is_name || is_clear || is_last_company).then(|| Variants::of(length, forms))
         },
     )
+}
+
+/// The other spellings of initials whose `V.` may be a case name's, as in `SMITH V. U. S.`
+fn caption_spellings(pieces: &[&Written<'_>], has_before: bool, has_after: bool) -> Vec<String> {
+    let is_versus = |&at: &usize| {
+        pieces[at].is_one_of(&["v"]) && (at > 0 || has_before) && (at + 1 < pieces.len() || has_after)
+    };
+    let versus = (0..pieces.len()).find(is_versus).filter(|_| pieces.iter().all(|piece| !piece.root));
+    let Some(versus) = versus else { return Vec::new() };
+    let mut spellings = vec![Vec::new()];
+    for (at, piece) in pieces.iter().enumerate() {
+        let own = [piece.text.as_str()];
+        let party = NAME_WORDS.iter().find(|forms| at.abs_diff(versus) == 1 && forms.contains(&own[0]));
+        let forms = if at == versus { VERSUS } else { party.copied().unwrap_or(&own) };
+        let longer = |start: &Vec<String>| {
+            Vec::from_iter(forms.iter().map(|&form| [&start[..], &[form.to_owned()]].concat()))
+        };
+        spellings = spellings.iter().flat_map(longer).collect();
+    }
+    // The first is as the query has it.
+    spellings[1..].iter().map(|words| words.join(" ")).collect()
 }
 
 /// The variants of what begins at `words[at]`, outside a citation's name.
@@ -285,8 +306,9 @@ impl Builder<'_> {
         self.slots.push(Slot { spellings, sign, list, is_page: false, not_before });
     }
 
-    /// Adds a broken word, one with an ʻokina, or a run of unspaced characters, if `words` begin with one. Returns its length.
-    fn push_two_readings(&mut self, query: &str, words: &[Written<'_>]) -> Option<usize> {
+    /// Adds a broken word, one with an ʻokina, or a run of unspaced characters, if one begins at `all[at]`. Returns its length.
+    fn push_two_readings(&mut self, query: &str, all: &[Written<'_>], at: usize) -> Option<usize> {
+        let words = &all[at..];
         let touching =
             1 + words.windows(2).take_while(|pair| pair[0].place.end == pair[1].place.start).count();
         let (length, spellings) = if words.get(1).is_some_and(|next| next.marks.has(Mark::Rejoined)) {
@@ -298,7 +320,12 @@ impl Builder<'_> {
             // A word that is broken twice has no whole; its parts are read one by one.
             let halves = Vec::from_iter(pieces.iter().map(|half| self.scoring(&half.text, half.root)));
             let is_broken_again = words.get(second + 1).is_some_and(|next| next.marks.has(Mark::Rejoined));
-            (second + 1 + usize::from(is_broken_again), vec![self.written(&words[1..2]), halves])
+            let mut spellings = vec![self.written(&words[1..2]), halves];
+            for caption in caption_spellings(&pieces, at > 0, second + 1 < words.len()) {
+                let ids = caption.split(' ').map(|word| self.terms.variant_id(word, self.group));
+                spellings.push(ids.collect());
+            }
+            (second + 1 + usize::from(is_broken_again), spellings)
         } else if let Some(earlier) = earlier_word(&words[0]).filter(|_| touching == 1) {
             (1, vec![self.written(&words[..1]), vec![self.scoring(&earlier, words[0].root)]])
         } else {
@@ -327,7 +354,10 @@ impl Builder<'_> {
                 Vec::from_iter(unscored.map(|ids| ids[0]))
             };
             let filled = self.slots.iter().filter(|slot| !slot.may_be_empty());
-            let mut added = filled.map(unscored).min_by_key(Vec::len).unwrap_or_default();
+            // A range's words change no other filing's score, so they do not sway the choice.
+            let written =
+                |ids: &Vec<TermId>| ids.iter().filter(|&&id| !self.terms.list[id].is_implied()).count();
+            let mut added = filled.map(unscored).min_by_key(written).unwrap_or_default();
             added.sort_unstable();
             added.dedup();
             self.scoring.extend(added);
@@ -341,6 +371,7 @@ impl Builder<'_> {
 /// The phrase of `words`, which are not empty. If `is_group`, they score only where the whole phrase is found.
 pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: &mut Terms) -> Phrase {
     let group = (is_group && words.iter().all(|word| !word.root)).then_some(terms.groups.len());
+    let reads_sections = !terms.is_for_older_filings;
     let mut builder = Builder { terms, group, slots: Vec::new(), scoring: Vec::new() };
     let is_name =
         words[1..].iter().any(|word| word.is_one_of(&["v", "vs"]) || word.marks.has(Mark::Ampersand));
@@ -351,8 +382,9 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
         {
             cited = Some((at + found.variable.start..at + found.variable.end, found.kind));
         }
-        if let Some(unwritten) =
-            words[..at].last().map_or_else(|| section_lead(words), |last| between(last, word))
+        if let Some(unwritten) = words[..at]
+            .last()
+            .map_or_else(|| section_lead(words).filter(|_| reads_sections), |last| between(last, word))
         {
             builder.push(&[], &unwritten);
         }
@@ -379,13 +411,15 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             };
             page = (kind == Kind::Authority).then_some(place.end);
             Variants { length: place.len(), spellings, ..Variants::default() }
-        } else if let Some(length) = builder.push_two_readings(query, &words[at..]) {
+        } else if let Some(length) = builder.push_two_readings(query, words, at) {
             at += length;
             continue;
         } else if word.marks.has(Mark::Aside) && word.gap.ends_with(" *") && at > 0 && at + 1 < words.len() {
             // A passage that is pasted with its page mark is also found where it is quoted without.
             Variants::of(1, &[""])
-        } else if let Some(variants) = is_section.then(|| range_spellings(&words[at..])).flatten() {
+        } else if let Some(variants) =
+            (is_section && reads_sections).then(|| range_spellings(&words[at..])).flatten()
+        {
             variants
         } else {
             variants(words, at, is_name)

@@ -53,6 +53,8 @@ impl Written<'_> {
 pub(super) struct Terms {
     pub list: Vec<Term>,
     pub groups: Vec<Pattern>,
+    /// Phrases leave out what only filings of the fourth rules have.
+    pub is_for_older_filings: bool,
     ids: HashMap<(String, bool, Option<usize>), TermId>,
     variant_ids: HashMap<(String, Option<usize>), TermId>,
     roots: HashSet<String>,
@@ -60,6 +62,10 @@ pub(super) struct Terms {
 }
 
 impl Terms {
+    pub fn for_older_filings() -> Self {
+        Self { is_for_older_filings: true, ..Self::default() }
+    }
+
     /// The words at `place` in the query, which count toward its limit.
     pub fn read<'a>(&mut self, query: &'a str, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
         let text = &query[place.clone()];

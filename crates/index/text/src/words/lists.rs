@@ -13,8 +13,8 @@ use super::{
 
 /// U+0096 and U+0097 are what Windows dashes become when they are decoded as Latin-1.
 pub(super) const DASHES: [char; 6] = ['-', '‐', '–', '—', '\u{96}', '\u{97}'];
-const JOINING_WORDS: &[&str] = &["and/or", "and", "or", "&", "through", "to"];
-const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
+pub(super) const JOINING_WORDS: &[&str] = &["and/or", "and", "or", "&", "through", "to"];
+pub(super) const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 /// Subsections nest no deeper.
 const MAX_DEPTH: usize = 8;
 
@@ -54,13 +54,41 @@ impl Lead {
 }
 
 /// Whatever its case, dots and spaces.
-fn is_any_of(word: &str, names: &[&str]) -> bool {
+pub(super) fn is_any_of(word: &str, names: &[&str]) -> bool {
     let letters = || word.bytes().filter(u8::is_ascii_alphanumeric).map(|byte| byte.to_ascii_lowercase());
     names.iter().any(|name| letters().eq(name.bytes()))
 }
 
-fn leading(text: &str, belongs: fn(&u8) -> bool) -> &str {
+pub(super) fn leading(text: &str, belongs: fn(&u8) -> bool) -> &str {
     &text[..text.bytes().take_while(belongs).count()]
+}
+
+/// The end of one of `words` at `at`, in any case.
+pub(super) fn word_end(text: &str, at: usize, words: &[&str]) -> Option<usize> {
+    let is_there = |word: &&&str| {
+        text.get(at..at + word.len()).is_some_and(|found| found.eq_ignore_ascii_case(word))
+            && !text[at + word.len()..].starts_with(char::is_alphabetic)
+    };
+    words.iter().find(is_there).map(|word| at + word.len())
+}
+
+/// Whether a reporter's or a code's name begins at `at`.
+pub(super) fn is_reporter(text: &str, mut at: usize) -> bool {
+    let is_capitalised = |word: &str| word.starts_with(|first: char| first.is_ascii_uppercase());
+    for place in 0..4 {
+        let word = leading(&text[at..], u8::is_ascii_alphanumeric);
+        let rest = &text[at + word.len()..];
+        let is_short = is_abbreviation(word) && (word.len() > 1 || rest.starts_with('.'));
+        if place == 0 && (is_any_of(word, CODES) || (is_short && (is_capitalised(word) || word == "u"))) {
+            return true;
+        }
+        if !is_capitalised(word) {
+            return place > 0
+                && (rest.starts_with('§') || !leading(&text[at..], u8::is_ascii_digit).is_empty());
+        }
+        at = skip_printed(text, text.len() - rest.strip_prefix('.').unwrap_or(rest).len());
+    }
+    false
 }
 
 /// What stands between two members.
@@ -121,7 +149,7 @@ pub(super) fn read(
         is_complete |= joint.has_word && text[..joint.end].trim_end().ends_with(['d', 'r']);
         lead_here = Lead::of_sign(&text[..joint.end]).filter(|&own| own == Lead::Several).or(lead_here);
         // `from § 12 to § 15` moves a rule.
-        let is_through = |word| list.word_end(joint.word_start, &[word]).is_some();
+        let is_through = |word| word_end(text, joint.word_start, &[word]).is_some();
         let ends_range = is_through("through") || (is_through("to") && lead_here == Some(Lead::Several));
         read_section(&mut list, lead_here, ends_range);
     }
@@ -193,15 +221,6 @@ impl<'a> List<'a, '_> {
         }
     }
 
-    /// The end of one of `words` at `at`, in any case.
-    fn word_end(&self, at: usize, words: &[&str]) -> Option<usize> {
-        let is_there = |word: &&&str| {
-            self.text.get(at..at + word.len()).is_some_and(|found| found.eq_ignore_ascii_case(word))
-                && !self.text[at + word.len()..].starts_with(char::is_alphabetic)
-        };
-        words.iter().find(is_there).map(|word| at + word.len())
-    }
-
     fn joint(&self) -> Option<Joint> {
         if let Some(rest) = self.text[self.at..].strip_prefix(DASHES) {
             let range = Joint { end: self.text.len() - rest.len(), ..Joint::default() };
@@ -213,7 +232,7 @@ impl<'a> List<'a, '_> {
             return None;
         }
         let mut take = |words: &[&str]| {
-            self.word_end(at, words).map(|end| std::mem::replace(&mut at, skip_printed(self.text, end)))
+            word_end(self.text, at, words).map(|end| std::mem::replace(&mut at, skip_printed(self.text, end)))
         };
         take(&["et seq.", "et seq"]);
         let (has_comma, has_semicolon) = (take(&[","]).is_some(), take(&[";"]).is_some());
@@ -233,26 +252,8 @@ impl<'a> List<'a, '_> {
     fn word_after(&self, end: usize) -> Option<(usize, &'a str)> {
         let at = skip_printed(self.text, end);
         let word = leading(&self.text[at..], u8::is_ascii_alphanumeric);
-        let goes_on = self.word_end(at, JOINING_WORDS).or(self.word_end(at, &["et"])).is_some();
+        let goes_on = word_end(self.text, at, JOINING_WORDS).or(word_end(self.text, at, &["et"])).is_some();
         (!word.is_empty() && !goes_on).then_some((at, word))
-    }
-
-    /// Whether a reporter's or a code's name begins at `at`.
-    fn is_reporter(&self, mut at: usize) -> bool {
-        let is_capitalised = |word: &str| word.starts_with(|first: char| first.is_ascii_uppercase());
-        for place in 0..4 {
-            let word = leading(&self.text[at..], u8::is_ascii_alphanumeric);
-            let rest = &self.text[at + word.len()..];
-            let is_short = is_abbreviation(word) && (word.len() > 1 || rest.starts_with('.'));
-            if place == 0 && (is_any_of(word, CODES) || (is_short && (is_capitalised(word) || word == "u"))) {
-                return true;
-            }
-            if !is_capitalised(word) {
-                return place > 0 && (rest.starts_with('§') || !self.digits(at).is_empty());
-            }
-            at = skip_printed(self.text, self.text.len() - rest.strip_prefix('.').unwrap_or(rest).len());
-        }
-        false
     }
 
     /// Whether the number after the joint is another section, after the one at `last`. A list `is_complete` once it
@@ -273,7 +274,8 @@ impl<'a> List<'a, '_> {
             // `§ 301 of the Labor Act` is another law's.
             let names_law = |(at, word): (usize, &str)| {
                 word == "of"
-                    && self.word_end(skip_printed(self.text, at + 2), &["this", "that", "title"]).is_none()
+                    && word_end(self.text, skip_printed(self.text, at + 2), &["this", "that", "title"])
+                        .is_none()
             };
             return !joint.has_semicolon && !next.is_some_and(names_law);
         }
@@ -285,7 +287,7 @@ impl<'a> List<'a, '_> {
         if is_amount || is_ordinal || self.text[end..].starts_with(['%', '/']) {
             return false;
         }
-        if is_bare && next.is_some_and(|(at, _)| self.is_reporter(at)) {
+        if is_bare && next.is_some_and(|(at, _)| is_reporter(self.text, at)) {
             return false;
         }
         let is_alike = digits.len() == self.digits(last).len();

@@ -31,6 +31,8 @@ pub enum Mark {
     /// It begins footnotes that may interrupt a sentence, up to the next word that is [`Self::Resumed`].
     Footnotes,
     Resumed,
+    /// It is a number that may be a section's.
+    MaybeSection,
 }
 
 /// A list whose later members leave out what they share with the first. Each belongs to the nearest first one before it.
@@ -53,7 +55,7 @@ impl List {
 }
 
 impl Mark {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Sentence,
         Self::Paragraph,
         Self::Aside,
@@ -67,6 +69,7 @@ impl Mark {
         Self::Thousands,
         Self::Footnotes,
         Self::Resumed,
+        Self::MaybeSection,
     ];
 }
 

@@ -15,6 +15,7 @@ mod ordinary;
 mod pages;
 mod pieces;
 mod ranges;
+mod sections;
 mod unicode;
 
 use std::ops::RangeInclusive;
@@ -29,6 +30,7 @@ pub(crate) use nominative::{EARLY_REPORTERS, nominative_end};
 pub(crate) use pages::MAX_PRINTED_WORDS;
 use pieces::Pieces;
 pub(crate) use ranges::{blocks_with, is_implied};
+use sections::SectionNumbers;
 
 /// A version of the rules for words. A stored filing keeps the one that it was put under, so none may ever change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +89,7 @@ pub struct Words<'a> {
     head: u128,
     folded: String,
     layout: Layout,
+    sections: SectionNumbers,
 }
 
 /// For each of 16 bytes that is ASCII and within `range`, its top bit. It tests all at once.
@@ -126,6 +129,7 @@ impl<'a> Words<'a> {
             head: 0,
             folded: String::new(),
             layout: if rules >= Rules::Fourth { Layout::of_filing() } else { Layout::default() },
+            sections: SectionNumbers::default(),
         }
     }
 
@@ -155,6 +159,10 @@ impl<'a> Words<'a> {
         let (text, (start, end)) = (self.text, self.last);
         let is_in_break = start < self.break_end;
         let is_rejoined = is_in_break && start == previous_start;
+        let reads_sections = self.rules >= Rules::Fourth && !self.is_query;
+        if is_rejoined && reads_sections {
+            self.sections.note_rejoined(&self.folded, end);
+        }
         match self.rules {
             Rules::Fourth if (start, end) == (previous_start, previous_end) => {
                 Marks::of(Mark::Aside) | Marks::when(ranges::is_block(&self.folded), Mark::LaterSection)
@@ -167,7 +175,10 @@ impl<'a> Words<'a> {
                 let previous = previous_start..previous_end;
                 let is_thousands =
                     self.rules == Rules::Fourth && marks::is_thousands(text, previous.clone(), start..end);
-                let marks = self.layout.marks(text, previous, start..end, is_in_break);
+                let mut marks = self.layout.marks(text, previous.clone(), start..end, is_in_break);
+                if reads_sections {
+                    marks = marks | self.sections.marks(text, previous, start..end, marks);
+                }
                 // Nothing may stand between a first half and its whole.
                 if let Some(range) =
                     self.layout.take_range(end).filter(|_| end > self.resumes && self.room_for_implied > 0)

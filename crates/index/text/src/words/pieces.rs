@@ -76,8 +76,10 @@ pub(super) fn of_initials(text: &str, start: usize, is_query: bool) -> Option<Pi
     let before = |place: usize| place.checked_sub(1).map_or(start, |place| later[place].start);
     let mut beside_v = spaced.clone().filter(|&place| is_v(before(place)) || is_v(later[place].start));
     if let Some(first) = beside_v.next() {
-        // `U. S. V. JONES` keeps the other spellings of its words.
-        let is_caption = is_query && first > 0 && first + 1 == later.len() && is_before_capital;
+        // In a query, the `V.` of `U. S. V. JONES` or of `SMITH V. U.S.` is a case name's.
+        let is_uneven = later.iter().any(|initial| initial.gap.is_empty());
+        let is_caption =
+            is_query && (is_uneven || (first > 0 && first + 1 == later.len() && is_before_capital));
         return (!is_caption).then(|| pieces(first, beside_v.next_back().unwrap_or(first)));
     }
     // A number after them makes them a reporter's or a code's name.

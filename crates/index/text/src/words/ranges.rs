@@ -5,7 +5,10 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::lists::{DASHES, Lead};
+use super::{
+    lists::{DASHES, JOINING_WORDS, Lead, word_end},
+    pages::skip_printed,
+};
 
 const BLOCK_SIZES: [u32; 5] = [256, 64, 16, 4, 1];
 /// A range of this many takes up to 31 blocks, which a phrase can still pass over.
@@ -29,6 +32,8 @@ pub(super) struct Sections {
     pub low_end: usize,
     stem: String,
     counts: RangeInclusive<u32>,
+    /// See [`Counted::width`].
+    width: usize,
 }
 
 /// Whether the word is one that a range implies.
@@ -41,24 +46,44 @@ fn plain(number: &str) -> String {
     number.to_ascii_lowercase().replace(|sign: char| !sign.is_ascii_alphanumeric(), ".")
 }
 
-/// Splits off what a range counts in: the `11` of `1604.11`, or the `d` of `270d`.
-fn counted(number: &str) -> Option<(String, u32)> {
-    let number = plain(Some(number).filter(|number| number.len() <= MAX_NUMBER_BYTES)?);
-    if let [.., b'0'..=b'9', letter @ b'a'..=b'z'] = *number.as_bytes() {
-        return Some((format!("{}#", &number[..number.len() - 1]), u32::from(letter - b'a' + 1)));
-    }
-    let (stem, count) = number.split_at(number.rfind('.').map_or(0, |dot| dot + 1));
-    Some((stem.to_owned(), count.parse().ok().filter(|_| count.len() <= 6)?))
+/// A section's number, split where a range counts: before the `11` of `1604.11`, or the `d` of `270d`.
+struct Counted {
+    stem: String,
+    count: u32,
+    /// The count's digits if it has a leading zero, and otherwise 0. Section 1.05 is not 1.5.
+    width: usize,
 }
 
-fn block(stem: &str, first: u32, size: u32) -> String {
-    format!("{SIGN}{stem}{first}+{size}")
+fn counted(number: &str) -> Option<Counted> {
+    let number = plain(Some(number).filter(|number| number.len() <= MAX_NUMBER_BYTES)?);
+    if let [.., b'0'..=b'9', letter @ b'a'..=b'z'] = *number.as_bytes() {
+        let stem = format!("{}#", &number[..number.len() - 1]);
+        return Some(Counted { stem, count: u32::from(letter - b'a' + 1), width: 0 });
+    }
+    let (stem, count) = number.split_at(number.rfind('.').map_or(0, |dot| dot + 1));
+    let width = if count.len() > 1 && count.starts_with('0') { count.len() } else { 0 };
+    Some(Counted { stem: stem.to_owned(), count: count.parse().ok().filter(|_| count.len() <= 6)?, width })
+}
+
+fn block(stem: &str, first: u32, size: u32, width: usize) -> String {
+    format!("{SIGN}{stem}{first:0width$}+{size}")
 }
 
 /// The words of which a range that has this section has one.
 pub(crate) fn blocks_with(number: &str) -> Vec<String> {
-    let Some((stem, count)) = counted(number) else { return Vec::new() };
-    Vec::from_iter(BLOCK_SIZES.map(|size| block(&stem, count - count % size, size)))
+    let Some(Counted { stem, count, width }) = counted(number) else { return Vec::new() };
+    Vec::from_iter(BLOCK_SIZES.map(|size| block(&stem, count - count % size, size, width)))
+}
+
+/// Whether a number goes on after `end` with a part of its own, as in `13-703, -705`, `13-703 to -705` or `2-19- 119`.
+fn has_later_part(text: &str, end: usize) -> bool {
+    let skip =
+        |at: usize, words: &[&str]| word_end(text, at, words).map_or(at, |end| skip_printed(text, end));
+    let next = skip_printed(text, end);
+    let after_dash = text[skip(skip(next, &[","]), JOINING_WORDS)..].strip_prefix(DASHES);
+    after_dash.is_some_and(|rest| {
+        text[skip_printed(text, text.len() - rest.len())..].starts_with(|first: char| first.is_ascii_digit())
+    })
 }
 
 fn without_letter(number: &str) -> &str {
@@ -69,21 +94,26 @@ impl Sections {
     /// Those after `low`, up to `high`.
     fn between(low: &str, high: &str, low_end: usize) -> Option<Self> {
         let from = |low: &str, high: &str| {
-            let (stem, last) = counted(high)?;
+            let Counted { stem, count: last, width } = counted(high)?;
             // As in `2000e to 2000e-17` and `717-717w`.
             let is_parent = stem.strip_suffix(['.', '#']) == Some(&plain(low));
-            let first = if is_parent { 0 } else { counted(low).filter(|(own, _)| *own == stem)?.1 };
+            let (first, width) = match is_parent {
+                true => (0, width),
+                false => counted(low).filter(|low| low.stem == stem).map(|low| (low.count, low.width))?,
+            };
             (first < last && last - first <= MAX_SECTIONS).then_some(Self {
                 low_end,
                 stem,
                 counts: first + 1..=last,
+                width,
             })
         };
         from(low, high).or_else(|| from(without_letter(low), without_letter(high)))
     }
 
-    /// Many states write one section as `53-30`, and list them as `§§ 53-30, 53-31`.
-    fn dashed(text: &str, members: &[Member], place: usize) -> Option<Self> {
+    /// Many states write one section as `53-30`, and list them as `§§ 53-30, 54-196`. So a dash after a number that
+    /// short makes a range only where `§§` has nothing else to be plural for, or where the list `has_undashed` sections.
+    fn dashed(text: &str, members: &[Member], place: usize, has_undashed: bool) -> Option<Self> {
         let Member { number: at, lead, has_subsection, .. } = &members[place];
         let number = Some(&text[at.clone()]).filter(|number| number.len() <= MAX_NUMBER_BYTES)?;
         number.match_indices(DASHES).find_map(|(dash, sign)| {
@@ -101,8 +131,9 @@ impl Sections {
                 near.iter().filter(|it| text[it.number.clone()].starts_with(&number[..dash + sign.len()]));
             let is_alone = members.len() == 1 && !has_subsection && !text[at.end..].starts_with(" et");
             let digits = without_letter(high).len();
-            let is_doubtful = digits > low.len() || (low.len() < 3 && *has_subsection);
-            if in_chapter.count() > 1 || (is_doubtful && !is_alone) {
+            let is_doubtful = digits > low.len() || (low.len() < 3 && (*has_subsection || !has_undashed));
+            let goes_on = low.len() < 4 && has_later_part(text, at.end);
+            if in_chapter.count() > 1 || goes_on || (is_doubtful && !is_alone) {
                 return None;
             }
             // `1981-86` leaves out the digits that repeat.
@@ -113,24 +144,29 @@ impl Sections {
 
     /// The ranges among a list's members, in order.
     pub fn among(text: &str, members: &[Member]) -> impl Iterator<Item = Self> {
+        let has_undashed = members.iter().any(|member| !text[member.number.clone()].contains(DASHES));
         (0..members.len()).filter_map(move |place| {
             let number = |place: usize| &text[members[place].number.clone()];
             if members[place].ends_range {
                 return Self::between(number(place - 1), number(place), members[place - 1].number.end);
             }
             let begins_range = members.get(place + 1).is_some_and(|next| next.ends_range);
-            (!begins_range).then(|| Self::dashed(text, members, place))?
+            (!begins_range).then(|| Self::dashed(text, members, place, has_undashed))?
         })
     }
 
     /// The blocks, last first, and then a bare sign: a citation's section is an aside only after another.
     pub fn words(&self) -> Vec<String> {
         let (mut words, mut first) = (vec![SIGN.to_owned()], *self.counts.start());
-        while let Some(size) =
-            BLOCK_SIZES.into_iter().find(|&size| first % size == 0 && first + size - 1 <= *self.counts.end())
-        {
-            words.push(block(&self.stem, first, size));
-            first += size;
+        let unpadded = if self.width == 0 { 0 } else { 10_u32.pow(self.width as u32 - 1) };
+        for (end, width) in [(unpadded, self.width), (u32::MAX, 0)] {
+            let end = end.min(self.counts.end() + 1);
+            while let Some(size) =
+                BLOCK_SIZES.into_iter().find(|&size| first % size == 0 && first + size <= end)
+            {
+                words.push(block(&self.stem, first, size, width));
+                first += size;
+            }
         }
         words.reverse();
         words

@@ -1,0 +1,117 @@
+//! Marks the numbers that may be a section's, so that a query for `§ 1983` need not find the year.
+//!
+//! ```text
+//! sections = lead number { {detail} joint {detail} number }
+//! lead     = "§" | "section", or an abbreviation of it | a code's name
+//! detail   = a parenthesis | "et seq." | a bracket or a quote
+//! ```
+//!
+//! Asides and footnotes may stand before any number. A list ties its members to a code, and so is read strictly. Here a
+//! wrong guess only adds a filing, and a missed one hides it, so every doubt goes to the section.
+
+use std::ops::Range;
+
+use super::{
+    Mark, Marks,
+    lists::{CODES, DASHES, JOINING_WORDS, is_any_of, is_reporter, leading, word_end},
+    pages::skip_printed,
+};
+
+/// No parenthesis between two sections is longer.
+const MAX_BETWEEN_BYTES: usize = 400;
+
+#[derive(Default)]
+pub(super) struct SectionNumbers {
+    /// The first word of the last section.
+    last: Option<Range<usize>>,
+    /// The end of an aside that stands where a section may, or of a lead that is in pieces.
+    lead_end: Option<usize>,
+    /// The last footnotes stand where a section may.
+    is_due_after_footnotes: bool,
+}
+
+fn is_lead(word: &str) -> bool {
+    if word.len() > 16 || !word.starts_with(['s', 'S', 'u', 'U', 'c', 'C']) {
+        return false;
+    }
+    let lower = word.to_ascii_lowercase().replace('\u{ad}', "");
+    let word = lower.strip_prefix("sub").unwrap_or(&lower);
+    let singular = word.strip_suffix('s').filter(|rest| !rest.is_empty()).unwrap_or(word);
+    (!singular.is_empty() && "section".starts_with(singular)) || is_any_of(&lower, CODES)
+}
+
+/// Whether only details and a joint stand between the section at `last` and the word at `start`.
+fn is_joined(text: &str, last: &Range<usize>, start: usize) -> bool {
+    let number = |at: usize| leading(&text[at..], u8::is_ascii_digit);
+    let is_part = |next: char| next.is_ascii_alphanumeric() || ".:".contains(next) || DASHES.contains(&next);
+    let rest = text[last.end..start].trim_start_matches(is_part);
+    if rest.is_empty() {
+        // `1-16` may be a range, but `2000e-5` is one section.
+        let [low, high] = [last.start, start].map(|at| (number(at).len(), number(at)));
+        return text[last.end..start].strip_prefix(DASHES) == Some("") && high > low;
+    }
+    let (mut at, mut depth, mut has_joint) = (start - rest.len(), 0_u32, false);
+    loop {
+        if depth == 0 {
+            at = skip_printed(text, at);
+        }
+        let Some(next) = text.get(at..start).and_then(|rest| rest.chars().next()) else {
+            return has_joint && depth == 0;
+        };
+        let mut end = at + next.len_utf8();
+        match next {
+            '(' => depth += 1,
+            ')' => depth = depth.saturating_sub(1),
+            _ if depth > 0 || "[]\"“”".contains(next) => {}
+            _ if ",;".contains(next) || DASHES.contains(&next) => has_joint = true,
+            _ => {
+                let joint = word_end(text, at, JOINING_WORDS);
+                let Some(word) = joint.or_else(|| word_end(text, at, &["et", "seq.", "seq"])) else {
+                    return false;
+                };
+                (end, has_joint) = (word, has_joint || joint.is_some());
+            }
+        }
+        at = end;
+    }
+}
+
+impl SectionNumbers {
+    /// Notes the whole of a word in pieces, which ends at `end`.
+    pub fn note_rejoined(&mut self, word: &str, end: usize) {
+        if is_lead(word) {
+            self.lead_end = Some(end);
+        }
+    }
+
+    /// What `word` adds to the `marks` that it has.
+    #[inline]
+    pub fn marks(&mut self, text: &str, previous: Range<usize>, word: Range<usize>, marks: Marks) -> Marks {
+        let is_number = text.as_bytes()[word.start].is_ascii_digit();
+        if !is_number && !marks.has(Mark::Aside) && !marks.has(Mark::Footnotes) {
+            return Marks::NONE;
+        }
+        let is_listed = |last: &Range<usize>| {
+            let is_volume = || word.len() <= 3 && is_reporter(text, skip_printed(text, word.end));
+            word.start - last.end <= MAX_BETWEEN_BYTES && is_joined(text, last, word.start) && !is_volume()
+        };
+        let is_due = text.get(previous.end..word.start).is_some_and(|gap| gap.contains('§'))
+            || self.lead_end == Some(previous.end)
+            || (marks.has(Mark::Resumed) && self.is_due_after_footnotes)
+            || is_lead(&text[previous])
+            || self.last.as_ref().is_some_and(is_listed);
+        if marks.has(Mark::Footnotes) {
+            self.is_due_after_footnotes = is_due;
+        }
+        if is_due && marks.has(Mark::Aside) {
+            self.lead_end = Some(word.end);
+        }
+        // The brackets of `§ [14]` look like a footnote's mark, but a page's number is no section.
+        let is_printed = marks.has(Mark::Aside) && !text[..word.start].ends_with('[');
+        let is_section = is_due && is_number && !is_printed;
+        if is_section {
+            self.last = Some(word);
+        }
+        Marks::when(is_section, Mark::MaybeSection)
+    }
+}
