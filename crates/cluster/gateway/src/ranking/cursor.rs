@@ -51,6 +51,16 @@ impl Cursors {
         }
     }
 
+    /// As [`Self::read`], but also takes a cursor of the same listing as an `earlier` version described it.
+    pub fn read_or<T: DeserializeOwned>(
+        &self,
+        cursor: &str,
+        earlier: impl FnOnce() -> Option<Self>,
+    ) -> Result<T, ApiError> {
+        self.read(cursor)
+            .or_else(|error| earlier().and_then(|earlier| earlier.read(cursor).ok()).ok_or(error))
+    }
+
     fn checksum(&self, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
         let hash = blake3::keyed_hash(self.listing.as_bytes(), body);
         *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")

@@ -7,7 +7,7 @@ use tidemark_core::{
     Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
 };
-use tidemark_text::Query;
+use tidemark_text::{EarlierQuery, Query};
 use tidemark_vector::Vectors;
 use tidemark_wire::map::Settings;
 
@@ -52,12 +52,15 @@ pub fn check_timeout(request: &SearchRequest) -> Result<Duration, ApiError> {
     check_range("timeout_ms", request.timeout_ms(), MAX_TIMEOUT_MS).map(Duration::from_millis)
 }
 
-pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
-    let syntax = match syntax.unwrap_or_default() {
+fn text_syntax(syntax: Option<Syntax>) -> tidemark_text::Syntax {
+    match syntax.unwrap_or_default() {
         Syntax::Legal => tidemark_text::Syntax::Legal,
         Syntax::Plain => tidemark_text::Syntax::Plain,
-    };
-    Query::parse(text, syntax).map(Arc::new).map_err(|error| match error.is_too_large() {
+    }
+}
+
+pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
+    Query::parse(text, text_syntax(syntax)).map(Arc::new).map_err(|error| match error.is_too_large() {
         true => ApiError::too_large(format!("`text`: {error}")),
         false => ApiError::invalid(format!("`text`: {error}")),
     })
@@ -108,7 +111,7 @@ impl Plan {
         let SearchRequest { same_revision, exact, .. } = request;
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
-        let query = request.text.map(|text| parse_query(&text, request.syntax)).transpose()?;
+        let query = request.text.as_deref().map(|text| parse_query(text, request.syntax)).transpose()?;
         let vector = request.vector.map(|vector| quantize("vector", vector.checked(dense_dims)?, dense_dims));
         let tokens = (request.tokens)
             .map(|tokens| quantize("tokens", tokens.checked(token_dims, MAX_QUERY_TOKENS)?, token_dims));
@@ -118,17 +121,22 @@ impl Plan {
 
         let (cursors, resume) = match exhaustive.as_deref_mut() {
             Some(Exhaustive { sort: Some(sort), after, .. }) => {
-                let cursors = Cursors::new(cluster, &("sort", sort, &query, &filter, same_revision));
+                // The cursor holds a sort key, so the tag changes whenever those do.
+                let cursors = Cursors::new(cluster, &("sort 2", sort, &query, &filter, same_revision));
                 let resume;
                 (resume, *after) = request.cursor.map(|cursor| cursors.read(&cursor)).transpose()?.unzip();
                 (cursors, resume)
             }
             _ => {
-                let cursors = Cursors::new(
-                    cluster,
-                    &(&query, &vector, &tokens, &filter, candidates, same_revision, exact),
-                );
-                let resume = request.cursor.map(|cursor| cursors.read::<Place>(&cursor)).transpose()?;
+                let rest = (&vector, &tokens, &filter, candidates, same_revision, exact);
+                let cursors = Cursors::new(cluster, &(&query, rest));
+                let earlier = || {
+                    let query =
+                        EarlierQuery::parse(request.text.as_deref()?, text_syntax(request.syntax)).ok()?;
+                    Some(Cursors::new(cluster, &(Some(query), rest)))
+                };
+                let resume =
+                    request.cursor.map(|cursor| cursors.read_or::<Place>(&cursor, earlier)).transpose()?;
                 (cursors, resume)
             }
         };
@@ -166,6 +174,73 @@ impl Plan {
             (Some(_), ..) => Order::Token,
             (None, Some(_), Some(_)) => Order::Fusion,
             _ => Order::Stage,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Queries, each with the cursors that version 0.2.0 wrote for a ranked search and for a sorted one.
+    const READ_ALIKE: &[(&str, &str, &str)] = &[
+        ("immunity", "AQMDAwQEBAFW9mbesT5jIuj-J6Q", "AQMDAwQEBAABAkcaKzQJBrt-DrVrUSjnwdcf36ZF-RI8sbZfWhg"),
+        (
+            "42 U.S.C. § 1983",
+            "AQMDAwQEBAGTXDtRQKFFxD2R4dg",
+            "AQMDAwQEBAABAp7AJ_i8IbexL5mhy4A8GP7yK2z6pYw8FogjeTw",
+        ),
+        ("§ 1983", "AQMDAwQEBAFZISw9oxyBJ6oaj50", "AQMDAwQEBAABAlADEJGel3xmScxVA6NvW_5bh8ja3rZN_FaOnkU"),
+        (
+            "85 Fed. Reg. 12",
+            "AQMDAwQEBAE7PDAKH95zvb5xzdQ",
+            "AQMDAwQEBAABAkcaKzQJBrt-DrVrUSjnwdddO-xrkioLLTPm8Vc",
+        ),
+        (
+            "(immunity OR tax) /s court NOT patent",
+            "AQMDAwQEBAF7FEGYV-yuqGi_bKU",
+            "AQMDAwQEBAABAkcaKzQJBrt-DrVrUSjnwdf3_vqbIeSUqubIAfc",
+        ),
+    ];
+    const READ_DIFFERENTLY: &[(&str, &str, &str)] = &[
+        ("[t]he court", "AQMDAwQEBAHH4sIPxqFDps-GlX4", "AQMDAwQEBAABAkcaKzQJBrt-DrVrUSjnwddw39NQ4u7sueE21wQ"),
+        (
+            "(the +5 court) +5 immunity",
+            "AQMDAwQEBAEU3-ZuFHO11XGBz9c",
+            "AQMDAwQEBAABAkcaKzQJBrt-DrVrUSjnwddwC2sCvtQq5MjQYA0",
+        ),
+    ];
+    const CLUSTER: u128 = 0x5bf1_0116_d140_e5b9_93a4_3585_ddef_73c5;
+
+    fn resumes(text: &str, ranked: &str, sorted: &str) -> [bool; 2] {
+        let settings = Settings {
+            partitions: 1,
+            replicas: 1,
+            dense_dims: 2,
+            token_dims: 2,
+            retention_ms: 1,
+            lag_bound_ms: 1,
+            models: None,
+        };
+        [
+            json!({"text": text, "cursor": ranked}),
+            json!({"text": text, "cursor": sorted, "sort": {"filed": "asc"}}),
+        ]
+        .map(|request| {
+            Plan::new(serde_json::from_str(&request.to_string()).unwrap(), &settings, CLUSTER).is_ok()
+        })
+    }
+
+    #[test]
+    fn a_released_cursor_works_only_unsorted_and_while_its_query_is_read_alike() {
+        for &(text, ranked, sorted) in READ_ALIKE {
+            assert_eq!(resumes(text, ranked, sorted), [true, false], "{text}");
+            assert_eq!(resumes("impunity", ranked, sorted), [false; 2], "{text}");
+        }
+        for &(text, ranked, sorted) in READ_DIFFERENTLY {
+            assert_eq!(resumes(text, ranked, sorted), [false; 2], "{text}");
         }
     }
 }
