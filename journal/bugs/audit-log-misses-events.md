@@ -28,3 +28,5 @@ and outcome from one line.
 
 A test of the runbook for a closed cluster then fell over an event that was true but misleading. Just after a lift, a gateway still screens by its
 old rules, names a delete for ever, and logs it as `not saved`. The runbook said to repeat every delete, and now says to skip those.
+If a put matches, the gateway also checks that its rules are current before it logs anything, at the cost of one call to the log. So only a lift in the moment after that
+gives such an event: `backup::past_seals::the_audit_log_names_no_delete_by_a_rule_that_was_lifted`.

@@ -14,7 +14,7 @@ their time from the commit offset, which each further restore puts 10,000 s ahea
 
 ## Fix
 The keyword sequencer notes the time of each restore, recovery and import, and which rules are imported. `sealing::Replay` decides from
-these whether a seal may be for ever. Watermarks end the doubt. Without them only arriving puts are in doubt, until the cluster is opened, and for an imported rule
+these whether a seal may be for ever. Watermarks end the doubt. Without them only arriving puts are in doubt, until the cluster is opened. An imported rule is in doubt
 until it is made again. Backups carry the mark.
 
 The runbook no longer repeats a rule that had been lifted, which sealed the filings that came after it. It repeats that rule's deletes by id.
@@ -23,15 +23,27 @@ The runbook no longer repeats a rule that had been lifted, which sealed the fili
 `backup::replays`, and `backup::seals::writers_that_deliver_again_do_not_make_a_rule_seal_a_filing_which_had_left_its_docket`.
 
 ## Cost
-During the doubt, a filing that matches and later stops matching is shown in its later revision. Without watermarks that lasts, for an
+During the doubt, a filing that matches and later stops matching is shown in its later revision. That lasts, for an
 imported rule, until someone makes it again.
 
 ## What failed
 The held and deleted revisions, which decide for late copies, say nothing here. A mark for the whole cluster would never end without
-watermarks, and would weaken its own rules too. A replay that sends no watermark beside a writer that sends current ones is still taken
-to be over.
+watermarks, and would weaken its own rules too.
 
 A further test found that the caution itself showed sealed filings. `--through 2` stopped at the backup's revision 1, since a listing called
 every entry replaced. The listing now tells the two apart. And the runbook made rules before the writers had caught up, so their sweeps stopped
 at the present revision, and no later sweep could list what was sealed already. It now makes them last, and the command warns when it is cut short.
 Counting a closed cluster's sweeps as in doubt was tried, and left no moment at which a lost rule could seal for ever.
+
+A test of that fix, and a second reading, found three more cases.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| Under an imported rule, one writer caught up before another began, and a public filing was sealed for ever | The source time covers only the writers that have been heard | Watermarks end no imported rule's doubt. `seals import --caught-up` does, and `seals import` and `seals rules` say so |
+| After a move by restore, with no watermarks, an imported rule never sealed for ever | Nothing told the operator to make it again | A restored cluster knows its writers, so it marks no new rule as imported |
+| After a recovery, with no watermarks, an early sweep sealed a public filing for ever | The loss counted as a writer only if there were others | It always does, until `staleness accept-loss` or the opening. That is the moment which counting every closed cluster lacked |
+
+## Still open
+After a restore or a recovery, a replay that sends no watermark is taken to be over once the writers that send them are back. The cluster gets the same bytes as from a
+live writer, whose filings must be sealed for ever. Doubting every batch without a watermark would weaken all rules for writers that send theirs apart.
+The test is in `backup::known_issues`.

@@ -18,7 +18,7 @@ watermark, until each writer has gone back behind it or an admin runs `tidemark 
 `forced_recovery::watermarks_do_not_hide_lost_batches_and_a_writer_that_goes_back_makes_up_for_them`.
 
 ## Cost
-Every recovery does this, since none can know that it lost nothing. An index whose surviving log knows of no writer gets only the printed time.
+Every recovery does this, since none can know that it lost nothing. If the surviving log knows of no writer, the loss counts only until the opening.
 
 ## What failed
 Setting the writers' own watermarks back was dropped before any code: their next ones would undo it.

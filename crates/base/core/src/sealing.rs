@@ -48,9 +48,10 @@ impl Replay {
         self.source_time.zip(self.began).is_some_and(|(reached, began)| reached < began)
     }
 
-    /// Whether a put that arrives now may have been replaced before a rule was made.
+    /// Whether a put that arrives now may have been replaced before a rule was made. No watermark speaks for an
+    /// imported rule: a cluster that is filled from the source does not know which writers have yet to begin.
     pub fn may_predate_rule(self, created: Timestamp, is_imported: bool) -> bool {
         let by_watermarks = |reached| self.began.is_some() && reached < created;
-        self.source_time.map_or(self.is_closed || is_imported, by_watermarks)
+        is_imported || self.source_time.map_or(self.is_closed, by_watermarks)
     }
 }

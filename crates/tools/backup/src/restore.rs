@@ -14,6 +14,7 @@ use tidemark_wire::{
     log::RESTORE_PREFIX,
     map::Settings,
     receipts::Loss,
+    seals::PastSeal,
     shard::{Progress, Room},
 };
 
@@ -83,8 +84,9 @@ impl<'a> Restore<'a> {
 
         self.backup.begin("restoring", progress);
         self.send_seals(self.backup, progress).await?;
-        let puts = self.backup.puts();
-        puts.try_for_each_concurrent(FILES_AT_ONCE, |(index, puts)| self.put(index, puts, progress)).await?;
+        let later = &self.backup.later_past_seals().await?;
+        let put = |(index, puts)| self.put(index, puts, later, progress);
+        self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
         let seals = self.send_last_seals().await?;
         self.inherit_receipt_keys().await?;
         self.cluster.current_progress().await?;
@@ -162,11 +164,20 @@ impl<'a> Restore<'a> {
     }
 
     /// Waits for the shards that take the puts, which keeps the restore to their pace and their disks' room.
-    async fn put(&self, index: Index, puts: Vec<Put>, progress: &ProgressBar) -> Result<()> {
+    async fn put(
+        &self,
+        index: Index,
+        mut puts: Vec<Put>,
+        later: &[PastSeal],
+        progress: &ProgressBar,
+    ) -> Result<()> {
         let mut partitions: Vec<_> =
             puts.iter().map(|put| put.key.partition(self.cluster.settings.partitions)).collect();
         partitions.dedup();
         let rows = puts.len() as u64;
+        if index == Index::Keyword {
+            self.cluster.leave_out_covered(&mut puts, later).await?;
+        }
         let mut commit = Commit::ZERO;
         for submission in submissions(index, puts) {
             commit = self.submit(index, submission).await?;

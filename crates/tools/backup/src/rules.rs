@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commits, DocKey, Index, Revision,
+    Commits, DocKey, Index, Revision, View,
     limits::MAX_BATCH_OPS,
     record::{Delete, Put},
     sealing::{Others, last_revision_to_seal},
@@ -13,7 +13,7 @@ use tidemark_core::{
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::{
     seals::{PastSeal, Rule, RuleChange, RuleId},
-    shard::{GetStandings, List},
+    shard::{Content, GetStandings, Held, List, Read},
 };
 
 use crate::{Backup, Cluster, cluster::Failure, error::Result};
@@ -90,7 +90,7 @@ impl Backup {
     /// that: it may have had other revisions than the backup has.
     pub(crate) async fn restore_rules(&self, cluster: &Cluster) -> Result<()> {
         let Rules { standing: rules, past, imported } = self.rules().await?;
-        self.apply_past_seals(&past, cluster).await?;
+        self.apply_past_seals(cluster).await?;
         let add = |rule: &Rule| {
             let (filter, created) = (rule.filter.clone(), Some(rule.created));
             match imported.contains(&id_of(rule)) {
@@ -120,18 +120,26 @@ impl Backup {
         sweeps.buffer_unordered(CHANGES_AT_ONCE).try_collect::<()>().await
     }
 
-    /// Seals the backup's revisions that a later seal by filter would have covered, had they not expired by then.
-    async fn apply_past_seals(&self, past: &[PastSeal], cluster: &Cluster) -> Result<()> {
-        let made = Some(self.manifest.at.keyword.time);
-        let later = &Vec::from_iter(past.iter().filter(|seal| made < seal.swept_before));
+    /// The seals by filter that would have covered some of the backup's revisions, had those not expired by then.
+    pub(crate) async fn later_past_seals(&self) -> Result<Vec<PastSeal>> {
+        let (made, mut past) = (Some(self.manifest.at.keyword.time), self.rules().await?.past);
+        past.retain(|seal| made < seal.swept_before);
+        Ok(past)
+    }
+
+    /// Seals the covered puts that the cluster took before it knew of their seal. The others are left out.
+    async fn apply_past_seals(&self, cluster: &Cluster) -> Result<()> {
+        let later = &self.later_past_seals().await?;
         if later.is_empty() {
             return Ok(());
         }
         let seal = async |puts: Vec<Put>| {
-            let covered =
-                PastSeal::cover(later.iter().copied(), puts.iter().map(|put| (put.revision, fields(put))));
-            let covered = puts.iter().zip(covered).filter_map(|(put, is_covered)| is_covered.then_some(put));
-            let deletes = cluster.deletes_to_seal(covered).await?;
+            let mut deletes = Vec::new();
+            for put in cluster.covered(&puts, later).await? {
+                if cluster.holds_uncorrected(put).await? {
+                    deletes.push(delete(put.key, put.revision));
+                }
+            }
             if !deletes.is_empty() {
                 let submission = Submission { deletes, ..Submission::default() };
                 let send = async |deadline| {
@@ -178,6 +186,43 @@ impl Cluster {
         submission.deletes.extend(deletes);
         submission.screened = Some(book.version);
         Ok(())
+    }
+
+    /// Drops the keyword puts that these seals cover and that no delete hides. The old cluster had replaced those, perhaps
+    /// under the same revision, and a delete would hide the replacement too.
+    pub(crate) async fn leave_out_covered(&self, puts: &mut Vec<Put>, seals: &[PastSeal]) -> Result<()> {
+        if !seals.is_empty() {
+            let keys = BTreeSet::from_iter(self.covered(puts, seals).await?.iter().map(|put| put.key));
+            puts.retain(|put| !keys.contains(&put.key));
+        }
+        Ok(())
+    }
+
+    /// Without those that are sealed.
+    async fn covered<'a>(&self, puts: &'a [Put], seals: &[PastSeal]) -> Result<Vec<&'a Put>> {
+        let covered = PastSeal::cover(seals.iter(), puts.iter().map(|put| (put.revision, fields(put))));
+        let mut covered = Vec::from_iter(puts.iter().zip(covered).filter(|it| it.1).map(|it| it.0));
+        let deletes = self.deletes_to_seal(covered.iter().copied()).await?;
+        let unsealed = BTreeSet::from_iter(deletes.iter().map(|delete| delete.key));
+        covered.retain(|put| unsealed.contains(&put.key));
+        Ok(covered)
+    }
+
+    /// Whether the keyword index holds this put or a later revision. A correction under the same revision is neither.
+    async fn holds_uncorrected(&self, put: &Put) -> Result<bool> {
+        let least = self.newest().await?.map(|stamp| stamp.commit);
+        let read = |view: View| Read {
+            index: Index::Keyword,
+            at: view.at.keyword,
+            seals: Some(view.seals),
+            keys: vec![put.key],
+        };
+        let reply = self.ask_newest(put.key.partition(self.settings.partitions), least, read).await?;
+        Ok(reply.documents.iter().any(|Held { revision, content, .. }| {
+            let is_same =
+                matches!(content, Some(Content::Keyword { fields: held, .. }) if held == fields(put));
+            *revision > Some(put.revision) || is_same
+        }))
     }
 
     /// One that another index has sealed gets none, since it would then leave the statistics and change others' scores.

@@ -62,10 +62,13 @@ impl Ingest {
         loop {
             let mut submission = Submission { screened: Some(book.version), ..original.clone() };
             let mut listed = listed.clone();
-            if !book.rules.is_empty() {
-                self.screen(book, &mut submission, &mut listed).await?;
-            }
-            match self.save(Index::Keyword, submission, listed).await {
+            let save = async {
+                if !book.rules.is_empty() {
+                    self.screen(book, &mut submission, &mut listed).await?;
+                }
+                self.save(Index::Keyword, submission, listed).await
+            };
+            match save.await {
                 Err(Unsaved::RulesChanged) if Instant::now() < deadline => {
                     book = self.seal_rules(deadline).await?
                 }
@@ -104,7 +107,7 @@ impl Ingest {
         book: Arc<Screen>,
         submission: &mut Submission,
         listed: &mut DeleteList,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), Unsaved> {
         let puts = std::mem::take(&mut submission.puts);
         let (matching, rest) = if puts.len() * book.rules.len() <= INLINE_TESTS {
             split(&book, puts)
@@ -117,6 +120,10 @@ impl Ingest {
             return Ok(());
         }
         let mut highest = self.highest_revisions(matching.iter().map(|(put, _)| put.key).collect()).await?;
+        // The audit log is replayed after a loss, so it should name no delete by a rule that has been lifted.
+        if self.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?.version != book.version {
+            return Err(Unsaved::RulesChanged);
+        }
         let puts = submission.puts.iter().map(|put| (put.key, put.revision));
         for (key, revision) in puts.chain(submission.deletes.iter().map(|it| (it.key, it.revision))) {
             highest.entry(key).and_modify(|highest| *highest = revision.max(*highest));
@@ -129,7 +136,7 @@ impl Ingest {
                     "a put matches rule {}, but {RULES_IN_DOUBT}. Nothing was saved; send the batch again, and its \
                      deletes alone at once",
                     rules[0]
-                )));
+                )).into());
             }
             let is_replay = rules
                 .iter()

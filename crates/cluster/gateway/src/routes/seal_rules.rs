@@ -10,7 +10,7 @@ use tidemark_api::{
     SearchFilter, Sweep, WithholdRequest,
 };
 use tidemark_core::{
-    DocKey, Filter, HashedFilter, Index, Revision,
+    Closure, DocKey, Filter, HashedFilter, Index, Revision, Timestamp,
     limits::MAX_REVISION,
     record::Delete,
     sealing::{Others, last_revision_to_seal},
@@ -26,7 +26,7 @@ use crate::{
     audit::{Audit, DeleteList},
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Ingest, SUBMIT_TIMEOUT, lifted_meanwhile},
+    ingest::{SUBMIT_TIMEOUT, lifted_meanwhile},
     ranking::{check_new_filter, checked_filter},
     services::Services,
 };
@@ -60,7 +60,7 @@ impl Gateway {
     /// Makes the rule if it is new, and sweeps one page. What is sealed is never listed again, so the next request
     /// goes on from there, on any gateway.
     pub async fn add_seal_rule(&self, request: SealRuleRequest) -> Result<SealRuleResponse, ApiError> {
-        let (log, ingest) = (&self.log_for_change()?, &self.services()?.ingest);
+        let ingest = &self.services()?.ingest;
         let filter = sealing_filter(request.filter)?;
         if request.sweep == Sweep::Forever && request.created.is_none() {
             check_new_filter(&filter)?;
@@ -69,7 +69,7 @@ impl Gateway {
         // The leader may have a rule that the sweep's barrier would not cover yet. An acknowledgement rules that out.
         match request.created {
             Some(created) => ingest.save_under_rule(id, created, Vec::new(), DeleteList::default()).await?,
-            None => make_rule(log, ingest, filter, request.imported).await?,
+            None => self.make_rule(filter, request.imported).await?,
         }
         let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
         let is_meant = |rule: &&Rule| request.created.is_none_or(|created| created == rule.created);
@@ -85,6 +85,26 @@ impl Gateway {
                 unavailable(format!("the rule is in force, but its sweep did not finish: {}", error.message))
             }
         })
+    }
+
+    async fn make_rule(&self, filter: Filter, is_imported: bool) -> Result<(), ApiError> {
+        let (log, Services { ingest, views, .. }) = (&self.log_for_change()?, self.services()?);
+        let id = RuleId::of(&filter);
+        let exists = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?.rules.contains_key(&id);
+        let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
+        // A restored cluster knows when its writers have caught up, so there a new rule is like those of the backup.
+        let is_import =
+            is_imported && (exists || views.pass_within(SUBMIT_TIMEOUT).await?.terms.commit_offset == 0);
+        let (filter, created) = (Arc::new(filter), None);
+        let add = match is_import {
+            true => RuleChange::Import { filter, created },
+            false => RuleChange::Add { filter, created },
+        };
+        let add = change_rules(log, add);
+        if exists {
+            return add.await;
+        }
+        Audit::begin("add seal rule", subject).around(add, |()| "done".into()).await
     }
 
     async fn sweep_page(
@@ -124,12 +144,20 @@ impl Gateway {
             // A rule that is lifted before its sweep ends is a mistake, and what it has not reached stays readable.
             if rule.swept {
                 let seal = past_seal(log, &rule.filter, Revision(MAX_REVISION)).await?;
-                add_past_seal(log, PastSeal { swept_before: Some(seal.ended), ..seal }).await?;
+                let stood_until = self.may_have_been_lifted_at(rule).await?.unwrap_or(seal.ended);
+                add_past_seal(log, PastSeal { swept_before: Some(stood_until), ..seal }).await?;
             }
             change_rules(log, RuleChange::Lift(id)).await?;
             Ok(described(&book, id))
         };
         audit.around(lift, |rule| format!("lifted {}", as_json(&rule.filter))).await
+    }
+
+    /// The earliest time of a lifting that a forced recovery may have lost, after which matching filings were public.
+    async fn may_have_been_lifted_at(&self, rule: &Rule) -> Result<Option<Timestamp>, ApiError> {
+        let terms = &self.services()?.views.pass_within(SUBMIT_TIMEOUT).await?.terms;
+        let is_older = matches!(terms.closure, Some(Closure::SealsMayBeLost(at)) if rule.created < at);
+        Ok(terms.whole_through.filter(|_| is_older).map(|whole| whole.seals))
     }
 
     pub async fn withhold(&self, request: WithholdRequest) -> Result<(), ApiError> {
@@ -184,28 +212,6 @@ async fn past_seal(log: &LogClient, filter: &Filter, through: Revision) -> Resul
 
 pub(super) async fn add_past_seal(log: &LogClient, seal: PastSeal) -> Result<(), ApiError> {
     change_rules(log, RuleChange::AddPastSeal(seal)).await
-}
-
-async fn make_rule(
-    log: &LogClient,
-    ingest: &Ingest,
-    filter: Filter,
-    is_imported: bool,
-) -> Result<(), ApiError> {
-    let id = RuleId::of(&filter);
-    let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
-    let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
-    let (filter, created) = (Arc::new(filter), None);
-    let add = if is_imported {
-        RuleChange::Import { filter, created }
-    } else {
-        RuleChange::Add { filter, created }
-    };
-    let add = change_rules(log, add);
-    if book.rules.contains_key(&id) {
-        return add.await;
-    }
-    Audit::begin("add seal rule", subject).around(add, |()| "done".into()).await
 }
 
 async fn change_rules(log: &LogClient, change: RuleChange) -> Result<(), ApiError> {

@@ -53,7 +53,12 @@ fn imported(text: &str) -> Option<PastSeal> {
 }
 
 impl Gateway {
+    /// A closed cluster may lack seals, and the one that took its export would be open.
     pub async fn export_seals(&self, query: SealQuery) -> Result<SealPage, ApiError> {
+        self.unless_closed(self.page_of_seals(query)).await
+    }
+
+    async fn page_of_seals(&self, query: SealQuery) -> Result<SealPage, ApiError> {
         let Services { cluster, settings, views, ingest, .. } = self.services()?;
         let cursors = Cursors::new(*cluster, &"seals");
         let Place { least, part, after, past_seals_listed } = match query.cursor {

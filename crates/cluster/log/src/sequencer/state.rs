@@ -298,7 +298,7 @@ impl State {
             }
             Action::Open(through) => {
                 self.door.open(*through);
-                self.loss.open(*through);
+                self.loss.open(*through, &mut self.writers);
                 Ok(())
             }
             Action::ConfirmRules(through) => {

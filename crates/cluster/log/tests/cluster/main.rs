@@ -3,6 +3,7 @@
 mod archive;
 mod faults;
 mod harness;
+mod known_issues;
 mod readiness;
 mod reserve;
 mod storage;

@@ -38,7 +38,12 @@ pub enum Command {
     /// Write every seal and rule to a file
     Export { file: PathBuf },
     /// Add the seals and rules of such a file to this cluster. It is safe to run again
-    Import { file: PathBuf },
+    Import {
+        file: PathBuf,
+        /// The writers have delivered all their history here, so the rules may seal for ever what arrives next
+        #[arg(long)]
+        caught_up: bool,
+    },
 }
 
 pub async fn run(Args { command, format, client }: Args) -> Result<()> {
@@ -64,10 +69,12 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             let totals = export(&client, seal_file::Writer::create(&file)?).await;
             format.print(&totals.context("nothing was exported")?, did("Exported"))
         }
-        Command::Import { file } => {
+        Command::Import { file, caught_up } => {
             let (totals, entries) = seal_file::read(&file).context("nothing was imported")?;
-            let others = import(&client, entries).await.context("the import did not finish; run it again")?;
-            format.print(&totals, |totals| did("Imported")(totals) + &warn_of(&others))
+            let (own, others) = import(&client, entries, caught_up)
+                .await
+                .context("the import did not finish; run it again")?;
+            format.print(&totals, |totals| did("Imported")(totals) + note_imported(&own) + &warn_of(&others))
         }
     }
 }
@@ -91,8 +98,12 @@ async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> 
 /// The rules come last, so that their sweeps find only what the seals have left. The seals have what the old cluster
 /// sealed for ever. It may show a later revision of anything else that matches here.
 ///
-/// Returns this cluster's other rules.
-async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<Vec<SealRule>> {
+/// Returns the file's rules, and this cluster's others.
+async fn import(
+    client: &Client,
+    entries: impl Iterator<Item = Result<Entry>>,
+    is_caught_up: bool,
+) -> Result<(Vec<SealRule>, Vec<SealRule>)> {
     let (mut filters, mut batch, mut past_bytes) = (Vec::new(), SealImport::default(), 0);
     for entry in entries {
         match entry? {
@@ -111,14 +122,21 @@ async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -
     }
     patiently(async || client.import_seals(&batch).await).await?;
     // A sweep starts over whenever the rules change, so all are made first.
-    let rules = stream::iter(filters).map(|filter| make_rule(client, filter, true));
+    let rules = stream::iter(filters).map(|filter| make_rule(client, filter, !is_caught_up));
     let rules: Vec<_> = rules.buffer_unordered(RULES_AT_ONCE).try_collect().await?;
     let imported = BTreeSet::from_iter(rules.iter().map(|rule| rule.id.clone()));
     let sweeps = stream::iter(rules).map(|rule| sweep(client, rule, Sweep::Matching, drop));
     sweeps.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect::<()>().await?;
-    let mut others = patiently(async || client.seal_rules().await).await?;
-    others.retain(|rule| !imported.contains(&rule.id));
-    Ok(others)
+    let all = patiently(async || client.seal_rules().await).await?;
+    Ok(all.into_iter().partition(|rule| imported.contains(&rule.id)))
+}
+
+fn note_imported(rules: &[SealRule]) -> &'static str {
+    if !rules.iter().any(|rule| rule.imported) {
+        return "";
+    }
+    "\nAn imported rule seals only the revisions that match. Once the writers have caught up, run \
+     `tidemark seals import FILE --caught-up`, and it will seal for ever."
 }
 
 fn warn_of(others: &[SealRule]) -> String {
@@ -139,7 +157,8 @@ fn describe(rules: &[SealRule]) -> String {
     }
     let row = |rule: &SealRule| {
         let swept = if rule.swept { "yes" } else { "no: run its seal again" };
-        [rule.id.clone(), rule.created.to_string(), swept.into(), json(&rule.filter)]
+        let imported = if rule.imported { ", imported" } else { "" };
+        [rule.id.clone(), rule.created.to_string(), format!("{swept}{imported}"), json(&rule.filter)]
     };
-    table(["rule", "created", "swept", "filter"], rules.iter().map(row))
+    table(["rule", "created", "swept", "filter"], rules.iter().map(row)) + note_imported(rules)
 }

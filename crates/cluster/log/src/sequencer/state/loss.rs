@@ -31,6 +31,7 @@ pub struct Loss {
     /// A rule from before this time may have been lifted in a lost commit.
     rules_doubted_at: Option<Timestamp>,
     /// The writers that have yet to go back. Until they have, the loss counts as a writer named [`LOST_WRITES`].
+    /// If none is known, it counts until any goes back or the index is opened.
     to_rewind: BTreeSet<String>,
 }
 
@@ -73,16 +74,21 @@ impl Loss {
             ![LOST_WRITES, RESTORED_BACKUP].contains(&name.as_str()) && !is_restores_mark(name, **watermark)
         };
         self.to_rewind = writers.iter().filter(is_real).map(|(name, _)| name.clone()).collect();
-        if !self.to_rewind.is_empty() {
-            writers.insert(LOST_WRITES.into(), whole.writes);
-        }
+        writers.insert(LOST_WRITES.into(), whole.writes);
         last.lost.start
     }
 
     /// A writer that has gone back behind the loss answers for it with its own watermark.
     pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp, writers: &mut Writers) {
         let has_gone_back = writers.get(LOST_WRITES).is_some_and(|whole_through| watermark < *whole_through);
-        if has_gone_back && self.to_rewind.remove(writer) && self.to_rewind.is_empty() {
+        if has_gone_back {
+            self.to_rewind.remove(writer);
+            self.end_unless_awaited(writers);
+        }
+    }
+
+    fn end_unless_awaited(&self, writers: &mut Writers) {
+        if self.to_rewind.is_empty() {
             writers.remove(LOST_WRITES);
         }
     }
@@ -92,9 +98,11 @@ impl Loss {
         self.rules_doubted_at.take_if(|doubted_at| *doubted_at <= through);
     }
 
-    pub fn open(&mut self, through: Timestamp) {
+    pub fn open(&mut self, through: Timestamp, writers: &mut Writers) {
         self.confirm_rules(through);
-        self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through);
+        if self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through).is_some() {
+            self.end_unless_awaited(writers);
+        }
     }
 
     pub fn whole_through(&self) -> Option<WholeThrough> {

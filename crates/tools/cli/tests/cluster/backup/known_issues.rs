@@ -1,8 +1,9 @@
 //! Bugs that are still open. Each test is expected to fail, with the message that it names.
 
+use serde_json::json;
 use tidemark_wire::map::Settings;
 
-use super::Place;
+use super::{Place, age::send_watermark, past_seals::move_out};
 use crate::{
     analyst::Desk,
     harness::*,
@@ -10,6 +11,8 @@ use crate::{
 };
 
 pub(super) const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
+
+const BRIEF: Settings = Settings { retention_ms: 1000, ..SMALL };
 
 pub(super) async fn restore(place: &Place, source: &Cluster) -> Cluster {
     let target = Cluster::start_with(SMALL, |_| {}).await;
@@ -28,4 +31,75 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
     target.load(&[in_docket(0, 1, "reopened")]).await;
     assert_eq!(shown(&target).await, names([0]), "the lifted rule has sealed a filing in the new cluster");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay has sealed a public filing for ever")]
+async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that_sends_none() {
+    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    source.load(&[in_docket(0, 1, "sealed")]).await;
+    move_out(&source, &[0]).await;
+    Desk::new().run(&source, "seal --where docket=sealed --forever").await.unwrap();
+    assert_eq!(shown(&source).await, names([0]));
+
+    let target = restore(&place, &source).await;
+    send_watermark(&target, "keyword", "live").await;
+    target.load(&[in_docket(0, 1, "sealed")]).await;
+    target.load(&[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&target).await, names([0]), "the replay has sealed a public filing for ever");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore has sealed the corrected filing")]
+async fn a_restore_under_a_rule_does_not_seal_a_filing_that_was_corrected_under_the_same_revision() {
+    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
+    let (place, correction) = (Place::folder(folder.path()), [in_docket(0, 1, "open")]);
+    source.load(&[in_docket(0, 1, "sealed")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let session = source.load(&correction).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    Desk::new().run(&source, "seal --where docket=sealed --forever").await.unwrap();
+    assert_eq!(shown(&source).await, names([0]));
+
+    let target = restore(&place, &source).await;
+    target.load(&correction).await;
+    assert_eq!(shown(&target).await, names([0]), "the restore has sealed the corrected filing");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the hold shows the sealed revision")]
+async fn an_imported_seal_by_filter_binds_the_new_clusters_holds() {
+    let (source, target) =
+        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    let (desk, first) = (Desk::new(), [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]);
+    source.load(&first).await;
+    let hold = json!({"ttl_seconds": 600, "session": target.load(&first).await});
+    let held = json!({"at": target.post("/v1/holds", hold).await.unwrap()["at"]});
+    move_out(&source, &[0]).await;
+    target.load(&[in_docket(0, 2, "open")]).await;
+    desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    let after_import = ids(&target.search(held.clone()).await);
+
+    desk.run(&target, "seal --where docket=sealed --through 1").await.ok();
+    assert_eq!(ids(&target.search(held).await), names([]));
+    assert_eq!(after_import, names([]), "the hold shows the sealed revision");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay shows the sealed revision")]
+async fn an_imported_seal_by_filter_binds_the_history_that_writers_deliver() {
+    let (source, target) =
+        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    let (desk, first) = (Desk::new(), [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]);
+    source.load(&first).await;
+    move_out(&source, &[0]).await;
+    desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    target.load(&first).await;
+    assert_eq!(shown(&target).await, names([]), "the replay shows the sealed revision");
 }

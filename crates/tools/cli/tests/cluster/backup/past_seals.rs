@@ -1,6 +1,6 @@
 //! A seal by filter that has left no rule binds another cluster as it does its own.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 
 use super::{Place, settled};
@@ -19,7 +19,7 @@ async fn restore(place: &Place, source: &Cluster) -> Cluster {
 }
 
 /// Moves filings to the docket `open`, and waits until their first revisions have expired.
-async fn move_out(cluster: &Cluster, ranks: &[usize]) {
+pub(super) async fn move_out(cluster: &Cluster, ranks: &[usize]) {
     let session = cluster.load(&Vec::from_iter(ranks.iter().map(|&rank| in_docket(rank, 2, "open")))).await;
     cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
 }
@@ -70,4 +70,75 @@ async fn an_export_carries_what_receipts_withhold() {
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
     let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([2]));
+}
+
+#[tokio::test]
+async fn a_restore_does_not_seal_a_filing_that_was_corrected_under_the_same_revision() {
+    let (source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    source.load(&[in_docket(0, 1, "through"), in_docket(1, 1, "lifted"), in_docket(2, 1, "through")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let corrections = [in_docket(0, 1, "open"), in_docket(1, 1, "open")];
+    let session = source.load(&corrections).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    desk.run(&source, "seal --where docket=through --through 1").await.unwrap();
+    seal_and_lift(&desk, &source, "lifted").await;
+
+    let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([]));
+    target.load(&corrections).await;
+    assert_eq!(shown(&target).await, names([0, 1]));
+}
+
+#[tokio::test]
+async fn a_lift_that_is_repeated_after_a_forced_recovery_leaves_the_filings_that_followed_the_first() {
+    let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    let made = desk.json(&source, "seal --where docket=reopened --forever").await;
+    let lift = format!("seals lift {}", made["rule"]["id"].as_str().unwrap());
+    // Without log-2, a commit shows that log-3 has the rule.
+    let takes_writes = async |cluster: &Cluster| {
+        for index in INDEXES {
+            eventually("it commits", async || cluster.try_write(index, json!({"ops": []})).await.ok()).await;
+        }
+    };
+    source.node("log-2").kill().await;
+    takes_writes(&source).await;
+    let is_down = |node: &Value| node["role"] == "log" && node["state"] == "down";
+    eventually("log-2 is missed", async || {
+        source.get("/v1/status").await.ok()?["nodes"].as_array()?.iter().any(is_down).then_some(())
+    })
+    .await;
+    source.start_stopped().await;
+    source.node("log-3").kill().await;
+    takes_writes(&source).await;
+    desk.run(&source, &lift).await.unwrap();
+    source.load(&[in_docket(0, 1, "reopened")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+
+    for name in ["log-1", "log-2"] {
+        source.node(name).kill().await;
+    }
+    source.node("log-3").start().unwrap();
+    let survivor = source.node("log-3").plan.address.to_string();
+    let recover = ["admin", "force-recovery", "--accept-data-loss", "--join", &survivor];
+    eventually("the recovery is accepted", async || crate::commands::tidemark(&recover).await.ok()).await;
+    takes_writes(&source).await;
+    desk.run(&source, &lift).await.unwrap();
+    crate::closure::open(&source).await;
+    let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
+async fn the_audit_log_names_no_delete_by_a_rule_that_was_lifted() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    seal_and_lift(&Desk::new(), &cluster, "reopened").await;
+    cluster.load(&[in_docket(0, 1, "reopened")]).await;
+    cluster.write("keyword", deletes([1], 1)).await;
+    let names_delete = |rank| crate::seals::audit_log(&cluster).contains(&format!("{:?}@", name(rank)));
+    eventually("the last delete is logged", async || names_delete(1).then_some(())).await;
+    assert!(!names_delete(0));
 }

@@ -60,14 +60,49 @@ async fn an_imported_rule_seals_for_ever_only_once_it_is_made_here() {
 }
 
 #[tokio::test]
-async fn an_imported_rule_seals_for_ever_once_the_watermarks_have_passed_it() {
-    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+async fn one_writers_watermarks_do_not_end_the_replay_under_an_imported_rule() {
+    let desk = Desk::new();
+    let cluster = cluster_with_imported_rule(&desk).await;
     let behind = json!({"ops": [], "writer": "fleet", "complete_through": "2020-01-01T00:00:00Z"});
     cluster.try_write("keyword", behind).await.unwrap();
     deliver_history(&cluster, 0).await;
     send_watermark(&cluster, "keyword", "fleet").await;
     deliver_history(&cluster, 1).await;
+    assert_says(&desk.run(&cluster, "seals rules").await.unwrap(), &["--caught-up"]);
+    desk.run(&cluster, "seals import seals.jsonl --caught-up").await.unwrap();
+    send_watermark(&cluster, "keyword", "fleet").await;
+    deliver_history(&cluster, 2).await;
+    assert_eq!(shown(&cluster).await, names([0, 1]));
+}
+
+#[tokio::test]
+async fn a_rule_that_is_imported_after_a_restore_seals_for_ever_once_the_writers_have_caught_up() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let place = Place::folder(folder.path());
+    let source = Cluster::start_with(SMALL, |_| {}).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let target = super::known_issues::restore(&place, &source).await;
+    desk.run(&source, SEAL).await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    deliver_history(&target, 0).await;
+    desk.run(&target, "staleness accept-backup").await.unwrap();
+    deliver_history(&target, 1).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
+async fn after_a_forced_recovery_a_sweep_is_for_ever_only_once_the_loss_is_made_up_for() {
+    let (mut cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    cluster.load(&[in_docket(0, 1, "early"), in_docket(1, 1, "sealed")]).await;
+    force_recovery(&mut cluster).await;
+    let said = desk.run(&cluster, "seal --where docket=early --forever").await.unwrap();
+    desk.run(&cluster, "staleness accept-loss").await.unwrap();
+    desk.run(&cluster, SEAL).await.unwrap();
+    crate::closure::open(&cluster).await;
+    cluster.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
     assert_eq!(shown(&cluster).await, names([0]));
+    assert_says(&said, &["1 filing only through the present revision"]);
 }
 
 #[tokio::test]
@@ -147,4 +182,13 @@ async fn while_writers_catch_up_a_seal_goes_through_the_named_revision_or_says_t
     crate::closure::open(&target).await;
     target.load(&[in_docket(0, 2, "through"), in_docket(1, 2, "open"), in_docket(2, 2, "open")]).await;
     assert_eq!(shown(&target).await, names([1]));
+}
+
+#[tokio::test]
+async fn a_closed_cluster_exports_no_seals() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    force_recovery(&mut cluster).await;
+    cluster.get("/v1/seals").await.unwrap_err().assert(503, "unavailable", "`tidemark open`");
+    crate::closure::open(&cluster).await;
+    Desk::new().run(&cluster, "seals export seals.jsonl").await.unwrap();
 }
