@@ -20,7 +20,7 @@ JSON is unchanged. The sort key has the whole distance.
 `values_sort_by_what_they_say`.
 
 ## Cost
-A segment that has a double past 64 bits has its fields indexed again in memory when it is opened. Sorting still rounds past 38 digits.
+A segment that has a double past 64 bits has its fields indexed again in memory when it is opened.
 A rule that an earlier release made on such a number has only the double, and goes on sealing its neighbours until it is made again.
 
 ## What failed
@@ -33,3 +33,6 @@ The tests are in the store's `formats.rs` and the log's `screen.rs`.
 
 A range still rounded numerals of over 38 digits, and long fractions, so a seal by range covered their neighbours. A numeral is now compared with a bound
 digit by digit, unless either was given as a double: `doubts.rs::a_range_tells_numbers_of_over_38_digits_apart`.
+
+Sorting rounded them too, and long fractions. A sort key now has the digits themselves: `numerals_sort_by_all_their_digits`. Adding the digits after the
+nearest double would not do, as a long fraction's distance from that double is unknown.

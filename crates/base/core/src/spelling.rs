@@ -38,15 +38,17 @@ pub fn is_numeral(text: &str) -> bool {
     text.strip_prefix(['-', '+']).unwrap_or(text).splitn(2, '.').all(is_digits)
 }
 
+/// A [numeral](is_numeral)'s sign, and its size: the number of whole digits, those, and the fraction's. No zero is idle.
+pub fn sign_and_size(numeral: &str) -> (i8, (usize, &str, &str)) {
+    let digits = numeral.trim_start_matches(['-', '+', '0']);
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let size = (whole.len(), whole, fraction.trim_end_matches('0'));
+    let sign = if numeral.starts_with('-') { -1 } else { 1 };
+    (if size == (0, "", "") { 0 } else { sign }, size)
+}
+
 /// Orders two [numerals](is_numeral) by their value, however many digits they have.
 pub fn compare_numerals(one: &str, other: &str) -> Ordering {
-    fn sign_and_size(numeral: &str) -> (i8, (usize, &str, &str)) {
-        let digits = numeral.trim_start_matches(['-', '+', '0']);
-        let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-        let size = (whole.len(), whole, fraction.trim_end_matches('0'));
-        let sign = if numeral.starts_with('-') { -1 } else { 1 };
-        (if size == (0, "", "") { 0 } else { sign }, size)
-    }
     let ((sign, size), (other_sign, other_size)) = (sign_and_size(one), sign_and_size(other));
     sign.cmp(&other_sign).then(if sign < 0 { other_size.cmp(&size) } else { size.cmp(&other_size) })
 }

@@ -127,32 +127,30 @@ impl FieldsSegment {
 /// Numbers and dates are on one line, where a date follows the number of its year. So `1850` sorts among dates.
 fn sort_key(value: &Scalar, is_descending: bool) -> Vec<u8> {
     let text = value.spelled();
-    let number = match value {
-        Scalar::Integer(_) | Scalar::Float(_) => Some(value.clone()),
-        Scalar::Bool(_) | Scalar::Text(_) => Scalar::of_numeral(&text),
-    };
-    let Some((number, nanosecond)) = number.map(|number| (number, i128::MIN)).or_else(|| moment(&text))
-    else {
+    let number = spelling::is_numeral(&text).then(|| (text.clone(), i128::MIN));
+    let Some((numeral, nanosecond)) = number.or_else(|| moment(&text)) else {
         // No byte of UTF-8 is above 0xF4, so the last byte puts a text after the longer ones that begin with it.
         return match is_descending {
             true => [TEXT].into_iter().chain(text.bytes().map(|byte| 0xFE - byte)).chain([0xFF]).collect(),
             false => [TEXT].into_iter().chain(text.bytes()).collect(),
         };
     };
-    // A term has room for the last digits of 64 bits only, and a numeral may have more.
-    let last_digits = if let Scalar::Integer(whole) = number { whole - whole as f64 as i128 } else { 0 };
-    let bytes = term::of_scalar(&number)
+    let (sign, (length, whole, fraction)) = spelling::sign_and_size(&numeral);
+    // The last byte is below every digit, so no size begins with another.
+    let size =
+        (length as u32).to_be_bytes().into_iter().chain(whole.bytes()).chain(fraction.bytes()).chain([0]);
+    let bytes = [(sign + 1) as u8]
         .into_iter()
-        .chain((last_digits ^ i128::MIN).to_be_bytes())
+        .chain(size.map(|byte| if sign < 0 { !byte } else { byte }))
         .chain((nanosecond ^ i128::MIN).to_be_bytes());
     [NUMBER_OR_DATE].into_iter().chain(bytes.map(|byte| if is_descending { !byte } else { byte })).collect()
 }
 
 /// The year in UTC and the instant at which an ISO month, day or time begins.
-fn moment(text: &str) -> Option<(Scalar, i128)> {
+fn moment(text: &str) -> Option<(String, i128)> {
     let day = *spelling::days(text)?.start();
     let instant = if text.len() > spelling::DAY_BYTES { spelling::instant(text)? } else { day.into() };
-    Some((Scalar::Integer(instant.year().into()), instant.duration_since(Default::default()).as_nanos()))
+    Some((instant.year().to_string(), instant.duration_since(Default::default()).as_nanos()))
 }
 
 #[cfg(test)]
@@ -187,5 +185,20 @@ mod tests {
         let descending = figures.iter().rev().chain(texts.iter().rev()).map(|value| sort_key(value, true));
         assert!(descending.is_sorted_by(|a, b| a < b));
         assert_eq!(sort_key(&Scalar::Integer(7), true), sort_key(&Scalar::Text("7.0".into()), true));
+    }
+
+    #[test]
+    fn numerals_sort_by_all_their_digits() {
+        let long = |last: &str| format!("1{}{last}", "0".repeat(40));
+        let sizes = ["0.0099", "0.1", "0.10000000000000000001", "00.2", "1", "100000000000000000003"];
+        let sizes = sizes.map(String::from).into_iter().chain(["100000000000000000005.5".into()]);
+        let sizes = Vec::from_iter(sizes.chain(["0", "0.5", "1", "00"].map(long)));
+        let below_zero = sizes.iter().rev().map(|size| format!("-{size}"));
+        let numerals = below_zero.chain(["-0.0".into()]).chain(sizes.iter().cloned());
+        let numerals = Vec::from_iter(numerals.map(Scalar::Text));
+        assert!(numerals.iter().map(|value| sort_key(value, false)).is_sorted_by(|a, b| a < b));
+        assert!(numerals.iter().map(|value| sort_key(value, true)).is_sorted_by(|a, b| a > b));
+        assert_eq!(sort_key(&Scalar::Float(0.1), false), sort_key(&Scalar::Text("+0.10".into()), false));
+        assert_eq!(sort_key(&Scalar::Integer(0), false), sort_key(&Scalar::Text("-0.0".into()), false));
     }
 }
