@@ -20,22 +20,36 @@ A shard or gateway that had seen the commit refused for itself, but told nobody,
 
 The third voter was already heard: a roll call needs every member, and takes the most advanced log.
 
+## What a second independent test found
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| The forced recovery that followed said to repeat the seals since *now*, so the sealed filing came back | The log commits on after the gap, and the times came from its newest commit | Each gap keeps the times of the commit before it, and a witness names its commit to all three indexes |
+| A witness that returned a minute late copied a peer, and the cluster stayed open | The log had trimmed past the gap, so no record contradicted it | A replica that is left behind checks the gaps first |
+| With most clocks a year fast, every restart skipped 2^30 numbers | Commit times are held back, so the same year was counted each time | The state keeps the clock of the last skip |
+| With clocks a minute slow, nothing was skipped | The time since the last commit counted as 0 | Clocks that are behind the last commit skip 1,000 numbers |
+| After a recovery that lost nothing, searches with a staleness limit stayed refused | The steps left out `staleness accept-loss` | The steps and the refusal name it. Naming every voter does not prove that nothing was lost, so the mark stays |
+
 ## What remains, and why
+- **The recovery replaces a witness's files** if a peer has followed the log past the gap. The witness lacks what was written since, which the log may have trimmed,
+  so choosing it could leave the partition with no replica that can go on. The printed times cover what it had.
+- **A witness that first returns after a forced recovery** is taken for a replica that missed it, and reports nothing.
 - **Nobody who saw the commit is there.** The disks and processes are then exactly those of a cluster that lost power before the batch was sent.
   That one must resume, so this one does. The same holds for the moments until a witness has started and spoken.
 - **A client's session does not close the cluster.** Anyone with a key could make one up.
 - **A session that has since been merged with a later one** no longer names the lost commit. Sessions merge by the larger number.
-- **Clocks that went back with the disks** make the gap too short, since nothing else tells how long the lost history ran. Shards still notice by their hashes.
+- **Clocks that went back with the disks** can still make the gap too short, since nothing else tells how long the lost history ran. Shards still notice by their hashes, unless the log has left them behind.
 
 ## Test
 In the simulation's `old_disks.rs`: `a_session_is_refused_once_most_voters_old_disks_have_lost_its_commit`, `a_shard_that_has_seen_a_lost_commit_closes_the_cluster` and
 `a_gateway_that_has_seen_a_lost_commit_closes_the_cluster`. `a_power_cut_skips_numbers_but_keeps_sessions_and_views_and_the_cluster_open` is the control.
+The four tests after it cover the first four rows of the table.
 
 ## Cost
 Commit numbers skip 50 for each second of an outage that ends in a roll call, which includes a leader's quick restart. It takes two more ticks.
 A backup's follower copies the shards' tombstones again after a gap, and every replica reads that one record from the log, not from a peer.
 
 ## What failed
+- A least skip at *every* roll call was dropped before any code: a lost history with a restart in it could then outrun the gap, with right clocks.
 - A hash in the session would change its form, and could not be merged.
 - Skipping only in the numbers that clients see would have left every log line and metric with other numbers than the API, after any restart.
 - Skipping at every election is simpler, but would push the gaps that matter off the list.

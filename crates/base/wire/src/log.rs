@@ -137,6 +137,8 @@ pub enum Action {
     RecoverAgain(Commit),
     /// Leaves the numbers up to this one unused. It has a tick of its own, which makes no commit.
     Skip(Commit),
+    /// A node has seen this commit of that index, and the log lacks it. The next forced recovery answers for the loss.
+    NoteLoss(Index, CommitStamp),
 }
 
 /// The writer that stands for the backup which an index was restored from. Only an admin may remove it.

@@ -45,12 +45,19 @@ pub struct Recoveries {
     pub all: Vec<Recovery>,
     /// What was last chosen for the partition. Only the keyword index keeps it.
     pub basis: Option<Basis>,
+    /// The numbers that were lately left unused after roll calls.
+    pub skipped: Vec<Range<Commit>>,
 }
 
 impl Recoveries {
     /// The commit at which the index last resumed, or 0.
     pub fn resumed(&self) -> Commit {
         self.all.last().map_or(Commit::ZERO, |recovery| recovery.lost.end)
+    }
+
+    /// Whether old disks have lost this commit, and no recovery has been forced since.
+    pub fn is_unrecovered(&self, commit: Commit) -> bool {
+        self.resumed() <= commit && self.skipped.iter().any(|skipped| skipped.contains(&commit))
     }
 
     pub fn has_lost(&self, batch: BatchId) -> bool {

@@ -64,8 +64,8 @@ impl Services {
 
 /// Other gateways may have seen less, and would go on without the lost seals.
 async fn report_loss(views: Arc<Views>, log: LogClient) {
-    views.barriers.until_loss().await;
-    log.report_loss().await;
+    let (index, seen) = views.barriers.until_loss().await;
+    log.report_loss(index, seen).await;
 }
 
 async fn follow_map(

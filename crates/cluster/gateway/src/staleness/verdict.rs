@@ -107,7 +107,8 @@ impl Judge<'_> {
             format!(
                 "its writers have delivered only through {through}. Let them catch up, or remove one that has \
                  stopped with DELETE /v1/indexes/{index}/writers/NAME. After a restore, the backup counts as the \
-                 writer {RESTORED_BACKUP}, and what a forced recovery may have lost counts as {LOST_WRITES}"
+                 writer {RESTORED_BACKUP}, and what a forced recovery may have lost counts as {LOST_WRITES} until \
+                 they go back or an admin runs `tidemark staleness accept-loss`"
             )
         } else if let Some(gap) = gap.filter(|gap| trails(gap.since)) {
             format!(

@@ -180,9 +180,12 @@ impl Barriers {
         ))
     }
 
-    /// Returns once the log turns out to lack a commit that this gateway has seen.
-    pub async fn until_loss(&self) {
+    /// Waits for a commit that this gateway has seen and the log turns out to lack.
+    pub async fn until_loss(&self) -> (Index, CommitStamp) {
         self.saw_loss.notified().await;
+        let memory = self.memory.lock();
+        let Diverged { index, .. } = memory.diverged.expect("it is set before the notice");
+        (index, memory.history.newest()[index])
     }
 
     pub fn check_history(&self) -> Result<(), ApiError> {

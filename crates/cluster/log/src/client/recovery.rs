@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use tidemark_core::{
-    Commit, Index, SlotRange, Timestamp,
+    Commit, CommitStamp, Index, SlotRange, Timestamp,
     record::{BatchId, BatchRef},
 };
 use tidemark_wire::{
@@ -54,10 +54,14 @@ impl LogClient {
     }
 
     /// Closes the cluster, on the word of a node that has seen a commit which the log lacks. It tries until it succeeds.
-    pub async fn report_loss(self) {
-        while self.afresh().close(Instant::now() + PATIENCE).await.is_err() {
-            sleep(super::peers::RETRY_PAUSE).await;
-        }
+    pub async fn report_loss(self, index: Index, seen: CommitStamp) {
+        let insist = async |index, action: Action| {
+            while self.afresh().order(index, action.clone(), Instant::now() + PATIENCE).await.is_err() {
+                sleep(super::peers::RETRY_PAUSE).await;
+            }
+        };
+        let notes = Index::ALL.map(|each| insist(each, Action::NoteLoss(index, seen)));
+        join(insist(Index::Keyword, Action::Close), join_all(notes)).await;
     }
 
     /// Ends the closures that began at this commit time or earlier.

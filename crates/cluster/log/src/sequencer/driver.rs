@@ -142,8 +142,7 @@ impl Driver {
                 && !is_announced
                 && (may_lack_commits || self.group.read(State::is_skipping))
             {
-                has_announced_skip =
-                    self.announce_skip(resumption::reachable(newest, time.max(clocks.median))).await;
+                has_announced_skip = self.announce_skip(time.max(clocks.median)).await;
                 held_over = Some(waiting);
                 continue;
             }
@@ -198,8 +197,9 @@ impl Driver {
 
     /// Whoever has seen a lost commit must not take a new one for it, so its number is never used again. Barriers bound
     /// the commits that exist, so a majority must know of the skip before the commit that follows it is proposed.
-    async fn announce_skip(&self, through: Commit) -> bool {
-        let tick = Tick::without_commit(self.index, Action::Skip(through));
+    async fn announce_skip(&self, now: Timestamp) -> bool {
+        let through = self.group.read(|state| state.reachable(now));
+        let tick = Tick { time: now, ..Tick::without_commit(self.index, Action::Skip(through)) };
         self.group.propose(&tick, Instant::now() + PROPOSAL_TIME).await.is_ok()
     }
 

@@ -1,10 +1,10 @@
-//! How an index's leader resumes it after a forced recovery or a roll call: at which number, and without which batches.
+//! How an index's leader resumes it after a forced recovery: at which number, and without which batches.
 
 use tidemark_consensus::Group;
-use tidemark_core::{Commit, CommitStamp, Index, Timestamp};
+use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_wire::log::Action;
 
-use super::{State, driver::SHORTEST_GAP};
+use super::State;
 use crate::LogClient;
 
 /// Half of the shortest gap between commits.
@@ -13,12 +13,6 @@ const MS_PER_COMMIT: u64 = 10;
 const LEAST_SKIP: u64 = 1_000_000;
 /// Eight months of them. A clock that is years fast must not take the numbers past 32 bits, where searches cost more.
 const MOST_SKIP: u64 = 1 << 30;
-
-/// The highest number that a history which went on from `last` can have used by now. Skipping no more than that keeps
-/// the promises of orders' lifetimes, which are counted in commits at the same pace.
-pub fn reachable(last: CommitStamp, now: Timestamp) -> Commit {
-    Commit(last.commit.0 + (now.millis_since(last.time) / SHORTEST_GAP.as_millis() as u64).min(MOST_SKIP))
-}
 
 /// The order that resumes the index, if it is interrupted. It waits for every survivor that may have a batch.
 pub async fn order(log: &LogClient, group: &Group<State>, index: Index, now: Timestamp) -> Option<Action> {

@@ -133,7 +133,7 @@ impl State {
                 return Ticked { stamp: previous, outcomes: Vec::new() };
             }
             Some(Action::Skip(through)) => {
-                self.recoveries.skipping_through = self.recoveries.skipping_through.max(*through);
+                self.recoveries.skip(*through, tick.time);
                 return Ticked { stamp: previous, outcomes: Vec::new() };
             }
             Some(Action::Resume { commit, lost_batches, writes_through }) => {
@@ -146,7 +146,7 @@ impl State {
         let passed_ms = since.map_or(0, |(_, ms)| ms);
         let mut record = Record {
             stamp: CommitStamp {
-                commit: resumed.unwrap_or_else(|| self.recoveries.number_next(tick.index, previous.commit)),
+                commit: resumed.unwrap_or_else(|| self.recoveries.number_next(tick.index, previous)),
                 time: tick.time.max(previous.time),
                 elapsed_ms: previous.elapsed_ms + passed_ms,
                 ..CommitStamp::default()
@@ -210,6 +210,7 @@ impl State {
         let (last, untrimmed) = (self.newest.commit, self.history.untrimmed());
         let resumed = commit.max(last.next());
         self.recoveries.resume(index, (last, resumed), lost_batches.clone(), untrimmed);
+        let whole = self.recoveries.take_losses(whole);
         let first_lost = self.loss.note_recovery(&mut self.recoveries.past, whole, time, &mut self.writers);
         self.holds.release_from(index, first_lost);
         Some(resumed)
@@ -294,6 +295,10 @@ impl State {
             }
             Action::Close => {
                 self.door.close(record.stamp.time);
+                Ok(())
+            }
+            Action::NoteLoss(of, seen) => {
+                self.recoveries.note_loss(*of, *seen);
                 Ok(())
             }
             Action::Open(through) => {
@@ -407,7 +412,7 @@ impl State {
             commit_offset: self.commit_offset,
             fence: self.fence,
             lost: self.recoveries.past.iter().map(|it| (it.index, it.lost.clone())).collect(),
-            skipped: self.recoveries.skipped.clone(),
+            skipped: self.recoveries.skipped(),
             skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
             closure: self.door.closure(&self.writers),
@@ -417,6 +422,11 @@ impl State {
             refilled_since: self.door.refilled_since,
             era: 0,
         }
+    }
+
+    /// The highest number that a history which went on from the newest commit can have used by `now`.
+    pub fn reachable(&self, now: Timestamp) -> Commit {
+        self.recoveries.reachable(self.newest, now)
     }
 
     /// Whether a skip has been announced, and the commit after it has yet to be made.

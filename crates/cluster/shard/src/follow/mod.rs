@@ -50,6 +50,19 @@ pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> En
     }
 }
 
+/// Closes the cluster if the replica has a commit that old disks have lost. No record shows that to a replica which the
+/// log has left behind.
+pub(crate) async fn check_kept(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
+    for index in Index::ALL {
+        let last = replica.store.sealed_stamp(index);
+        if Source::new(shard, replica, index).recoveries().await.is_unrecovered(last.commit) {
+            shard.env.spawn(shard.log.afresh().report_loss(index, last));
+            return Err(Ended::Diverged(index, last.commit));
+        }
+    }
+    Ok(())
+}
+
 struct Follower<'a> {
     shard: &'a Shard,
     replica: &'a Replica,

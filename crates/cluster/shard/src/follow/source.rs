@@ -80,7 +80,7 @@ impl<'a> Source<'a> {
         if self.recoveries_by(&log).await.resumed() > last.commit {
             return Err(Ended::Recovered);
         } else if !is_linked {
-            self.shard.env.spawn(log.report_loss());
+            self.shard.env.spawn(log.report_loss(self.index, last));
             return Err(Ended::Diverged(self.index, last.commit));
         }
         Ok(())

@@ -158,6 +158,8 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
     if matches!(ended, Ended::Recovered) {
         // The log may no longer have the commits since the last checkpoint.
         ended = rejoin::save(shard, &replica).await.err().unwrap_or(ended);
+    } else if matches!(ended, Ended::LeftBehind(_)) {
+        ended = follow::check_kept(shard, &replica).await.err().unwrap_or(ended);
     }
     shard.health.forget_checkpoints();
     // A merge or checkpoint that had started still runs. The files are not ours to change until it ends.
@@ -201,6 +203,8 @@ async fn catch_up(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
             let saved = status.saved;
             replica.until(|state| state.applied[index] >= saved.commit).await;
             if replica.contradicts(index, saved.commit, saved.hash) {
+                let seen = replica.store.stamp(index, saved.commit).unwrap_or(saved);
+                shard.env.spawn(shard.log.afresh().report_loss(index, seen));
                 return Err(Ended::Diverged(index, saved.commit));
             }
             if asked.elapsed() < lag_bound + shard.config.apply_delay[index] {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use tidemark_api::{ErrorCode, SearchRequest, Session, WriteRequest};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commits, Index};
+use tidemark_env::Clock;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{beyond_the_copies::force_recovery, support::*};
 
@@ -106,6 +107,79 @@ async fn a_power_cut_skips_numbers_but_keeps_sessions_and_views_and_the_cluster_
     assert_repeats(&client, &query, &answer).await;
     assert!(delete(&client, 1).await.unwrap().0.keyword.0 > session.0.keyword.0 + 3600 * 50);
     assert!(client.call(|gateway| async move { gateway.status().await }).await.unwrap().closed.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_after_old_disks_names_the_time_at_which_the_loss_began() {
+    for shard_is_witness in [true, false] {
+        let (cluster, client) = loaded(shape()).await;
+        let (shards, logs) = (cluster.with_role(Role::Shard), cluster.with_role(Role::Log));
+        // An earlier gap, in which nothing was lost.
+        logs.iter().for_each(|log| cluster.cut_power(log));
+        sleep(seconds(5)).await;
+        logs.iter().for_each(|log| cluster.boot(log));
+        sleep(seconds(30)).await;
+        let began = cluster.bed.clock(&logs[0]).now();
+        lose_a_seal(&cluster, &client, &shards[usize::from(shard_is_witness)..]).await;
+        sleep(seconds(if shard_is_witness { 0 } else { 10 })).await;
+        cluster.kill(&client.address);
+        cluster.all().iter().for_each(|node| cluster.boot(node));
+        until_closed(&client).await;
+        sleep(seconds(20)).await;
+
+        logs[1..].iter().for_each(|log| cluster.kill(log));
+        sleep(seconds(3)).await;
+        let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
+        let whole = tidemark_log::force_recovery(&env, &cluster.operator, &logs[..1], deadline).await;
+        let whole = whole.unwrap().unwrap();
+        for time in [whole.seals, whole.writes] {
+            assert!((began.minus_millis(1000)..=began).contains(&time), "{time} is not just before {began}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_has_seen_a_lost_commit_closes_the_cluster_though_the_log_has_moved_on() {
+    let (cluster, client) = loaded(Shape { replicas: 3, ..shape() }).await;
+    let (shards, logs) = (cluster.with_role(Role::Shard), cluster.with_role(Role::Log));
+    shards[1..].iter().for_each(|shard| cluster.kill(shard));
+    let images = Vec::from_iter(logs.iter().map(|log| cluster.bed.disk(log).snapshot()));
+    sleep(seconds(2)).await;
+    delete(&client, 0).await.unwrap();
+    sleep(seconds(12)).await;
+    cluster.all().iter().for_each(|node| cluster.cut_power(node));
+    logs.iter().zip(&images).for_each(|(log, image)| cluster.bed.disk(log).restore(image));
+    cluster.all().iter().filter(|node| **node != shards[0]).for_each(|node| cluster.boot(node));
+    sleep(seconds(90)).await;
+    cluster.boot(&shards[0]);
+    until_closed(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_session_is_refused_though_the_clocks_went_back_with_the_disks() {
+    let (cluster, client) = loaded(shape()).await;
+    let lost = lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)).await;
+    cluster.with_role(Role::Log).iter().for_each(|log| cluster.bed.clock(log).set_skew_ms(-60_000));
+    cluster.kill(&client.address);
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    sleep(seconds(30)).await;
+    let refusal = client.search(SearchRequest { session: Some(lost), ..filings::query(0) }).await.map(drop);
+    assert!(matches!(&refusal, Err(Failure::Refused(error)) if error.unknown_session), "{refusal:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fast_clocks_are_skipped_over_only_once() {
+    const DAY_MS: u64 = 86_400_000;
+    let (cluster, client) = loaded(shape()).await;
+    let logs = cluster.with_role(Role::Log);
+    logs[..2].iter().for_each(|log| cluster.bed.clock(log).set_skew_ms(DAY_MS as i64));
+    for _ in 0..3 {
+        logs.iter().for_each(|log| cluster.cut_power(log));
+        logs.iter().for_each(|log| cluster.boot(log));
+        sleep(seconds(15)).await;
+    }
+    let commit = delete(&client, 0).await.unwrap().0.keyword;
+    assert_eq!(commit.0 / (DAY_MS / 20), 1, "{commit}");
 }
 
 /// No fix exists: journal/bugs/old-disks-of-most-voters.md.

@@ -13,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, Index, Timestamp,
+    Commit, CommitStamp, Index, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
 use tidemark_wire::{
@@ -23,9 +23,36 @@ use tidemark_wire::{
 };
 
 use super::{Readings, Rules, Tick, Trim};
+use crate::sequencer::driver::SHORTEST_GAP;
 
 /// Every barrier's answer lists them.
 const MAX_SKIPS: usize = 32;
+
+const MS_PER_COMMIT: u64 = SHORTEST_GAP.as_millis() as u64;
+/// Eight months of commits at their fastest. A clock that is years fast must not take the numbers past 32 bits.
+const MOST_SKIPPED: u64 = 1 << 30;
+/// For clocks that have gone back, and so can't tell how long a lost history ran. Orders in flight outlive it.
+const BLIND_SKIP: u64 = 1000;
+
+/// Numbers that were left unused after a roll call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Gap {
+    index: Index,
+    commits: Range<Commit>,
+    /// By the commit before it.
+    whole: WholeThrough,
+}
+
+impl Gap {
+    /// Whether this is where the log lost `seen`, or the other indexes' commits of its time.
+    fn hides(&self, index: Index, seen: CommitStamp) -> bool {
+        let length_ms = (self.commits.end.0 - self.commits.start.0) * MS_PER_COMMIT;
+        match index == self.index {
+            true => self.commits.contains(&seen.commit),
+            false => seen.time <= self.whole.seals.plus_millis(length_ms),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryBook {
@@ -37,19 +64,62 @@ pub struct RecoveryBook {
     bases: BTreeMap<u16, Basis>,
     /// The next commit comes after this number.
     pub skipping_through: Commit,
-    /// The numbers that were left unused after roll calls, oldest first.
-    pub skipped: Vec<(Index, Range<Commit>)>,
+    /// The voters' clock at the last skip. Commit times may stay far behind it.
+    skipped_at: Timestamp,
+    /// Oldest first.
+    gaps: Vec<Gap>,
+    /// Before the first gap that there ever was.
+    whole_before_gaps: Option<WholeThrough>,
+    /// Before the gaps that are known to have lost commits, until a forced recovery answers for them.
+    whole_before_losses: Option<WholeThrough>,
 }
 
 impl RecoveryBook {
+    /// The highest number that a history which went on from `last` can have used by `now`. Skipping no more than that
+    /// keeps the promises of orders' lifetimes, which are counted in commits at the same pace.
+    pub fn reachable(&self, last: CommitStamp, now: Timestamp) -> Commit {
+        if now < last.time {
+            return Commit(last.commit.0 + BLIND_SKIP);
+        }
+        let (from, since) = match (last.time..=now).contains(&self.skipped_at) {
+            true => (last.commit.max(self.skipping_through), self.skipped_at),
+            false => (last.commit, last.time),
+        };
+        Commit(from.0 + (now.millis_since(since) / MS_PER_COMMIT).min(MOST_SKIPPED))
+    }
+
+    pub fn skip(&mut self, through: Commit, now: Timestamp) {
+        (self.skipping_through, self.skipped_at) = (self.skipping_through.max(through), now);
+    }
+
     /// Numbers the commit after `last`.
-    pub fn number_next(&mut self, index: Index, last: Commit) -> Commit {
-        let next = last.max(self.skipping_through).next();
-        if next > last.next() {
-            self.skipped.drain(..self.skipped.len().saturating_sub(MAX_SKIPS - 1));
-            self.skipped.push((index, last.next()..next));
+    pub fn number_next(&mut self, index: Index, last: CommitStamp) -> Commit {
+        let next = last.commit.max(self.skipping_through).next();
+        if next > last.commit.next() {
+            let writes = last.source_time.map_or(last.time, |source| source.min(last.time));
+            let whole = WholeThrough { seals: last.time, writes };
+            self.whole_before_gaps.get_or_insert(whole);
+            self.gaps.drain(..self.gaps.len().saturating_sub(MAX_SKIPS - 1));
+            self.gaps.push(Gap { index, commits: last.commit.next()..next, whole });
         }
         next
+    }
+
+    pub fn skipped(&self) -> Vec<(Index, Range<Commit>)> {
+        self.gaps.iter().map(|gap| (gap.index, gap.commits.clone())).collect()
+    }
+
+    /// If no gap accounts for the commit, any of them may be where the loss began.
+    pub fn note_loss(&mut self, index: Index, seen: CommitStamp) {
+        let gap = self.gaps.iter().find(|gap| gap.hides(index, seen));
+        let whole = gap.map(|gap| gap.whole).or(self.whole_before_gaps);
+        self.whole_before_losses =
+            whole.into_iter().chain(self.whole_before_losses).reduce(WholeThrough::earliest);
+    }
+
+    /// How far the index is whole at a forced recovery, whose surviving log alone would be whole through `surviving`.
+    pub fn take_losses(&mut self, surviving: WholeThrough) -> WholeThrough {
+        self.whole_before_losses.take().map_or(surviving, |whole| whole.earliest(surviving))
     }
 
     /// `last` is the last surviving commit.
@@ -71,7 +141,7 @@ impl RecoveryBook {
         self.past
             .iter()
             .map(|recovery| &recovery.lost)
-            .chain(self.skipped.iter().map(|(_, skipped)| skipped))
+            .chain(self.gaps.iter().map(|gap| &gap.commits))
             .find(|lost| lost.contains(&commit))
     }
 
@@ -83,7 +153,8 @@ impl RecoveryBook {
     }
 
     pub fn of_partition(&self, partition: u16) -> Recoveries {
-        Recoveries { all: self.past.clone(), basis: self.bases.get(&partition).copied() }
+        let skipped = self.gaps.iter().map(|gap| gap.commits.clone()).collect();
+        Recoveries { all: self.past.clone(), basis: self.bases.get(&partition).copied(), skipped }
     }
 }
 
