@@ -193,3 +193,24 @@ async fn a_seal_that_no_node_remembers_holds_for_a_client_without_its_session() 
     sleep(seconds(30)).await;
     assert_eq!(count_held(&client, 0..1, Session::default()).await, 0, "the sealed filing is back");
 }
+
+/// No fix exists: journal/bugs/old-disks-of-most-voters.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost session is answered")]
+async fn a_lost_session_is_refused_though_the_clocks_hide_a_long_loss() {
+    let (cluster, client) = loaded(shape()).await;
+    let logs = cluster.with_role(Role::Log);
+    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.kill(shard));
+    let images = Vec::from_iter(logs.iter().map(|log| cluster.bed.disk(log).snapshot()));
+    sleep(seconds(140)).await;
+    let lost = delete(&client, 0).await.unwrap();
+    cluster.all().iter().for_each(|node| cluster.cut_power(node));
+    for (log, image) in logs.iter().zip(&images) {
+        cluster.bed.disk(log).restore(image);
+        cluster.bed.clock(log).set_skew_ms(-200_000);
+    }
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    sleep(seconds(40)).await;
+    let answer = client.search(SearchRequest { session: Some(lost), ..filings::query(0) }).await;
+    assert!(answer.is_err(), "the lost session is answered");
+}
