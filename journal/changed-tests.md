@@ -24,6 +24,20 @@ line since 0.2.0. Two had become weaker and one had lost a case. All three are r
 | Console, sealed filing | Timers are stopped, or the hit leaves before the click | Same assertions |
 | Python's proxy and mock, the count of routes, the sort order's examples, calls with new arguments | They follow the code | As strict, or stricter |
 
+Later changes each had a second reader too:
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| Keyword `naive`, `segments`; text `words`; the bench's `reading` | New rules for words, and the order of groups | As strict or stricter. `reading` trusts the product's new marks |
+| Keyword `language` | Some groups are now refused | Weaker at first: it dropped whatever was refused. It now predicts each refusal |
+| `late_calls`, in Rust and Python | The bound moved from a header into the request | As strict. The case of a malformed bound was lost, and is back |
+| `holdback` | A new leader expires nothing for one period | As strict |
+| Simulation, rolled-back log disks; a voter that goes on alone | Witnesses close the cluster, or stop that voter | Stricter; as strict |
+| Simulation, a log that was forced out of sight | The rival now follows its own map | Its seals are still made beside the rival and read back. It no longer requires the rival to rejoin, which it does not |
+| A session from a restore on a faster clock | It asked for [a wrong answer](bugs/session-from-another-history.md) | Replaced by a test of the refusal |
+| An imported rule and watermarks | It asserted a loss | Replaced. It checks "for ever" after `--caught-up` |
+| Store, a copied centroid | The erasure now surveys holds | Its rows had been made easier. Unrelated rows are back, and the case that is missed is expected to fail |
+
 No promise in `docs/promises.md` became weaker. A forced recovery now needs one more step, `tidemark open`.
 
 ## The recorded searches
