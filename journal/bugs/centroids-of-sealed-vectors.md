@@ -43,3 +43,6 @@ While a hold uses such a codebook, a survey of holds reads partition 0's dense r
   Adding the nearest rows still ended two of three harmless holds on 0.1.0's real codebooks: a far row had made a centroid too. Such a row is now looked for by what the others leave unexplained.
   That does not find them all. On the first test's data, with 200 ordinary filings sealed, one run of four still ended a hold whose codebook copied none of them.
 - "Has anything been sealed" first looked only at the table, which frees a deleted document once its tombstone is in a file.
+
+A test of the fix found a false alarm in 3 of 20 clusters of 0.2.0 with no blank vector at all, but uneven lengths and edits (`erase_ends_harmless_020_hold.py`). A short first cell
+is taken for a sign of blank rows. That is open. The fix stays, since the command lists such a hold and asks first, while the old bug kept a sealed vector and said nothing.

@@ -35,3 +35,6 @@ and up to a tenth of the rows for good. More strays pass their sketches and are 
 - One limit for all cells is also too loose where over 4% of the trained rows are long and lie together.
 - With the tight limit, a drift to new subjects got no cells, since many of its rows were too long for the old ones and did not count.
 - One test failed because its later rows were 30% longer by accident; they now have the same length.
+
+A test of the fix found the opposite case, which is open: with log-normal lengths, a filter that picks the shortest 30% has a recall of 0.93, where 0.2.0 had 0.975
+(`short_vectors_missed_under_filter.py`). Audits try only random filters, so the tolerance is probably fitted on long rows. No fix has been tried.

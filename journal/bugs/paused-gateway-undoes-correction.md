@@ -58,3 +58,6 @@ acknowledgements, so a lone writer's correction got 503. Those and the batch's s
 
 Refusing every slow body would shut out writers on thin links. Saving the batch and dropping only its overtaken puts would let an
 earlier commit win over a later one.
+
+A later check of a record found another way, which is open: a cut of half a second between a gateway and the log holds a batch that the gateway has
+already sent (`cut_gateway_undoes_correction.py`). A bound that the gateway sets itself would cover long cuts only, and has not been tried.

@@ -25,6 +25,8 @@ LONGEST_SECONDS = 240
 
 
 def lacking(name):
+    if name == "erase_ends_harmless_020_hold" and "TIDEMARK_0_2_0" not in os.environ:
+        return "it needs version 0.2.0's program in $TIDEMARK_0_2_0"
     return None
 
 
