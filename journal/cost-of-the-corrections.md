@@ -15,3 +15,19 @@
 
 The checks of the answers passed in all six runs, and recall@100 was 0.976 or more. No run counts by the benchmark's own rule, which needs three minutes of steady
 compaction. The rate was fixed, so this says nothing of capacity. The fixes were not timed one by one, and the lower overlap was not traced.
+
+## With the later fixes
+
+The same command on the same kind of machine, again three runs each in turn:
+
+| Median (range) | 0.2.0 | fe0624a | Change |
+| --- | --- | --- | --- |
+| CPU a search, µs | 3,740 (3,698-3,948) | 4,129 (3,872-4,233) | +10% |
+| CPU a write, µs | 182.0 (175.9-185.3) | 199.9 (196.6-221.0) | +10%, with no overlap |
+| p50, ms | 10.8 (10.7-11.1) | 11.8 (11.0-12.1) | +9% |
+| p99, ms | 23.6 (22.7-23.9) | 26.0 (24.2-27.4) | +10%, with no overlap |
+| The host's CPU for the whole run, s | 745 (732-749) | 818 (777-839) | +10%, with no overlap |
+| Top-10 overlap with exact floats | 0.974-0.980 | 0.986-0.992 | |
+
+The clearest rises are the dense stage, from 1,589 to 1,839 µs a search, and the gateway's part of a write, from 32 to 38 µs. The checks of the answers passed in all six runs.
+0.2.0's overlap was lower this time than above, so that figure varies by more than the two builds differ. The stand-in has no legal syntax, so the new rules for words were not timed in searches.

@@ -20,3 +20,6 @@ None.
 
 ## What failed
 Nothing was tried and dropped.
+
+A later check of a record found what is left, and open: sealing revision 1 of a filing that is waived at revision 5 ends the waiver, though nothing new is missing
+(`earlier_seal_ends_waiver.py`). A waiver ends whenever the sealed revision rises.

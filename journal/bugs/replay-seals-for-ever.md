@@ -40,7 +40,9 @@ A test of that fix, and a second reading, found three more cases.
 | Case | Cause | Fix |
 | --- | --- | --- |
 | Under an imported rule, one writer caught up before another began, and a public filing was sealed for ever | The source time covers only the writers that have been heard | Watermarks end no imported rule's doubt. `seals import --caught-up` does, and `seals import` and `seals rules` say so |
-| After a move by restore, with no watermarks, an imported rule never sealed for ever | Nothing told the operator to make it again | A restored cluster knows its writers, so it marks no new rule as imported |
+| After a move by restore, with no watermarks, an imported rule never sealed for ever | Nothing told the operator to make it again | The import and the list of rules say so, and the runbook gives `--caught-up` |
+| A cluster that had once been restored took over another's filings, and sealed a public one for ever | The first mend for the row above marked no rule as imported on a restored cluster, for the rest of its life | Every cluster marks it. A test of that mend found this |
+| After a forced recovery, a writer without watermarks delivered again, and an older rule sealed a public filing for ever | The loss had just been made a writer in every index, and a source time overruled the closure | A closed cluster never seals a put for ever |
 | After a recovery, with no watermarks, an early sweep sealed a public filing for ever | The loss counted as a writer only if there were others | It always does, until `staleness accept-loss` or the opening. That is the moment which counting every closed cluster lacked |
 
 ## Still open

@@ -33,3 +33,6 @@ Other parallel citations have no fix in the text. `410 U.S. 113` is `93 S. Ct. 7
 the filings would let a later put change a held answer.
 
 Nor can a citation among other words always rank first while scores are exact BM25: enough of the other words outweigh any one term. Quoting it requires it.
+
+A third test found that a footnote's mark after a section, as in `§ 1964,[7]`, passed for a list's member in 43 of 2,000 opinions. Brackets now count only straight after a lead.
+`42 U.S. Code 1983` and wide digits get no mark, which is open (`section_strays.py`).

@@ -52,6 +52,6 @@ impl Replay {
     /// imported rule: a cluster that is filled from the source does not know which writers have yet to begin.
     pub fn may_predate_rule(self, created: Timestamp, is_imported: bool) -> bool {
         let by_watermarks = |reached| self.began.is_some() && reached < created;
-        is_imported || self.source_time.map_or(self.is_closed, by_watermarks)
+        is_imported || self.is_closed || self.source_time.is_some_and(by_watermarks)
     }
 }

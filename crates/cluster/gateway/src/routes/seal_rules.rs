@@ -88,15 +88,12 @@ impl Gateway {
     }
 
     async fn make_rule(&self, filter: Filter, is_imported: bool) -> Result<(), ApiError> {
-        let (log, Services { ingest, views, .. }) = (&self.log_for_change()?, self.services()?);
+        let (log, ingest) = (&self.log_for_change()?, &self.services()?.ingest);
         let id = RuleId::of(&filter);
         let exists = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?.rules.contains_key(&id);
         let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
-        // A restored cluster knows when its writers have caught up, so there a new rule is like those of the backup.
-        let is_import =
-            is_imported && (exists || views.pass_within(SUBMIT_TIMEOUT).await?.terms.commit_offset == 0);
         let (filter, created) = (Arc::new(filter), None);
-        let add = match is_import {
+        let add = match is_imported {
             true => RuleChange::Import { filter, created },
             false => RuleChange::Add { filter, created },
         };

@@ -95,11 +95,11 @@ impl SectionNumbers {
             let is_volume = || word.len() <= 3 && is_reporter(text, skip_printed(text, word.end));
             word.start - last.end <= MAX_BETWEEN_BYTES && is_joined(text, last, word.start) && !is_volume()
         };
-        let is_due = text.get(previous.end..word.start).is_some_and(|gap| gap.contains('§'))
+        let is_led = text.get(previous.end..word.start).is_some_and(|gap| gap.contains('§'))
             || self.lead_end == Some(previous.end)
             || (marks.has(Mark::Resumed) && self.is_due_after_footnotes)
-            || is_lead(&text[previous])
-            || self.last.as_ref().is_some_and(is_listed);
+            || is_lead(&text[previous]);
+        let is_due = is_led || self.last.as_ref().is_some_and(is_listed);
         if marks.has(Mark::Footnotes) {
             self.is_due_after_footnotes = is_due;
         }
@@ -107,7 +107,7 @@ impl SectionNumbers {
             self.lead_end = Some(word.end);
         }
         // The brackets of `§ [14]` look like a footnote's mark, but a page's number is no section.
-        let is_printed = marks.has(Mark::Aside) && !text[..word.start].ends_with('[');
+        let is_printed = marks.has(Mark::Aside) && !(is_led && text[..word.start].ends_with('['));
         let is_section = is_due && is_number && !is_printed;
         if is_section {
             self.last = Some(word);

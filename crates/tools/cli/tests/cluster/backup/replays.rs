@@ -88,7 +88,9 @@ async fn a_rule_that_is_imported_after_a_restore_seals_for_ever_once_the_writers
     deliver_history(&target, 0).await;
     desk.run(&target, "staleness accept-backup").await.unwrap();
     deliver_history(&target, 1).await;
-    assert_eq!(shown(&target).await, names([0]));
+    desk.run(&target, "seals import seals.jsonl --caught-up").await.unwrap();
+    deliver_history(&target, 2).await;
+    assert_eq!(shown(&target).await, names([0, 1]));
 }
 
 #[tokio::test]
@@ -103,6 +105,20 @@ async fn after_a_forced_recovery_a_sweep_is_for_ever_only_once_the_loss_is_made_
     cluster.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
     assert_eq!(shown(&cluster).await, names([0]));
     assert_says(&said, &["1 filing only through the present revision"]);
+}
+
+#[tokio::test]
+async fn a_rule_from_before_a_forced_recovery_leaves_the_revisions_that_have_yet_to_arrive() {
+    let (mut cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    desk.run(&cluster, SEAL).await.unwrap();
+    // The loss must begin after the rule was made.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    force_recovery(&mut cluster).await;
+    desk.run(&cluster, "seals confirm").await.unwrap();
+    deliver_history(&cluster, 1).await;
+    crate::closure::open(&cluster).await;
+    deliver_history(&cluster, 2).await;
+    assert_eq!(shown(&cluster).await, names([1]));
 }
 
 #[tokio::test]
