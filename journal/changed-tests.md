@@ -62,3 +62,13 @@ At the highest loads the set-up's writes got 503, since the log had no leader. T
 
 `one_that_goes_on_alone_while_cut_off…` later lost its two known spares, since a sole voter now waits for those and so never goes on alone. A second reader found it as strict:
 its assertions are unchanged, and a new test covers the case with spares.
+
+## Tests that 0.2.0 had loosened
+
+- **Shedding** must stop within a second of an overload, where it once had half a second. The limit grew when the test's queue came to be reported 100 ms late, not 50.
+  Two rules were tried in a model of that test. Forgetting faster while the queue is empty meets the old limit, but with reports 150 ms late it swings: 15% fewer answers,
+  and waits of 140 ms for 78. Forgetting at once after 15-28 idle waves gave waits of up to 2 s. A 429 for half a second more is the lesser harm, so the rule is unchanged, and
+  the test stays looser. It also bounds the refusals that come after half a second.
+- **`tidemark check` beside an erasure** sets aside a failure if the index still awaited some delete while an erasure deleted, or the erasure lists that hold as ended. It never excuses a
+  sealed filing or a broken intersection. The outside check stays exact there: it finds the erasure's commits.
+- **`bench`'s check of staleness** had [a second reading](real-text-workload.md#staleness-is-understated-on-a-starved-machine), which found it as strict.
