@@ -78,6 +78,32 @@ fn a_caption_or_a_name_in_a_sentence_requires_nothing() {
 }
 
 #[test]
+fn an_unquoted_caption_in_capitals_means_what_it_does_in_lower_case() {
+    for caption in [
+        "SMITH V. U. S.",
+        "SMITH V. J. DOE",
+        "Smith et al. V. U. S. Steel",
+        "JOHN R. V. SMITH",
+        "U. S. V. 50 ACRES",
+        "U. S. V. U. S. GYPSUM",
+        "M. L. B. V. S. L. J.",
+    ] {
+        for form in ["?", "? AND immunity", "? /p immunity", "immunity NOT ?"] {
+            let query = form.replace('?', caption);
+            assert_eq!(parse(&query), parse(&query.replace("V.", "v.")), "{query}");
+        }
+    }
+    for (query, initials) in [
+        ("R. A. V.", "RAV"),
+        ("T. V. A.", "TVA"),
+        ("the V. A. hospital", "VA"),
+        ("Ashwander v. T. V. A., 297 U. S. 288", "TVA"),
+    ] {
+        assert!(parse(query).matches(initials), "{query}");
+    }
+}
+
+#[test]
 fn a_hyphen_in_a_sentence_is_refused_but_excludes_among_terms() {
     for unclear in [
         "Arden -v Bellweather",

@@ -8,7 +8,7 @@ use std::ops::Range;
 use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
-    Connector, Problem, QueryError, citation, cited, lower_case,
+    Connector, Problem, QueryError, caption, citation, cited, lower_case,
     operator::{self, Context},
     sentence,
     spelling::{self, Phrase},
@@ -198,6 +198,7 @@ impl<'a> Lexer<'a> {
     /// Makes tokens of the unquoted words before `end`: one for each citation, and one wherever a space parts the rest.
     fn flush(&mut self, end: usize) -> Result<(), QueryError> {
         let mut words = self.words(self.pending..end)?;
+        caption::part_parties(self.text, &mut words);
         citation::part_initials(&mut words);
         let mut rest = &words[..];
         let mut last_citation = &words[..0];

@@ -1,5 +1,6 @@
 //! A keyword query: the terms that score, and the condition that a document must meet.
 
+mod caption;
 mod citation;
 mod cited;
 mod earlier;
