@@ -35,15 +35,19 @@ fn described(closure: Closure, terms: &ReadTerms) -> Closed {
     }
 }
 
+fn closed_by(terms: &ReadTerms) -> Option<Closed> {
+    terms.closure.map(|closure| described(closure, terms))
+}
+
 impl Views {
     /// As of the latest barrier.
     pub(super) fn closed(&self) -> Option<Closed> {
-        let terms = &self.barriers.seen()?.terms;
-        terms.closure.map(|closure| described(closure, terms))
+        closed_by(&self.barriers.latest_terms()?)
     }
 
     pub(super) fn check_open(&self) -> Result<(), ApiError> {
-        self.closed().map_or(Ok(()), |closed| Err(unavailable(closed.message)))
+        let closed = self.barriers.seen().and_then(|seen| closed_by(&seen.terms));
+        closed.map_or(Ok(()), |closed| Err(unavailable(closed.message)))
     }
 }
 

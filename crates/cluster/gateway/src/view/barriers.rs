@@ -50,6 +50,8 @@ struct Memory {
     history: History,
     /// For good: commit numbers no longer mean what they did when this gateway started.
     diverged: Option<Diverged>,
+    /// What the latest barrier since then has shown. Only the status uses it.
+    terms_after_loss: Option<ReadTerms>,
     /// Why the latest barrier failed, if it did.
     failure: Option<String>,
 }
@@ -114,6 +116,7 @@ impl Barriers {
         let sighting = Sighting { started, newest: stamps, allowances, ceiling, clocks };
         let mut memory = self.memory.lock();
         if memory.diverged.is_some() {
+            memory.terms_after_loss = Some(passed.terms.clone());
             return;
         }
         let known = memory.history.newest();
@@ -200,6 +203,11 @@ impl Barriers {
     /// The latest barrier. It began before the caller's request did, so it proves nothing about seals.
     pub fn seen(&self) -> Option<Arc<Seen>> {
         self.passed.borrow().clone()
+    }
+
+    /// Those of the latest barrier, even if this gateway heeds none any more.
+    pub fn latest_terms(&self) -> Option<ReadTerms> {
+        self.memory.lock().terms_after_loss.clone().or_else(|| Some(self.seen()?.terms.clone()))
     }
 
     /// The newest commits that a barrier has shown.

@@ -257,7 +257,6 @@ async fn a_shard_that_has_seen_a_lost_commit_reports_it_after_a_later_recovery_t
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cluster is open")]
 async fn a_gateway_that_has_seen_a_lost_commit_says_in_its_status_that_the_cluster_is_closed() {
     let (cluster, client) = loaded(shape()).await;
     lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)).await;
