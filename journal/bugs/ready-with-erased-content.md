@@ -36,6 +36,12 @@ In the simulation: `a_drained_shard_that_starts_on_an_old_disk_cleans_itself_fir
 One small call a second from each log node to each voter. A node that an erasure passes over learns of it within a second,
 not at once.
 
+## A false alarm
+
+Seed 300368 of the erasure load found sealed batches on a log node with an old disk. The node had been down for 3 s, so the map still had it as ready, and the
+check searched its disk in the instant of its start. Neither the node nor `/v1/status` said that it was ready. The check now searches each disk at the moment that
+its node says so, and `a_log_node_that_restarts_on_an_old_disk_before_the_map_misses_it_cleans_itself_first` holds the status to the same.
+
 ## What failed
 
 Taking a shard out of service whenever it cannot ask the leader was dropped, since one cut link would then stop a partition

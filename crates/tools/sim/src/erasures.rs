@@ -5,13 +5,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_api::{ErasurePhase, HoldRequest, Op, ReadRequest, SearchRequest, Session, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_gateway::keys::Key;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Client, Cluster, Secret, filings, run::RECOVERY_PATIENCE, within};
@@ -91,7 +92,17 @@ async fn erase(cluster: &Arc<Cluster>, random: &mut StdRng, faults: impl Future<
     };
     within(2 * longest + RECOVERY_PATIENCE, has_finished).await?;
     cluster.until_healthy(RECOVERY_PATIENCE).await?;
-    SECRETS.iter().try_for_each(|secret| secret.ensure_gone(cluster))?;
+    // The map can show a node as it was before a restart, so each is searched the moment that it says it is ready.
+    let searches = cluster.all().into_iter().map(async |node| {
+        let until_ready = async {
+            while !cluster.is_ready(&node) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        timeout(RECOVERY_PATIENCE, until_ready).await.with_context(|| format!("{node} is not ready"))?;
+        SECRETS.iter().try_for_each(|secret| secret.ensure_gone_from(cluster, &node))
+    });
+    try_join_all(searches).await?;
 
     let holds =
         client.call(|gateway| async move { gateway.holds(&Key::local()).await }).await.map_err(failed)?;

@@ -1,6 +1,6 @@
 //! Filings whose content nothing else shares, and a search of a disk for any trace of them.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tidemark_api::Op;
 use tidemark_core::{Index, Revision, SlotRange};
@@ -8,7 +8,7 @@ use tidemark_env::disk::DiskImage;
 use tidemark_keyword::KeywordSegment;
 use tidemark_segment::{Format, SectionWriter, Sections};
 use tidemark_vector::{DenseSegment, TokenSegment};
-use tidemark_wire::batch::Layout;
+use tidemark_wire::{Address, batch::Layout};
 
 use crate::{Cluster, DIMENSIONS, filings};
 
@@ -75,12 +75,12 @@ impl Secret {
 
     /// Fails if any machine that is not retired has a trace.
     pub fn ensure_gone(self, cluster: &Cluster) -> Result<()> {
-        for node in cluster.all() {
-            let traces = self.traces(&cluster.bed.disk(&node).snapshot());
-            if !traces.is_empty() {
-                bail!("{node} still has {}: {traces:?}", self.id());
-            }
-        }
+        cluster.all().iter().try_for_each(|node| self.ensure_gone_from(cluster, node))
+    }
+
+    pub(crate) fn ensure_gone_from(self, cluster: &Cluster, node: &Address) -> Result<()> {
+        let traces = self.traces(&cluster.bed.disk(node).snapshot());
+        ensure!(traces.is_empty(), "{node} still has {}: {traces:?}", self.id());
         Ok(())
     }
 }

@@ -351,6 +351,40 @@ fn a_log_node_that_was_cut_off_through_an_erasure_cleans_itself_first() {
     });
 }
 
+#[test]
+fn a_log_node_that_restarts_on_an_old_disk_before_the_map_misses_it_cleans_itself_first() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
+        let logs = cluster.with_role(Role::Log);
+        file(&client, SECRET).await;
+        let images = Vec::from_iter(logs.iter().map(|log| cluster.bed.disk(log).snapshot()));
+        seal(&client, Index::Keyword, SECRET).await;
+        begin(&client).await;
+        finished(&client).await;
+        for (log, image) in logs.iter().zip(&images) {
+            cluster.cut_power(log);
+            cluster.bed.disk(log).restore(image);
+            sleep(seconds(2)).await;
+            cluster.boot(log);
+            assert_found(&cluster, log, &[("batches/keyword", "the text")]);
+            let until_status_says_ready = async {
+                loop {
+                    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+                    if status
+                        .nodes
+                        .iter()
+                        .any(|it| *it.address == **log && it.state == tidemark_api::NodeState::Ready)
+                    {
+                        return assert_eq!(traces(&cluster, log), [""; 0]);
+                    }
+                }
+            };
+            tokio::join!(assert_cleans_itself_first(&cluster, log), until_status_says_ready);
+            sleep(seconds(5)).await;
+        }
+    });
+}
+
 async fn keyword_leader(client: &Client) -> Address {
     let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
     status.indexes.keyword.leader.unwrap().into()
