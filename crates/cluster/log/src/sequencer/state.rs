@@ -169,7 +169,7 @@ impl State {
         let mut results = Vec::new();
         for order in &tick.orders {
             let key = (order.expires, order.id);
-            if is_current(order, commit) && !self.decided.contains_key(&key) && fresh.insert(key) {
+            if is_current(order, commit) && !self.has_decided(order) && fresh.insert(key) {
                 results
                     .push((key, self.carry_out(tick.rules, tick.index, &order.action, &leads, &mut record)));
             }
@@ -347,6 +347,10 @@ impl State {
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
         Ok(())
+    }
+
+    pub fn has_decided(&self, order: &Order) -> bool {
+        self.decided.contains_key(&(order.expires, order.id))
     }
 
     pub fn newest(&self) -> CommitStamp {
