@@ -89,6 +89,10 @@ impl<F: IndexFormat> IndexStore<F> {
             // After a failure they go back to the merges in memory, or a full disk would pile them up.
             let thaw = |_: &StoreError| *self.frozen.lock() = Commit(unsaved[0].span().first.0 - 1);
             self.leave_room(unsaved, &snapshot.retention, merge_bytes).inspect_err(thaw)?;
+            if self.checkpointed() == Commit::ZERO {
+                // An empty manifest comes first, so that segments without one always mean damage.
+                self.save(&mut self.saved.lock()).inspect_err(thaw)?;
+            }
             let merged = self.write_file(&mut merge).inspect_err(thaw)?;
             self.replace(&mut merge, Arc::new(merged));
         }

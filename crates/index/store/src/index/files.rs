@@ -68,6 +68,10 @@ pub fn is_manifest(path: &str) -> bool {
     path.ends_with("/manifest")
 }
 
+pub fn is_segment(path: &str) -> bool {
+    path.ends_with(".segment")
+}
+
 pub fn segment_path(index: Index, number: u64) -> String {
     format!("{FOLDER}/{index}/{number:010}.segment")
 }

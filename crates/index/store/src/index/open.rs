@@ -106,8 +106,18 @@ pub(super) fn read_manifest(
         Some(Manifest { shape, .. }) if shape != config.shape => {
             Err(StoreError::Mismatch(format!("{path} belongs to {shape:?}, not to {:?}", config.shape)))
         }
-        found => Ok(found.unwrap_or_else(|| Manifest::empty(config.shape))),
+        Some(manifest) => Ok(manifest),
+        // Opened as empty, the index would remove them, and they may be the last copy.
+        None if has_segments(disk, index)? => {
+            Err(StoreError::Damaged { file: path, cause: "it is missing".into() })
+        }
+        None => Ok(Manifest::empty(config.shape)),
     }
+}
+
+fn has_segments(disk: &dyn Disk, index: Index) -> Result<bool, StoreError> {
+    let folder = files::folder(index);
+    Ok(disk.list(&folder).map_err(StoreError::io(&folder))?.iter().any(|name| files::is_segment(name)))
 }
 
 fn read_codebook(disk: &dyn Disk, index: Index, generation: Generation) -> Result<Codebook, StoreError> {

@@ -140,6 +140,42 @@ fn damage_to_any_file_is_reported_by_name() {
 }
 
 #[test]
+fn segments_outlast_a_manifest_that_is_missing_for_a_while() {
+    let (history, disk, store) = loaded(60);
+    compact(&store);
+    let (before, expected) = (files(&disk), Search::default().run(&store, history.view()));
+    drop(store);
+    for index in Index::ALL {
+        let manifest = format!("store/{index}/manifest");
+        disk.rename(&manifest, "elsewhere").unwrap();
+        let opened = Store::open(Arc::new(disk.clone()), eager_config());
+        disk.rename("elsewhere", &manifest).unwrap();
+        assert_eq!(files(&disk), before);
+        assert!(matches!(opened, Err(StoreError::Damaged { file, .. }) if file == manifest));
+    }
+    assert_eq!(Search::default().run(&open(&disk), history.view()), expected);
+}
+
+#[test]
+fn a_power_loss_in_the_first_checkpoint_is_not_taken_for_damage() {
+    let (history, _, undisturbed) = loaded(60);
+    let expected = Search::default().run(&undisturbed, history.view());
+    for steps in 0.. {
+        let disk = MemoryDisk::new(steps);
+        let store = open(&disk);
+        history.feed(&store);
+        disk.fail_after(steps);
+        let finished = upkeep(&store).is_ok();
+        let store = restart(store, &disk);
+        history.feed(&store);
+        assert_eq!(Search::default().run(&store, history.view()), expected, "after {steps} steps");
+        if finished {
+            return assert!(steps > 20, "only {steps} steps were tried");
+        }
+    }
+}
+
+#[test]
 fn a_merge_does_not_hide_damage_under_a_new_checksum() {
     let (history, disk) = with_backlog();
     let store = open(&disk);
