@@ -36,5 +36,13 @@ and up to a tenth of the rows for good. More strays pass their sketches and are 
 - With the tight limit, a drift to new subjects got no cells, since many of its rows were too long for the old ones and did not count.
 - One test failed because its later rows were 30% longer by accident; they now have the same length.
 
-A test of the fix found the opposite case, which is open: with log-normal lengths, a filter that picks the shortest 30% has a recall of 0.93, where 0.2.0 had 0.975
-(`short_vectors_missed_under_filter.py`). Audits try only random filters, so the tolerance is probably fitted on long rows. No fix has been tried.
+## The opposite case
+
+A test of the fix found that, with log-normal lengths, a filter that picks the shortest 30% had a recall of 0.93, where 0.2.0 had 0.975. So had any filter that left out the longest tenth.
+
+Under the audits' random filters the best rows were now long strays, which no search misses, so the tolerance rose to its limit of 0.09. With a tolerance of 0 recall was 1.000, which cleared the sketches, our first suspect.
+
+Where lengths differ, audits now also search among the shortest nine tenths, half and quarter of the rows. The tolerance falls to about 0.04, and the lowest recall of 14 bands of length is 0.968 or more, in ten shapes of data.
+Only the choice of the tolerance changed. It travels in the log, so held searches replay as before, and a restarted trainer audits again.
+
+`recall_holds_under_a_filter_that_passes_only_shorter_vectors` shows it. Searches of uneven vectors probe about as far as those of even ones again, and their audits follow ten filters in place of four.

@@ -7,7 +7,7 @@
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 use zerocopy::IntoBytes;
 
-use super::{Corpus, Sample, Stop, mean, sample::may_train};
+use super::{Corpus, Sample, Stop, mean, quantile, sample::may_train};
 use crate::{
     Codebook, DenseSegment, Vectors,
     cells::{Centroids, LEVELS, count_levels, stopping},
@@ -18,6 +18,11 @@ use crate::{
 const QUERIES_OF_A_KIND: usize = 192;
 /// Each query is followed among one row in each of these many.
 const FILTERS: [usize; 4] = [1, 4, 16, 64];
+/// Where lengths differ, the best rows are long ones, and mostly strays, which no search misses. A filter may pass none of
+/// them. So each query is also followed among these shares of the rows, the shortest, and again among one in so many.
+const SHORT_FILTERS: [(f64, usize); 6] = [(0.9, 1), (0.5, 1), (0.5, 4), (0.25, 1), (0.25, 4), (0.25, 16)];
+/// Lengths differ if the longest rows are over this many times as long as the others.
+const UNEVEN_LENGTH: f32 = 1.01;
 /// A query's list is this many times as long as the rows that a search follows.
 const LIST_DEPTH: usize = 3;
 /// Recall is measured on at least this many of a list's best rows.
@@ -76,6 +81,22 @@ const KINDS: [Kind; 8] = [
     Kind::Subject,
 ];
 
+/// Passes one in `every` of the rows that are no longer than `longest`.
+#[derive(Clone, Copy)]
+struct Filter {
+    every: usize,
+    longest: f32,
+}
+
+/// The first passes every row.
+fn filters(sources: &Sample) -> Vec<Filter> {
+    let mut lengths = Vec::from_iter(sources.real_rows().map(|row| sources.length(row)));
+    let top = quantile(&mut lengths, 0.999);
+    let short = SHORT_FILTERS.map(|(share, every)| Filter { every, longest: quantile(&mut lengths, share) });
+    let short = short.into_iter().filter(|filter| UNEVEN_LENGTH * filter.longest < top);
+    FILTERS.map(|every| Filter { every, longest: f32::INFINITY }).into_iter().chain(short).collect()
+}
+
 /// A search after one of its rounds.
 #[derive(Clone, Copy)]
 pub(super) struct Step {
@@ -112,7 +133,8 @@ impl Trial {
         let queries: Vec<Query> =
             kinds.map(|kind| Query::new(kind, codebook, sources, fresh, &weights, random)).collect();
         let (measured, followed) = Leaders::promised(corpus.slots());
-        let mut lists = Lists::new(&queries, sources, LIST_DEPTH * followed);
+        let filters = filters(sources);
+        let mut lists = Lists::new(&queries, &filters, sources, LIST_DEPTH * followed);
         let mut is_stopped = false;
         corpus.visit(&mut |segment, rows| {
             lists.add(segment, rows, unseen_only);
@@ -132,7 +154,7 @@ impl Trial {
         let margin = if corpus.documents() < SMALL_ROWS { SMALL_RECALL_MARGIN } else { 0.0 };
         let mut classes: Vec<_> = KINDS
             .into_iter()
-            .flat_map(|kind| FILTERS.map(|_| (kind.target_recall(sources.dims) + margin, Vec::new())))
+            .flat_map(|kind| vec![(kind.target_recall(sources.dims) + margin, Vec::new()); filters.len()])
             .collect();
         for (number, query) in queries.iter().enumerate() {
             let levels = codebook.levels(&query.vector).1;
@@ -151,7 +173,7 @@ impl Trial {
                     best.iter().map(|&(_, places, counts)| (highest(places), counts)).collect();
                 if filed.len() >= followed {
                     let course = course(&filed, &counts, (measured, followed));
-                    classes[number / QUERIES_OF_A_KIND * FILTERS.len() + filter].1.push(course);
+                    classes[number / QUERIES_OF_A_KIND * filters.len() + filter].1.push(course);
                 }
             }
         }
@@ -285,26 +307,28 @@ fn jitter(dims: usize, random: &mut StdRng) -> f32 {
 /// Each query's best rows so far, under each filter.
 struct Lists<'a> {
     queries: &'a [Query],
+    filters: &'a [Filter],
     sources: &'a Sample,
     /// The queries in the place of centroids, so that a row is scored against all of them at once.
     scorer: Centroids,
     depth: usize,
     rows_seen: usize,
-    bars: [Vec<f32>; FILTERS.len()],
-    best: [Vec<Vec<Filed>>; FILTERS.len()],
+    bars: Vec<Vec<f32>>,
+    best: Vec<Vec<Vec<Filed>>>,
 }
 
 impl<'a> Lists<'a> {
-    fn new(queries: &'a [Query], sources: &'a Sample, depth: usize) -> Self {
+    fn new(queries: &'a [Query], filters: &'a [Filter], sources: &'a Sample, depth: usize) -> Self {
         let narrow: Vec<i8> = queries.iter().flat_map(|query| query.narrow.iter().copied()).collect();
         Self {
             queries,
+            filters,
             sources,
             scorer: Centroids::new(narrow.as_bytes(), sources.width()),
             depth,
             rows_seen: 0,
-            bars: FILTERS.map(|_| vec![f32::NEG_INFINITY; queries.len()]),
-            best: FILTERS.map(|_| vec![Vec::new(); queries.len()]),
+            bars: vec![vec![f32::NEG_INFINITY; queries.len()]; filters.len()],
+            best: vec![vec![Vec::new(); queries.len()]; filters.len()],
         }
     }
 
@@ -316,8 +340,11 @@ impl<'a> Lists<'a> {
             |number, scores| {
                 let (row, scale) = (rows[number], segment.scale(rows[number]));
                 self.rows_seen += 1;
-                let passed = FILTERS.iter().take_while(|&&every| self.rows_seen.is_multiple_of(every));
-                for (bars, lists) in self.bars.iter_mut().zip(&mut self.best).take(passed.count()) {
+                let length = Centroids::length(planes[number]) * segment.row(row).coarse_scale();
+                for ((filter, bars), lists) in self.filters.iter().zip(&mut self.bars).zip(&mut self.best) {
+                    if !self.rows_seen.is_multiple_of(filter.every) || length > filter.longest {
+                        continue;
+                    }
                     let groups = scores.as_chunks::<64>().0.iter().zip(bars.as_chunks_mut::<64>().0);
                     for (first, (scores, bars)) in (0..).step_by(64).zip(groups) {
                         let mut better = (0..64).fold(0_u64, |bits, place| {

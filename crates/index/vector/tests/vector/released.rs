@@ -47,6 +47,9 @@ pub fn install(dims: usize, version: u32, generation: u32) -> Directive {
         out.section("c.rules", &rules.map(u32::to_le_bytes).concat()).unwrap();
         out.section("c.second", &0.75_f32.to_le_bytes()).unwrap();
     }
+    if version >= 4 {
+        out.section("c.long", &1.4_f32.to_le_bytes()).unwrap();
+    }
     out.finish().unwrap();
     let floors: [u8; 32] = std::array::from_fn(|band| (8 * band).saturating_sub(44) as u8);
     Directive::Install { codebook: codebook.into(), reach: postcard::from_bytes(&floors).unwrap() }
@@ -109,6 +112,11 @@ fn yield_and_strays_give_their_recorded_answers() {
         [answers(DIMS, [2, 3]), answers(DIMS, [3, 3])],
         [(200, 1_931_293_555_042_607_199), (202, 8_760_131_582_138_574_247)]
     );
+}
+
+#[test]
+fn long_strays_give_their_recorded_answers() {
+    assert_eq!([answers(DIMS, [3, 4]), answers(WIDE, [4, 4])], [(114, 731_456_375_674_654_909), (8, 5_599_125_583_059_929_722)]);
 }
 
 #[test]

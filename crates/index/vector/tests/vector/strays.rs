@@ -188,3 +188,29 @@ fn slightly_longer_vectors_are_found_where_all_share_a_direction() {
         assert_recall(&partition, &queries, &format!("offset {offset}, length {length}"));
     }
 }
+
+/// With no filter the best rows are strays here, so such searches say nothing of how far others must go.
+#[test]
+fn recall_holds_under_a_filter_that_passes_only_shorter_vectors() {
+    const ROWS: usize = 100_000;
+    let random = &mut StdRng::seed_from_u64(7);
+    let topics = Topics::new(random, DIMS, 300);
+    let mut vectors = topics.vectors(random, ROWS, 1.0);
+    let lengths = Vec::from_iter(noise(random, ROWS, (ROWS as f32).sqrt()).into_iter().map(f32::exp));
+    for (vector, length) in vectors.chunks_mut(DIMS).zip(&lengths) {
+        let factor = length / vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        vector.iter_mut().for_each(|value| *value *= factor);
+    }
+    let mut partition = Partition::new(DIMS);
+    partition.partitions = 1;
+    partition.add(&vectors, true);
+    partition.settle(&mut Trainer::new(DIMS, 1), 0);
+    partition.merge(&[1.0]);
+    let queries = topics.queries(random, 60);
+    for passed in [0.0..0.6, 0.0..1.0, 0.8..1.3, 0.0..3.6] {
+        let eligible: FixedBitSet = (0..ROWS).filter(|&row| passed.contains(&lengths[row])).collect();
+        let search = |query| Search { eligible: Some(&eligible), ..Search::new(query) };
+        let recall = recall(&partition, &Vec::from_iter(queries.iter().map(search)));
+        assert!(recall >= 0.95, "lengths of {passed:?}: {recall}");
+    }
+}
