@@ -29,15 +29,17 @@ The third voter was already heard: a roll call needs every member, and takes the
 | With clocks a minute slow, nothing was skipped | The time since the last commit counted as 0 | Clocks that are behind the last commit skip 1,000 numbers |
 | After a recovery that lost nothing, searches with a staleness limit stayed refused | The steps left out `staleness accept-loss` | The steps and the refusal name it. Naming every voter does not prove that nothing was lost, so the mark stays |
 
+Later, a witness came to [keep what it had](last-copy-refilled.md), and to speak even after a recovery. A gateway that had seen a loss
+heeded no more barriers, so its status never showed the closure; it now keeps their terms for the status alone.
+
 ## What remains, and why
-- **The recovery replaces a witness's files** if a peer has followed the log past the gap. The witness lacks what was written since, which the log may have trimmed,
-  so choosing it could leave the partition with no replica that can go on. The printed times cover what it had.
-- **A witness that first returns after a forced recovery** is taken for a replica that missed it, and reports nothing.
 - **Nobody who saw the commit is there.** The disks and processes are then exactly those of a cluster that lost power before the batch was sent.
   That one must resume, so this one does. The same holds for the moments until a witness has started and spoken.
 - **A client's session does not close the cluster.** Anyone with a key could make one up.
 - **A session that has since been merged with a later one** no longer names the lost commit. Sessions merge by the larger number.
 - **Clocks that went back with the disks** can still make the gap too short, since nothing else tells how long the lost history ran. Shards still notice by their hashes, unless the log has left them behind.
+  A second look found nothing better. A longer blind skip only moves the limit, and a clock that went back to just *after* the last commit looks like a quick restart.
+  A random skip of millions would make a clash unlikely, but a few hundred restarts would then take the numbers past 32 bits.
 
 ## Test
 In the simulation's `old_disks.rs`: `a_session_is_refused_once_most_voters_old_disks_have_lost_its_commit`, `a_shard_that_has_seen_a_lost_commit_closes_the_cluster` and

@@ -22,7 +22,7 @@ pub struct ReadTerms {
     /// A forced recovery has yet to skip the lost commits' numbers, so the newest commit says nothing.
     pub is_interrupted: bool,
     pub closure: Option<Closure>,
-    /// From a forced recovery until the opening.
+    /// From a forced recovery until the opening, and from a report of old disks until the next recovery.
     pub whole_through: Option<WholeThrough>,
     /// The seal rules from before this commit time may have been lifted in a lost commit, and await an admin's word.
     pub rules_in_doubt: Option<Timestamp>,

@@ -45,7 +45,8 @@ pub struct Recoveries {
     pub all: Vec<Recovery>,
     /// What was last chosen for the partition. Only the keyword index keeps it.
     pub basis: Option<Basis>,
-    /// The numbers that were lately left unused after roll calls.
+    /// The numbers that were lately left unused after roll calls, unless a forced recovery has since named a loss from
+    /// before them.
     pub skipped: Vec<Range<Commit>>,
 }
 
@@ -55,9 +56,9 @@ impl Recoveries {
         self.all.last().map_or(Commit::ZERO, |recovery| recovery.lost.end)
     }
 
-    /// Whether old disks have lost this commit, and no recovery has been forced since.
-    pub fn is_unrecovered(&self, commit: Commit) -> bool {
-        self.resumed() <= commit && self.skipped.iter().any(|skipped| skipped.contains(&commit))
+    /// Whether old disks have lost this commit, and no forced recovery has said so.
+    pub fn is_hidden_loss(&self, commit: Commit) -> bool {
+        self.skipped.iter().any(|skipped| skipped.contains(&commit))
     }
 
     pub fn has_lost(&self, batch: BatchId) -> bool {

@@ -56,8 +56,8 @@ pub(crate) enum Ended {
     Superseded,
     #[error(
         "{0} commit {1} here differs from the log's, so more disks were lost than the copies cover. Put the \
-         log nodes' newest disks back, or restore a backup into a new cluster. Unless another replica of the \
-         partition is ready, keep this shard's folder: it may be the last copy"
+         log nodes' newest disks back, or else force a recovery. Keep this shard's folder: it may be the last copy of \
+         saved writes, which the shard gives back to the log after the recovery"
     )]
     Diverged(Index, Commit),
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use tidemark_consensus::Passed;
 use tidemark_core::{Commit, Index, record::Record};
 use tidemark_wire::{
     Address, Call, Refusal,
@@ -56,10 +57,13 @@ impl LogClient {
         after: Commit,
         deadline: Instant,
     ) -> Result<Vec<Arc<Record>>, Refusal> {
-        self.barrier.set_seeds(placement::voters(&self.map()));
-        let passed =
-            self.barrier.pass_now(deadline).await.map_err(|error| Refusal::NotReady(error.to_string()))?;
+        let passed = self.pass_barrier(deadline).await?;
         Ok(self.poll(&passed.sources[index], &GetRecords { index, after }, deadline).await?.records)
+    }
+
+    pub async fn pass_barrier(&self, deadline: Instant) -> Result<Arc<Passed>, Refusal> {
+        self.barrier.set_seeds(placement::voters(&self.map()));
+        self.barrier.pass_now(deadline).await.map_err(|error| Refusal::NotReady(error.to_string()))
     }
 
     async fn poll_voters(&self, request: &GetRecords, deadline: Instant) -> Result<Records, Refusal> {

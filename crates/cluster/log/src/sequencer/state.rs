@@ -420,7 +420,7 @@ impl State {
             skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
             closure: self.door.closure(&self.writers),
-            whole_through: self.loss.whole_through(),
+            whole_through: self.recoveries.whole_through(self.loss.whole_through()),
             rules_in_doubt: self.loss.rules_in_doubt(self.seal_rules.book()),
             restored_at: self.door.restored_at,
             refilled_since: self.door.refilled_since,
@@ -444,7 +444,7 @@ impl State {
     }
 
     pub fn recoveries(&self, partition: u16) -> Recoveries {
-        self.recoveries.of_partition(partition)
+        self.recoveries.of_partition(partition, &self.loss)
     }
 
     /// The time from which writers must deliver again, if these batches are lost.

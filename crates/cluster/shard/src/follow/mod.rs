@@ -50,17 +50,24 @@ pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> En
     }
 }
 
-/// Closes the cluster if the replica has a commit that old disks have lost. No record shows that to a replica which the
-/// log has left behind.
-pub(crate) async fn check_kept(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
+/// Closes the cluster if the replica has a commit that old disks have lost, unless a forced recovery has named that
+/// loss. Returns whether the replica has a recovery to pass.
+pub(crate) async fn check_kept(shard: &Shard, replica: &Replica) -> Result<bool, Ended> {
+    let mut has_missed_recovery = false;
     for index in Index::ALL {
         let last = replica.store.sealed_stamp(index);
-        if Source::new(shard, replica, index).recoveries().await.is_unrecovered(last.commit) {
-            shard.env.spawn(shard.log.afresh().report_loss(index, last));
-            return Err(Ended::Diverged(index, last.commit));
+        let recoveries = Source::new(shard, replica, index).recoveries().await;
+        let is_recovered = recoveries.resumed() > last.commit;
+        if recoveries.is_hidden_loss(last.commit) {
+            tracing::error!(%index, commit = %last.commit, "old disks have lost a commit; closing the cluster");
+            shard.log.afresh().report_loss(index, last).await;
+            if !is_recovered {
+                return Err(Ended::Diverged(index, last.commit));
+            }
         }
+        has_missed_recovery |= is_recovered;
     }
-    Ok(())
+    Ok(has_missed_recovery)
 }
 
 struct Follower<'a> {

@@ -6,7 +6,7 @@
 //! peer is further on.
 //!
 //! Replicas with the chosen basis then apply the rest of the surviving commits, without the lost batches, and the
-//! commit at which the log resumed. The others copy one of those.
+//! commit at which the log resumed. The others hand over what only they have, and copy one of those.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -120,6 +120,8 @@ async fn pass_recovery(
     replica: &Replica,
     feeds: &PerIndex<Feed<'_>>,
 ) -> Result<Infallible, Ended> {
+    // Going on would wipe out the evidence.
+    super::check_kept(shard, replica).await?;
     let (keyword, dense, token) = tokio::join!(
         feeds.keyword.source.recoveries(),
         feeds.dense.source.recoveries(),

@@ -3,9 +3,10 @@
 //! A shard's data is only a cache of the log and of its peers. An old disk is a checkpoint from which the
 //! shard follows the log. An empty or damaged one, or one older than the log, is refilled. In every case the
 //! shard answers nothing until it has applied what the log held when it opened. A copy of another partition is
-//! never taken for damage: see [`custody`].
+//! never taken for damage: see [`custody`]. Only after a loss in the log is it more than a cache: see [`handover`].
 
 mod custody;
+mod handover;
 mod refill;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -15,7 +16,7 @@ use futures::{
     FutureExt,
     future::{select_all, try_join},
 };
-use tidemark_core::{Index, SlotRange};
+use tidemark_core::{Commit, Index, SlotRange};
 use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_wire::map::Report;
@@ -94,8 +95,19 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
                 sleep(RETRY_PAUSE).await;
                 lender = refill::refill(shard, partition, slots, Some(&file)).await
             }
-            // These files may be the last copy of saved writes, so only an operator may discard them.
-            Ended::Diverged(..) => std::future::pending().await,
+            Ended::Diverged(index, commit) => until_recovered(shard, index, commit).await,
+        }
+    }
+}
+
+/// The files may be the last copy of saved writes, so nothing is done with them until an operator forces a recovery.
+async fn until_recovered(shard: &Shard, index: Index, commit: Commit) {
+    let log = shard.log.afresh();
+    loop {
+        sleep(RETRY_PAUSE).await;
+        if log.recoveries(index, 0, Instant::now() + RETRY_PAUSE).await.is_ok_and(|it| it.resumed() > commit)
+        {
+            return;
         }
     }
 }
@@ -149,18 +161,13 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
     tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
     let replica = Arc::new(replica);
     *shard.replica.write() = Ok(replica.clone());
-    let mut ended =
+    let ended =
         if must_rejoin { rejoin::rejoin(shard, &replica).await } else { serve(shard, &replica).await };
 
     stand_down(shard, ended.to_string());
     replica.close();
     shard.erasure.note_closed(&replica.store);
-    if matches!(ended, Ended::Recovered) {
-        // The log may no longer have the commits since the last checkpoint.
-        ended = rejoin::save(shard, &replica).await.err().unwrap_or(ended);
-    } else if matches!(ended, Ended::LeftBehind(_)) {
-        ended = follow::check_kept(shard, &replica).await.err().unwrap_or(ended);
-    }
+    let ended = keep_last_copies(shard, &replica, ended).await.unwrap_or_else(|failed| failed);
     shard.health.forget_checkpoints();
     // A merge or checkpoint that had started still runs. The files are not ours to change until it ends.
     let store = Arc::downgrade(&replica.store);
@@ -169,6 +176,23 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
         sleep(PAUSE).await;
     }
     ended
+}
+
+/// Makes safe what a stopped replica has and the log may have lost. Returns what is to become of its files.
+async fn keep_last_copies(shard: &Shard, replica: &Replica, ended: Ended) -> Result<Ended, Ended> {
+    match ended {
+        Ended::Recovered | Ended::Diverged(..) => {
+            rejoin::save(shard, replica).await?;
+            handover::unsaved_deletes(shard, replica).await?;
+        }
+        Ended::Superseded => handover::all_that_peers_lack(shard, replica).await?,
+        // No record shows a loss to a replica which the log has left behind.
+        Ended::LeftBehind(_) if follow::check_kept(shard, replica).await? => {
+            handover::all_that_peers_lack(shard, replica).await?
+        }
+        _ => {}
+    }
+    Ok(ended)
 }
 
 /// Marks the replica ready once searches would cost it no more than its peers.

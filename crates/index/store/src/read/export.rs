@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{Commit, DocKey, Index, record::Put};
+use tidemark_core::{
+    Commit, DocKey, Index,
+    record::{Delete, Put},
+};
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
 
 use super::{Halt, Pinned, check};
@@ -92,6 +95,17 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// The deletes that have been noted since the last checkpoint, applied or not.
+    pub fn unsaved_deletes(&self, index: Index) -> Vec<Delete> {
+        let (table, saved) = (&self.documents.table, self.checkpointed()[index]);
+        let unsaved = |ordinal| {
+            let document = table.lock(ordinal);
+            let newest = document.tombstone_at(index, Commit::NEVER).filter(|it| it.commit.get() > saved)?;
+            Some(Delete { key: document.key, revision: newest.revision.get() })
+        };
+        (0..table.length()).map(Ordinal).filter_map(unsaved).collect()
     }
 
     /// The puts of the first keys: at least one, and as many as fit in a reply.

@@ -11,6 +11,7 @@ mod forced_recovery;
 mod full_disks;
 mod growth;
 mod lag;
+mod last_copies;
 mod old_disks;
 mod one_log;
 mod paused_gateway;

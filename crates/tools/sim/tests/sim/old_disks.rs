@@ -33,7 +33,7 @@ async fn lose_a_seal(cluster: &Arc<Cluster>, client: &Client, absent: &[Address]
     session
 }
 
-async fn until_closed(client: &Client) {
+pub async fn until_closed(client: &Client) {
     let closed = async || match client.call(|gateway| async move { gateway.status().await }).await {
         Ok(status) if status.closed.is_some() => Ok(()),
         _ => Err("the cluster is open"),
@@ -213,47 +213,6 @@ async fn a_lost_session_is_refused_though_the_clocks_hide_a_long_loss() {
     sleep(seconds(40)).await;
     let answer = client.search(SearchRequest { session: Some(lost), ..filings::query(0) }).await;
     assert!(answer.is_err(), "the lost session is answered");
-}
-
-/// The way out that the docs give, without repeating the lost seals.
-async fn recover(cluster: &Arc<Cluster>) {
-    let logs = cluster.with_role(Role::Log);
-    logs[1..].iter().for_each(|log| cluster.kill(log));
-    sleep(seconds(3)).await;
-    force_recovery(cluster, &logs[..1]).await;
-    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.kill(shard));
-    cluster.all().iter().for_each(|node| cluster.boot(node));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the only copy of the seal is gone")]
-async fn a_recovery_after_old_disks_keeps_the_seal_that_one_replica_had() {
-    let (cluster, client) = loaded(shape()).await;
-    lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)[1..]).await;
-    cluster.kill(&client.address);
-    cluster.all().iter().for_each(|node| cluster.boot(node));
-    until_closed(&client).await;
-    sleep(seconds(20)).await;
-    recover(&cluster).await;
-    cluster.until_healthy(seconds(90)).await.unwrap();
-    assert_eq!(count_held(&client, 0..1, Session::default()).await, 0, "the only copy of the seal is gone");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss goes unreported")]
-async fn a_shard_that_has_seen_a_lost_commit_reports_it_after_a_later_recovery_too() {
-    let (cluster, client) = loaded(shape()).await;
-    let shards = cluster.with_role(Role::Shard);
-    lose_a_seal(&cluster, &client, &shards[1..]).await;
-    cluster.kill(&shards[0]);
-    cluster.kill(&client.address);
-    cluster.all().iter().filter(|node| **node != shards[0]).for_each(|node| cluster.boot(node));
-    sleep(seconds(20)).await;
-    recover(&cluster).await;
-    sleep(seconds(60)).await;
-    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
-    let is_safe = status.closed.is_some() || count_held(&client, 0..1, Session::default()).await == 0;
-    assert!(is_safe, "the loss goes unreported");
 }
 
 #[tokio::test(start_paused = true)]

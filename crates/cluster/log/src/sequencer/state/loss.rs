@@ -105,6 +105,11 @@ impl Loss {
         }
     }
 
+    /// Whether a recovery after `commit` has told the admin to go back as far as `whole`.
+    pub fn was_named(&self, commit: Commit, whole: WholeThrough) -> bool {
+        self.past.range(commit..).any(|(_, named)| named.seals <= whole.seals)
+    }
+
     pub fn whole_through(&self) -> Option<WholeThrough> {
         self.unopened.map(|(_, whole)| whole)
     }

@@ -22,7 +22,7 @@ use tidemark_wire::{
     recovery::{Basis, Recoveries, Recovery},
 };
 
-use super::{Readings, Rules, Tick, Trim};
+use super::{Loss, Readings, Rules, Tick, Trim};
 use crate::sequencer::driver::SHORTEST_GAP;
 
 /// Every barrier's answer lists them.
@@ -117,6 +117,11 @@ impl RecoveryBook {
             whole.into_iter().chain(self.whole_before_losses).reduce(WholeThrough::earliest);
     }
 
+    /// How far the index is whole, by the losses that witnesses have reported and by `recovered`.
+    pub fn whole_through(&self, recovered: Option<WholeThrough>) -> Option<WholeThrough> {
+        self.whole_before_losses.into_iter().chain(recovered).reduce(WholeThrough::earliest)
+    }
+
     /// How far the index is whole at a forced recovery, whose surviving log alone would be whole through `surviving`.
     pub fn take_losses(&mut self, surviving: WholeThrough) -> WholeThrough {
         self.whole_before_losses.take().map_or(surviving, |whole| whole.earliest(surviving))
@@ -152,8 +157,9 @@ impl RecoveryBook {
         }
     }
 
-    pub fn of_partition(&self, partition: u16) -> Recoveries {
-        let skipped = self.gaps.iter().map(|gap| gap.commits.clone()).collect();
+    pub fn of_partition(&self, partition: u16, loss: &Loss) -> Recoveries {
+        let hidden = self.gaps.iter().filter(|gap| !loss.was_named(gap.commits.start, gap.whole));
+        let skipped = hidden.map(|gap| gap.commits.clone()).collect();
         Recoveries { all: self.past.clone(), basis: self.bases.get(&partition).copied(), skipped }
     }
 }

@@ -1,0 +1,271 @@
+//! A replica that has the only copy of saved writes gives them back to the log before its files are replaced.
+
+use std::{ops::Range, sync::Arc};
+
+use serde_json::json;
+use tidemark_api::{Op, OpenRequest, ReadRequest, SealRuleRequest, Session};
+use tidemark_check::Gateway;
+use tidemark_core::{Index, Revision, Timestamp};
+use tidemark_env::Clock;
+use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
+use tidemark_wire::{Address, map::Role};
+use tokio::time::{Instant, sleep};
+
+use crate::{beyond_the_copies::force_recovery, old_disks::until_closed, support::*};
+
+/// Longer than the log keeps a commit that two replicas have saved.
+const LOG_MOVES_ON: u64 = 60;
+
+struct Story {
+    cluster: Arc<Cluster>,
+    client: Client,
+    logs: Vec<Address>,
+    /// The one replica that has seen the lost writes. It is down.
+    witness: Address,
+    loss_began: Timestamp,
+}
+
+impl Story {
+    /// Every log node returns with a disk from before the writes.
+    async fn of_lost(writes: impl AsyncFnOnce(&Client)) -> Self {
+        let shape =
+            Shape { voters: 3, spare_logs: 0, partitions: 1, replicas: 3, gateways: 1, ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        shards[1..].iter().for_each(|shard| cluster.kill(shard));
+        let images = Vec::from_iter(logs.iter().map(|log| cluster.bed.disk(log).snapshot()));
+        let loss_began = cluster.bed.clock(&logs[0]).now();
+        sleep(seconds(1)).await;
+        writes(&client).await;
+        sleep(seconds(8)).await;
+        cluster.all().iter().for_each(|node| cluster.cut_power(node));
+        logs.iter().zip(&images).for_each(|(log, image)| cluster.bed.disk(log).restore(image));
+        cluster.all().iter().filter(|node| **node != shards[0]).for_each(|node| cluster.boot(node));
+        sleep(seconds(10)).await;
+        Self { cluster, client, logs, witness: shards[0].clone(), loss_began }
+    }
+
+    /// No shard is restarted.
+    async fn force_recovery(&self) {
+        let Self { cluster, logs, .. } = self;
+        logs[1..].iter().for_each(|log| cluster.kill(log));
+        sleep(seconds(3)).await;
+        let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
+        tidemark_log::force_recovery(&env, &cluster.operator, &logs[..1], deadline).await.unwrap();
+        logs[1..].iter().for_each(|log| cluster.boot(log));
+        sleep(seconds(20)).await;
+    }
+
+    /// Repeats no seal first. Returns what the closure said.
+    async fn open(&self) -> String {
+        until_closed(&self.client).await;
+        let status = self.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        let closed = status.closed.unwrap();
+        let since = closed.since.unwrap();
+        let confirm = |gateway: tidemark_gateway::Gateway| async move {
+            gateway.confirm_rules(OpenRequest { since }).await
+        };
+        self.client.call(confirm).await.unwrap();
+        self.client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await.unwrap();
+        closed.message
+    }
+
+    /// The witness speaks before the recovery.
+    async fn recover(&self) {
+        self.cluster.boot(&self.witness);
+        until_closed(&self.client).await;
+        self.force_recovery().await;
+        self.open().await;
+        self.until_healthy().await;
+    }
+
+    async fn until_healthy(&self) {
+        self.cluster.until_healthy(seconds(60)).await.unwrap();
+    }
+
+    async fn revisions(&self, index: Index, numbers: Range<u64>) -> Vec<Option<u64>> {
+        let request = ReadRequest { ids: numbers.map(filings::id).collect(), ..ReadRequest::default() };
+        let documents = self.client.read(index, request).await.unwrap().documents;
+        documents.iter().map(|document| document.revision.map(|revision| revision.0)).collect()
+    }
+
+    async fn text(&self, number: u64) -> String {
+        let request = ReadRequest { ids: vec![filings::id(number)], ..ReadRequest::default() };
+        self.client.read(Index::Keyword, request).await.unwrap().documents.remove(0).text.unwrap()
+    }
+
+    async fn assert_has_seal_and_puts(&self) {
+        assert_eq!(count_held(&self.client, 0..1, Session::default()).await, 0, "the seal is gone");
+        for index in Index::ALL {
+            assert_eq!(self.revisions(index, 99..101).await, [Some(2); 2], "{index} puts are gone");
+        }
+    }
+}
+
+async fn seal_and_put(client: &Client) {
+    delete(client, 0).await.unwrap();
+    for index in Index::ALL {
+        client
+            .write(index, Vec::from_iter((99..101).map(|it| filings::put(index, it, 2))).into())
+            .await
+            .unwrap();
+    }
+}
+
+async fn put_text(client: &Client, number: u64, text: &str, docket: &str) {
+    let fields = serde_json::from_str(&json!({"docket": docket}).to_string()).unwrap();
+    write(client, Index::Keyword, Op::put_text(filings::id(number), Revision(1), text, Some(fields)))
+        .await
+        .unwrap();
+}
+
+async fn make_rule(client: &Client, docket: &str) -> String {
+    let request: SealRuleRequest = serde_json::from_value(json!({"filter": {"docket": docket}})).unwrap();
+    client.call(|gateway| async move { gateway.add_seal_rule(request).await }).await.unwrap().rule.id
+}
+
+async fn lift_rule(client: &Client, id: String) {
+    client.call(|gateway| async move { gateway.lift_seal_rule(&id).await }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_after_old_disks_keeps_what_one_replica_had_and_what_was_written_since() {
+    for wait in [0, LOG_MOVES_ON] {
+        let story = Story::of_lost(seal_and_put).await;
+        let since = delete(&story.client, 1).await.unwrap();
+        sleep(seconds(wait)).await;
+        story.recover().await;
+        story.assert_has_seal_and_puts().await;
+        assert_eq!(count_held(&story.client, FILINGS, since).await, 98);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_that_was_away_until_after_the_recovery_reports_the_loss_and_makes_it_good() {
+    for wait in [0, LOG_MOVES_ON] {
+        let story = Story::of_lost(seal_and_put).await;
+        sleep(seconds(wait)).await;
+        story.force_recovery().await;
+        story.open().await;
+        story.cluster.boot(&story.witness);
+        sleep(seconds(5)).await;
+        let message = story.open().await;
+        let is_named = |ms| message.contains(&format!("seals after {}", story.loss_began.minus_millis(ms)));
+        assert!((0..1000).any(is_named), "the loss began at {}: {message}", story.loss_began);
+        story.until_healthy().await;
+        story.assert_has_seal_and_puts().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_whose_loss_the_recovery_has_named_does_not_close_the_cluster_again() {
+    let story = Story::of_lost(seal_and_put).await;
+    story.cluster.boot(&story.witness);
+    until_closed(&story.client).await;
+    story.cluster.kill(&story.witness);
+    story.force_recovery().await;
+    story.open().await;
+    story.cluster.boot(&story.witness);
+    story.until_healthy().await;
+    story.assert_has_seal_and_puts().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_ahead_and_down_throughout_a_recovery_loses_nothing() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    [&logs[0], &shards[1]].into_iter().for_each(|node| cluster.kill(node));
+    sleep(seconds(3)).await;
+    seal_and_put(&client).await;
+    sleep(seconds(8)).await;
+    [&logs[1], &logs[2], &shards[0]].into_iter().for_each(|node| cluster.kill(node));
+    logs[1..].iter().for_each(|log| cluster.bed.disk(log).restore(&Default::default()));
+    [&logs[0], &shards[1]].into_iter().for_each(|node| cluster.boot(node));
+    let story = Story { cluster, client, logs, witness: shards[0].clone(), loss_began: Timestamp(0) };
+    story.force_recovery().await;
+    story.open().await;
+    story.cluster.boot(&story.witness);
+    story.until_healthy().await;
+    story.assert_has_seal_and_puts().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_put_undoes_no_later_correction_and_escapes_no_later_seal_by_filter() {
+    let story = Story::of_lost(async |client| {
+        for (number, docket) in [(100, "public"), (101, "ruled"), (102, "lifted"), (103, "public")] {
+            put_text(client, number, "lost", docket).await;
+            write(client, Index::Dense, filings::put(Index::Dense, number, 1)).await.unwrap();
+        }
+    })
+    .await;
+    put_text(&story.client, 100, "corrected", "public").await;
+    make_rule(&story.client, "ruled").await;
+    lift_rule(&story.client, make_rule(&story.client, "lifted").await).await;
+    story.recover().await;
+    assert_eq!([story.text(100).await, story.text(103).await], ["corrected", "lost"]);
+    for index in [Index::Keyword, Index::Dense] {
+        assert_eq!(story.revisions(index, 101..103).await, [None; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_put_waits_for_the_lifting_of_a_rule_that_was_lost_with_it() {
+    let story = Story::of_lost(async |client| put_text(client, 100, "public again", "lifted").await).await;
+    let rule = make_rule(&story.client, "lifted").await;
+    story.cluster.boot(&story.witness);
+    until_closed(&story.client).await;
+    story.force_recovery().await;
+    lift_rule(&story.client, rule).await;
+    story.open().await;
+    story.until_healthy().await;
+    assert_eq!(story.text(100).await, "public again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_put_that_has_been_erased_since_reaches_no_disk_again() {
+    let secret = Secret(1001);
+    let story = Story::of_lost(async |client| {
+        for index in Index::ALL {
+            write(client, index, secret.put(index)).await.unwrap();
+        }
+    })
+    .await;
+    let Story { cluster, client, .. } = &story;
+    delete(client, secret.0).await.unwrap();
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let has_finished = async || match client.call(|gateway| async move { gateway.erasure().await }).await {
+        Ok(erasure) if erasure.phase == tidemark_api::ErasurePhase::Finished => Ok(()),
+        other => Err(other),
+    };
+    within(seconds(200), has_finished).await.unwrap();
+    story.recover().await;
+    secret.ensure_gone(cluster).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_that_a_replica_had_yet_to_apply_outlives_the_recovery() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    shards.iter().for_each(|shard| cluster.delay_applying(shard, Index::Keyword, seconds(10)));
+    sleep(seconds(15)).await;
+    cluster.kill(&logs[0]);
+    sleep(seconds(3)).await;
+    delete(&client, 0).await.unwrap();
+    sleep(seconds(1)).await;
+    logs[1..].iter().for_each(|lost| cluster.retire(lost));
+    cluster.boot(&logs[0]);
+    force_recovery(&cluster, &logs[..1]).await;
+    cluster.until_healthy(seconds(90)).await.unwrap();
+    let session = delete(&client, 1).await.unwrap();
+    sleep(seconds(15)).await;
+    assert_eq!(count_held(&client, 0..1, session).await, 0, "the seal is gone");
+}
+
+/// journal/bugs/last-copy-refilled.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the correction is gone")]
+async fn a_lost_correction_under_the_same_revision_is_kept() {
+    let story = Story::of_lost(async |client| put_text(client, 1, "corrected", "public").await).await;
+    story.recover().await;
+    assert_eq!(story.text(1).await, "corrected", "the correction is gone");
+}
