@@ -11,12 +11,13 @@ Raft dropped the trimmed records at once, and each node archived them at its nex
 
 ## Fix
 While its archive is in use, a node archives a record as soon as it may be trimmed, which is normally 30 s before it is.
+That left a gap at the first trim after a replica had left, so it also begins once a replica's checkpoint is 20 s old.
 
 ## Test
-`returning::a_power_cut_of_all_log_nodes_just_after_a_trim_leaves_no_hole_in_the_archives`.
+`returning::a_power_cut_of_all_log_nodes_just_after_a_trim_leaves_no_hole_in_the_archives`, and the test after it.
 
 ## Cost
-None measured. The gap remains for the first trim after a replica has left, and while a full disk leaves the log no slack.
+A replica that is away for 20 to 30 s now causes some archiving. The gap remains while a full disk leaves the log no slack.
 
 ## What failed
 Nothing else was built. Keeping trimmed records in Raft for longer would close those gaps too, but changes what every tick does.

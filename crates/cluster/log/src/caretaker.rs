@@ -34,6 +34,9 @@ const REPAIR_PAUSE: Duration = Duration::from_millis(250);
 /// Nothing here is urgent, so records are read many at a time: a call for each commit costs more than its record.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(250);
 
+/// A replica whose checkpoint is older has missed several, and will soon be older than the log's slack.
+const LEFT_BEHIND_AFTER: Duration = Duration::from_secs(20);
+
 #[derive(Clone)]
 pub struct Caretaker {
     index: Index,
@@ -128,13 +131,13 @@ impl Caretaker {
         Ok(())
     }
 
-    /// While the archive is in use, it keeps ahead of trimming. The ledger is only in memory, so a record that was
-    /// trimmed first would be lost if all log nodes restarted before archiving it.
+    /// While the archive is in use or about to be, it keeps ahead of trimming. The ledger is only in memory, so a record
+    /// that was trimmed first would be lost if all log nodes restarted before archiving it.
     fn soon_trimmed(&self, trimmed: Commit) -> Commit {
         let TrimPoint { checkpointed, unwanted, .. } = *self.trim_point.borrow();
-        let is_in_use = unwanted[self.index] < trimmed;
-        let held = self.ledger.lock().held_through();
-        if is_in_use { trimmed.max(checkpointed[self.index].min(held)) } else { trimmed }
+        let (unwanted, ledger) = (unwanted[self.index], self.ledger.lock());
+        let is_wanted = unwanted < trimmed || ledger.age_after(unwanted) > LEFT_BEHIND_AFTER;
+        if is_wanted { trimmed.max(checkpointed[self.index].min(ledger.held_through())) } else { trimmed }
     }
 
     /// Archives those of the records about to be trimmed that some replica has yet to checkpoint.

@@ -70,6 +70,12 @@ impl Ledger {
         self.records.range(self.records.partition_point(|record| record.stamp.commit <= after)..)
     }
 
+    /// How long before the newest noted record the first after a commit was made.
+    pub fn age_after(&self, after: Commit) -> Duration {
+        let ends = self.records_after(after).next().zip(self.records.back());
+        Duration::from_millis(ends.map_or(0, |(first, last)| last.stamp.elapsed_ms - first.stamp.elapsed_ms))
+    }
+
     /// Forgets the batches up to a commit, and returns them.
     pub fn trim(&mut self, through: Commit) -> Vec<BatchId> {
         let mut trimmed = Vec::new();

@@ -6,7 +6,7 @@ use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_log::ForLeader;
 use tidemark_sim::{Shape, block_on, filings};
-use tidemark_wire::{Call, log::GetSequencer, map::Role, replica::LendFiles};
+use tidemark_wire::{Call, log::GetSequencer, map::Role, replica::LendFiles, shard::GetProgress};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{assert_repeats, loaded, replicas, seconds};
@@ -45,11 +45,29 @@ fn a_replica_that_was_away_for_minutes_catches_up_from_the_log_and_copies_nothin
 
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_of_all_log_nodes_just_after_a_trim_leaves_no_hole_in_the_archives() {
+    cut_power_after_a_trim(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_just_after_the_first_trim_that_leaves_a_replica_behind() {
+    cut_power_after_a_trim(false).await;
+}
+
+async fn cut_power_after_a_trim(is_archive_in_use: bool) {
     let (cluster, _) = loaded(Shape { partitions: 1, replicas: 3, gateways: 1, ..Shape::default() }).await;
     sleep(seconds(6)).await;
     let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    let manifest = || cluster.bed.disk(&shards[0]).snapshot().remove("store/keyword/manifest");
+    let earlier = manifest();
+    while manifest() == earlier {
+        sleep(Duration::from_millis(10)).await;
+    }
+    let progress =
+        cluster.operator.call(&shards[0], &GetProgress, Instant::now() + seconds(1)).await.unwrap();
+    // For the map to hear of that checkpoint.
+    sleep(seconds(1)).await;
     cluster.cut_power(&shards[0]);
-    sleep(seconds(60)).await;
+    sleep(seconds(if is_archive_in_use { 60 } else { 0 })).await;
     let trimmed = async || {
         let request = ForLeader::of_any_log(Index::Keyword, GetSequencer { index: Index::Keyword });
         for log in &logs {
@@ -59,8 +77,8 @@ async fn a_power_cut_of_all_log_nodes_just_after_a_trim_leaves_no_hole_in_the_ar
         }
         panic!("no voter leads");
     };
-    let before = trimmed().await;
-    while trimmed().await == before {
+    let before = trimmed().await.max(progress.applied.keyword.commit);
+    while trimmed().await <= before {
         sleep(Duration::from_millis(2)).await;
     }
     logs.iter().for_each(|log| cluster.cut_power(log));
