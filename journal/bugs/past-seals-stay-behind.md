@@ -35,5 +35,3 @@ Each has a test in `backup::known_issues`.
 - An import can't search by a hashed filter, so it binds receipts only, and not a hold on the new cluster. Shards would have to test every kept revision's fields.
 - A covered revision that writers deliver to the new cluster is shown until its replacement arrives, and a receipt keeps it. A past seal does not say which filings
   it met, and one that arrived after it is public, so testing the arrivals would seal those.
-- Under a standing rule, or a seal that comes during the restore, the backup's copy is still deleted, and with it a correction under the same revision.
-  A put that has been restored can't be taken back without a delete. Leaving a rule's matches out needs proof that the old cluster had swept them, and a writer that sent the copy again would still seal it.

@@ -1,10 +1,15 @@
 //! How far a filter's seal goes.
 //!
-//! A seal for ever can't be undone, and writes may come late or twice. So it takes a matching revision that is known
-//! to be the filing's newest. In any doubt the seal ends at the revision that matches, which hides no less today: a
-//! later revision is tested when it arrives.
+//! A revision that matches is never shown. A delete can't be undone, and binds its revision and the lower ones in every index,
+//! so how much is deleted depends on what is known of the filing:
+//!
+//! | The revision that matches | Is deleted |
+//! | --- | --- |
+//! | Is the newest | For ever |
+//! | May be the newest | Through itself. A later revision is tested when it arrives |
+//! | Has been replaced, and can't be read | Through itself, unless [the filing may still use it](may_be_in_use). Then it is only not stored |
 
-use crate::{ReadTerms, Revision, Timestamp, limits::MAX_REVISION};
+use crate::{PerIndex, ReadTerms, Revision, Timestamp, limits::MAX_REVISION};
 
 /// What is known of a filing, apart from the put that matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,13 +29,19 @@ pub fn last_revision_to_seal(matching: Revision, others: Others) -> Revision {
     }
 }
 
+/// Whether a delete through `revision` could hide a filing of which the indexes hold these. A correction may keep its
+/// revision, an edit of the fields keeps the vectors, and what an index lacks may yet arrive.
+pub fn may_be_in_use(revision: Revision, held: PerIndex<Option<Revision>>) -> bool {
+    held.values().any(|&held| held <= Some(revision))
+}
+
 /// Whether the keyword index's writers are delivering again what another cluster, or a lost commit, has had. A filing
 /// that matches may then have stopped matching long ago, in a revision that has yet to arrive.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Replay {
     /// When it last began, if it ever has.
     began: Option<Timestamp>,
-    /// How far the writers have come, if they send watermarks. Otherwise only an admin knows.
+    /// How far the writers that send watermarks have come, by the cluster's clock.
     source_time: Option<Timestamp>,
     is_closed: bool,
 }
@@ -48,10 +59,16 @@ impl Replay {
         self.source_time.zip(self.began).is_some_and(|(reached, began)| reached < began)
     }
 
-    /// Whether a put that arrives now may have been replaced before a rule was made. No watermark speaks for an
-    /// imported rule: a cluster that is filled from the source does not know which writers have yet to begin.
-    pub fn may_predate_rule(self, created: Timestamp, is_imported: bool) -> bool {
-        let by_watermarks = |reached| self.began.is_some() && reached < created;
-        is_imported || self.is_closed || self.source_time.is_some_and(by_watermarks)
+    /// Whether a put may have been replaced before a rule was made. `watermark` is that of its batch, by the cluster's clock.
+    ///
+    /// No watermark speaks for an imported rule: a cluster that is filled from the source does not know which writers have yet to begin.
+    pub fn may_predate_rule(
+        self,
+        created: Timestamp,
+        is_imported: bool,
+        watermark: Option<Timestamp>,
+    ) -> bool {
+        let is_behind = self.source_time.into_iter().chain(watermark).any(|reached| reached < created);
+        is_imported || self.is_closed || (self.began.is_some() && is_behind)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use tidemark_core::{CommitStamp, Index, PerIndex, Timestamp};
 use tidemark_wire::{
-    log::{Awaited, LOST_WRITES, RESTORED_BACKUP},
+    log::{Awaited, LOST_WRITES, RESTORED_BACKUP, is_restores_mark},
     shard::{GapsWanted, Prepare},
 };
 
@@ -28,6 +28,11 @@ impl Age {
             }
         }
     }
+}
+
+/// Not one that stands for a loss or a restore.
+fn is_real_writer(name: &str, watermark: Timestamp) -> bool {
+    ![LOST_WRITES, RESTORED_BACKUP].contains(&name) && !is_restores_mark(name, watermark)
 }
 
 impl Cluster {
@@ -85,6 +90,20 @@ impl Backup {
         let by_stamp =
             |stamp: &CommitStamp| stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time));
         self.seals.complete_through.unwrap_or(self.manifest.at.map(by_stamp))
+    }
+
+    /// Adds the writers that have begun since the backup, which has none of their puts.
+    pub(crate) async fn await_later_writers(&mut self, cluster: &Cluster) -> Result<()> {
+        let Some(awaited) = &mut self.seals.writers else { return Ok(()) };
+        for index in Index::ALL {
+            if let Awaited::Writers(names) = &mut awaited[index] {
+                let writers = cluster.sequencer(index).await?.writers;
+                names.extend(
+                    writers.into_iter().filter(|(name, at)| is_real_writer(name, *at)).map(|it| it.0),
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Makes each index of `cluster` count as no fresher than this backup, until its writers are back.

@@ -109,6 +109,7 @@ impl<'a> Follower<'a> {
             }
         }
         self.backup.copy_rules(self.cluster).await?;
+        self.backup.await_later_writers(self.cluster).await?;
         self.backup.seals.asked = Some(asked);
         self.backup.seals.is_of_closed_cluster = was_closed || self.cluster.is_closed().await?;
         self.backup.save_seals().await?;

@@ -9,6 +9,7 @@ mod archive;
 mod cluster;
 mod contents;
 mod copy;
+mod covered;
 mod error;
 mod folder;
 mod follow;

@@ -14,7 +14,6 @@ use tidemark_wire::{
     log::RESTORE_PREFIX,
     map::Settings,
     receipts::Loss,
-    seals::PastSeal,
     shard::{Progress, Room},
 };
 
@@ -22,6 +21,7 @@ use crate::{
     Backup, Cluster, Follower, Seals,
     cluster::Failure,
     contents::FILES_AT_ONCE,
+    covered::Cover,
     error::{Error, Result},
 };
 
@@ -75,20 +75,25 @@ impl<'a> Restore<'a> {
         self.offset_commits().await?;
         let writer = format!("{RESTORE_PREFIX}{}", self.backup.manifest.id);
         let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
-        try_join_all(Index::ALL.map(|index| self.submit(index, mark.clone()))).await?;
+        try_join_all(Index::ALL.map(|index| self.cluster.submit(index, mark.clone()))).await?;
         self.backup.mark_restored(self.cluster).await?;
         if self.seals_missing {
-            let close = async |deadline| Ok(self.cluster.log.close(deadline).await?);
-            self.cluster.retry("close the cluster", close).await?;
+            self.close().await?;
         }
 
         self.backup.begin("restoring", progress);
         self.send_seals(self.backup, progress).await?;
-        let later = &self.backup.later_past_seals().await?;
-        let put = |(index, puts)| self.put(index, puts, later, progress);
+        let seals = self.backup.seals_by_filter(|rule| rule.swept).await?;
+        let cover = &Cover { seals, cluster: self.cluster, old_cluster: self.old_cluster };
+        let put = |(index, puts)| self.put(index, puts, cover, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
         let seals = self.send_last_seals().await?;
-        self.inherit_receipt_keys().await?;
+        // The old cluster may have been recovered by force meanwhile.
+        let is_closed_since = seals.is_of_closed_cluster && !self.seals_missing;
+        if is_closed_since {
+            self.close().await?;
+        }
+        self.inherit_receipt_keys(&seals, self.seals_missing || is_closed_since).await?;
         self.cluster.current_progress().await?;
 
         // Only these marks let a second run in, so they go when no work is left.
@@ -100,6 +105,11 @@ impl<'a> Restore<'a> {
         }
         self.cluster.current_progress().await?;
         Ok(seals)
+    }
+
+    async fn close(&self) -> Result<()> {
+        let close = async |deadline| Ok(self.cluster.log.close(deadline).await?);
+        self.cluster.retry("close the cluster", close).await.map(drop)
     }
 
     /// Adds what the old cluster has sealed during the restore, and returns all the seals.
@@ -117,9 +127,9 @@ impl<'a> Restore<'a> {
     }
 
     /// From here on the old cluster's receipts open, so its seals must be in place.
-    async fn inherit_receipt_keys(&self) -> Result<()> {
-        let mut keys = self.backup.seals.receipt_keys.clone();
-        if self.seals_missing {
+    async fn inherit_receipt_keys(&self, seals: &Seals, are_seals_missing: bool) -> Result<()> {
+        let mut keys = seals.receipt_keys.clone();
+        if are_seals_missing {
             let loss = Loss::of_restore(self.backup.manifest.at.map(|stamp| stamp.time));
             keys.iter_mut().for_each(|key| key.losses.add(loss));
         }
@@ -138,12 +148,12 @@ impl<'a> Restore<'a> {
     async fn send_seals(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
         let send = |(index, deletes): (Index, Vec<_>)| async move {
             let rows = deletes.len() as u64;
-            self.submit(index, Submission { deletes, ..Submission::default() }).await?;
+            self.cluster.submit(index, Submission { deletes, ..Submission::default() }).await?;
             progress.inc(rows);
             Ok(())
         };
         backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await?;
-        backup.restore_rules(self.cluster).await
+        backup.restore_rules(self.cluster, self.old_cluster).await
     }
 
     /// Deletes are no obstacle: an operator may add the seals that the backup lacks before restoring it.
@@ -168,7 +178,7 @@ impl<'a> Restore<'a> {
         &self,
         index: Index,
         mut puts: Vec<Put>,
-        later: &[PastSeal],
+        cover: &Cover<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
         let mut partitions: Vec<_> =
@@ -176,11 +186,11 @@ impl<'a> Restore<'a> {
         partitions.dedup();
         let rows = puts.len() as u64;
         if index == Index::Keyword {
-            self.cluster.leave_out_covered(&mut puts, later).await?;
+            cover.keep_out(&mut puts).await?;
         }
         let mut commit = Commit::ZERO;
         for submission in submissions(index, puts) {
-            commit = self.submit(index, submission).await?;
+            commit = self.cluster.submit(index, Submission { is_yielding: true, ..submission }).await?;
         }
         let obstacle = |progress: &Progress| match progress.room {
             Room::DeletesOnly => Some("its disk is nearly full"),
@@ -190,22 +200,6 @@ impl<'a> Restore<'a> {
             .await?;
         progress.inc(rows);
         Ok(())
-    }
-
-    async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
-        let log = &self.cluster.log;
-        let submit = async |_| {
-            let mut submission = Submission { is_yielding: true, ..submission.clone() };
-            if index == Index::Keyword && !submission.puts.is_empty() {
-                self.cluster.screen(&mut submission).await.map_err(Failure::passing)?;
-            }
-            Ok(self
-                .cluster
-                .window
-                .carry(async |deadline| log.submit(index, submission, deadline).await)
-                .await?)
-        };
-        Ok(self.cluster.retry("write to the log", submit).await?.commit)
     }
 }
 

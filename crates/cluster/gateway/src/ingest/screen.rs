@@ -1,4 +1,4 @@
-//! Saves keyword batches and sweeps under the seal rules. A put that matches one becomes a delete.
+//! Saves keyword batches and sweeps under the seal rules. A put that matches one is not stored, and most often becomes a delete.
 //!
 //! The gateway uses the rules that it last read. If they are out of date the sequencer rejects the order, and the
 //! batch is tested again. So a write makes no extra call, unless the rules have changed or one matches.
@@ -7,12 +7,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
 use tidemark_core::{
-    CommitStamp, DocKey, Index, Revision, Timestamp,
+    CommitStamp, DocKey, Index, Timestamp,
     record::{Delete, Put},
-    sealing::{Others, Replay, last_revision_to_seal},
+    sealing::{Others, Replay, last_revision_to_seal, may_be_in_use},
 };
 use tidemark_log::{Screen, Submission};
-use tidemark_wire::{seals::RuleId, shard::GetStandings};
+use tidemark_wire::{
+    seals::RuleId,
+    shard::{GetStandings, Standing},
+};
 use tokio::time::Instant;
 
 use super::{
@@ -33,15 +36,35 @@ const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 pub const RULES_IN_DOUBT: &str = "a forced recovery may have lost the lifting of a seal rule. An admin must check \
     `tidemark seals rules`, lift those that should not stand, and run `tidemark seals confirm`";
 
-/// Takes out the puts that match a rule, each with those rules.
-fn split(book: &Screen, puts: Vec<Put>) -> (Vec<(Put, Vec<RuleId>)>, Vec<Put>) {
+/// A put that matches some rules.
+struct Match {
+    put: Put,
+    rules: Vec<RuleId>,
+    /// By another put of its batch.
+    is_replaced: bool,
+}
+
+/// Takes out the puts that match a rule.
+fn split(book: &Screen, puts: Vec<Put>) -> (Vec<Match>, Vec<Put>) {
     let (mut matching, mut rest) = (Vec::new(), Vec::with_capacity(puts.len()));
-    for put in puts {
+    let mut winners = BTreeMap::new();
+    for (place, put) in puts.iter().enumerate() {
+        let winner = winners.entry(put.key).or_insert((put.revision, place));
+        *winner = (put.revision, place).max(*winner);
+    }
+    for (place, put) in puts.into_iter().enumerate() {
         let rules =
             book.matching(tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it"));
-        if rules.is_empty() { rest.push(put) } else { matching.push((put, rules)) }
+        let is_replaced = winners[&put.key] != (put.revision, place);
+        if rules.is_empty() { rest.push(put) } else { matching.push(Match { put, rules, is_replaced }) }
     }
     (matching, rest)
+}
+
+/// The batch's own watermark, less its writer's lead.
+fn watermark_of(submission: &Submission) -> Option<Timestamp> {
+    let lead_ms = submission.leads.iter().map(|(_, lead_ms)| *lead_ms).max().unwrap_or(0);
+    submission.watermarks.iter().map(|(_, time)| time.minus_millis(lead_ms)).min()
 }
 
 pub fn lifted_meanwhile() -> ApiError {
@@ -119,18 +142,17 @@ impl Ingest {
         if matching.is_empty() {
             return Ok(());
         }
-        let mut highest = self.highest_revisions(matching.iter().map(|(put, _)| put.key).collect()).await?;
+        let mut standings = self.standings(matching.iter().map(|it| it.put.key).collect()).await?;
         // The audit log is replayed after a loss, so it should name no delete by a rule that has been lifted.
         if self.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?.version != book.version {
             return Err(Unsaved::RulesChanged);
         }
-        let puts = submission.puts.iter().map(|put| (put.key, put.revision));
-        for (key, revision) in puts.chain(submission.deletes.iter().map(|it| (it.key, it.revision))) {
-            highest.entry(key).and_modify(|highest| *highest = revision.max(*highest));
+        for Delete { key, revision } in &submission.deletes {
+            standings.entry(*key).and_modify(|it| it.sealed = it.sealed.max(*revision));
         }
-        let replay = self.replay();
+        let (replay, watermark) = (self.replay(), watermark_of(submission));
         let doubted_at = self.rules_in_doubt();
-        for (put, rules) in matching {
+        for Match { put, rules, is_replaced } in matching {
             if doubted_at.is_some_and(|at| rules.iter().all(|id| book.rules[id].created < at)) {
                 return Err(unavailable(format!(
                     "a put matches rule {}, but {RULES_IN_DOUBT}. Nothing was saved; send the batch again, and its \
@@ -138,10 +160,15 @@ impl Ingest {
                     rules[0]
                 )).into());
             }
-            let is_replay = rules
-                .iter()
-                .all(|id| replay.may_predate_rule(book.rules[id].created, book.imported.contains(id)));
-            let others = if is_replay { Others::MayBeLater } else { Others::UpTo(highest[&put.key]) };
+            let Standing { sealed, held, .. } = standings[&put.key];
+            if (is_replaced || held.keyword > Some(put.revision)) && may_be_in_use(put.revision, held) {
+                continue;
+            }
+            let is_replay = rules.iter().all(|id| {
+                replay.may_predate_rule(book.rules[id].created, book.imported.contains(id), watermark)
+            });
+            let highest = held.keyword.unwrap_or_default().max(sealed);
+            let others = if is_replay { Others::MayBeLater } else { Others::UpTo(highest) };
             let revision = last_revision_to_seal(put.revision, others);
             listed.push(&put.id, revision);
             submission.deletes.push(Delete { key: put.key, revision });
@@ -160,8 +187,8 @@ impl Ingest {
         self.views.barriers.seen()?.terms.rules_in_doubt
     }
 
-    /// Each document's highest revision that the keyword index holds or any index has deleted, or 0.
-    async fn highest_revisions(&self, keys: Vec<DocKey>) -> Result<BTreeMap<DocKey, Revision>, ApiError> {
+    /// Covers all that the keyword index has acknowledged, and every index's deletes.
+    async fn standings(&self, keys: Vec<DocKey>) -> Result<BTreeMap<DocKey, Standing>, ApiError> {
         let look_up = async {
             let (mut wanted, keys) = (Wanted::within(LOOK_UP_TIMEOUT), &keys);
             wanted.session.keyword = self.views.acknowledged().await?.keyword;
@@ -178,7 +205,6 @@ impl Ingest {
                 error.message
             ))
         })?;
-        let highest = standings.iter().map(|it| it.held.keyword.unwrap_or_default().max(it.sealed));
-        Ok(keys.into_iter().zip(highest).collect())
+        Ok(keys.into_iter().zip(standings).collect())
     }
 }

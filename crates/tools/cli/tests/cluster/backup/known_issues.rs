@@ -3,7 +3,7 @@
 use serde_json::json;
 use tidemark_wire::map::Settings;
 
-use super::{Place, age::send_watermark, past_seals::move_out};
+use super::{Place, age::send_watermark, past_seals::move_out, replays::cluster_with_imported_rule};
 use crate::{
     analyst::Desk,
     harness::*,
@@ -52,23 +52,6 @@ async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restore has sealed the corrected filing")]
-async fn a_restore_under_a_rule_does_not_seal_a_filing_that_was_corrected_under_the_same_revision() {
-    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
-    let (place, correction) = (Place::folder(folder.path()), [in_docket(0, 1, "open")]);
-    source.load(&[in_docket(0, 1, "sealed")]).await;
-    place.run("backup create", Some(&source)).await.unwrap();
-    let session = source.load(&correction).await;
-    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
-    Desk::new().run(&source, "seal --where docket=sealed --forever").await.unwrap();
-    assert_eq!(shown(&source).await, names([0]));
-
-    let target = restore(&place, &source).await;
-    target.load(&correction).await;
-    assert_eq!(shown(&target).await, names([0]), "the restore has sealed the corrected filing");
-}
-
-#[tokio::test]
 #[should_panic(expected = "the hold shows the sealed revision")]
 async fn an_imported_seal_by_filter_binds_the_new_clusters_holds() {
     let (source, target) =
@@ -102,4 +85,25 @@ async fn an_imported_seal_by_filter_binds_the_history_that_writers_deliver() {
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
     target.load(&first).await;
     assert_eq!(shown(&target).await, names([]), "the replay shows the sealed revision");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay has sealed the corrected filings")]
+async fn a_replay_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
+    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+    cluster.load(&[in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]).await;
+    cluster.load_into(&["keyword"], &[in_docket(0, 1, "open"), in_docket(1, 2, "open")]).await;
+    assert_eq!(shown(&cluster).await, names(0..2), "the replay has sealed the corrected filings");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay has sealed the first revision")]
+async fn a_replay_under_a_rule_leaves_a_cited_revision_from_before_the_filing_matched() {
+    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+    let session = cluster.load(&[in_docket(0, 1, "open")]).await;
+    let cited = cluster.search(json!({"receipt": true, "session": session})).await;
+    cluster.load(&[in_docket(0, 2, "sealed")]).await;
+    cluster.load(&[in_docket(0, 3, "open")]).await;
+    let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    assert_eq!(ids(&opened), names([0]), "the replay has sealed the first revision");
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 use tidemark_wire::map::Settings;
 use tokio::process::Child;
 
-use super::{bucket::Bucket, settled};
+use super::{bucket::Bucket, corrections, replays::force_recovery, settled};
 use crate::{
     analyst::Desk,
     harness::*,
@@ -25,9 +25,13 @@ struct Move {
 
 impl Move {
     async fn prepare() -> Self {
+        Self::of(&[in_docket(0, 1, "old"), in_docket(1, 1, "open"), in_docket(2, 1, "open")]).await
+    }
+
+    async fn of(filings: &[Filing]) -> Self {
         let (bucket, source, target) =
             tokio::join!(Bucket::start(), Cluster::start_with(SMALL, |_| {}), Cluster::start());
-        source.load(&[in_docket(0, 1, "old"), in_docket(1, 1, "open"), in_docket(2, 1, "open")]).await;
+        source.load(filings).await;
         bucket.place.run("backup create", Some(&source)).await.unwrap();
         Self { bucket, source, target }
     }
@@ -119,4 +123,30 @@ async fn a_rule_that_is_lifted_between_two_runs_of_a_restore_is_lifted_in_the_ne
     desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
     job.finish(job.restore()).await;
     assert_eq!(desk.json(&job.target, "seals rules").await["rules"], json!([]));
+}
+
+#[tokio::test]
+async fn a_seal_that_the_old_cluster_takes_meanwhile_hides_no_correction() {
+    for extent in ["--forever", "--through 1"] {
+        let job = Move::of(&corrections::in_old_docket()).await;
+        corrections::correct_and_expire(&job.source).await;
+        job.source.load(&[in_docket(3, 1, "old")]).await;
+        let restore = job.restore_until("dense/0/puts-000000").await;
+        Desk::new().run(&job.source, &format!("seal --where docket=old {extent}")).await.unwrap();
+        job.finish(restore).await;
+
+        let in_docket = json!({"filter": {"docket": "old"}, "session": settled(&job.target).await});
+        assert_eq!(ids(&job.target.search(in_docket).await), names([]));
+        corrections::correct(&job.target).await;
+        assert_eq!(shown(&job.target).await, names(0..3), "{extent}");
+    }
+}
+
+#[tokio::test]
+async fn a_forced_recovery_of_the_old_cluster_meanwhile_leaves_the_new_one_closed() {
+    let mut job = Move::prepare().await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    force_recovery(&mut job.source).await;
+    job.finish(restore).await;
+    job.target.try_search(json!({})).await.unwrap_err().assert(503, "unavailable", "`tidemark open`");
 }

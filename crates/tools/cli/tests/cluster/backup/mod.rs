@@ -3,6 +3,7 @@
 mod age;
 mod bucket;
 mod closed_output;
+mod corrections;
 mod known_issues;
 mod meanwhile;
 mod outages;

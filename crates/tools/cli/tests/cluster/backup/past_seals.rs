@@ -5,7 +5,7 @@ use tidemark_wire::map::Settings;
 
 use super::{Place, settled};
 use crate::{
-    analyst::Desk,
+    analyst::{Desk, assert_says},
     harness::*,
     seals::{in_docket, shown},
 };
@@ -91,12 +91,9 @@ async fn a_restore_does_not_seal_a_filing_that_was_corrected_under_the_same_revi
     assert_eq!(shown(&target).await, names([0, 1]));
 }
 
-#[tokio::test]
-async fn a_lift_that_is_repeated_after_a_forced_recovery_leaves_the_filings_that_followed_the_first() {
-    let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
-    let folder = tempfile::tempdir().unwrap();
-    let place = Place::folder(folder.path());
-    let made = desk.json(&source, "seal --where docket=reopened --forever").await;
+/// Backs up a filing that followed the lifting of its docket's rule, and then loses the lifting. Returns the command that lifts.
+async fn lose_a_lift(source: &mut Cluster, desk: &Desk, place: &Place) -> String {
+    let made = desk.json(source, "seal --where docket=reopened --forever").await;
     let lift = format!("seals lift {}", made["rule"]["id"].as_str().unwrap());
     // Without log-2, a commit shows that log-3 has the rule.
     let takes_writes = async |cluster: &Cluster| {
@@ -105,7 +102,7 @@ async fn a_lift_that_is_repeated_after_a_forced_recovery_leaves_the_filings_that
         }
     };
     source.node("log-2").kill().await;
-    takes_writes(&source).await;
+    takes_writes(source).await;
     let is_down = |node: &Value| node["role"] == "log" && node["state"] == "down";
     eventually("log-2 is missed", async || {
         source.get("/v1/status").await.ok()?["nodes"].as_array()?.iter().any(is_down).then_some(())
@@ -113,10 +110,10 @@ async fn a_lift_that_is_repeated_after_a_forced_recovery_leaves_the_filings_that
     .await;
     source.start_stopped().await;
     source.node("log-3").kill().await;
-    takes_writes(&source).await;
-    desk.run(&source, &lift).await.unwrap();
+    takes_writes(source).await;
+    desk.run(source, &lift).await.unwrap();
     source.load(&[in_docket(0, 1, "reopened")]).await;
-    place.run("backup create", Some(&source)).await.unwrap();
+    place.run("backup create", Some(source)).await.unwrap();
 
     for name in ["log-1", "log-2"] {
         source.node(name).kill().await;
@@ -125,7 +122,31 @@ async fn a_lift_that_is_repeated_after_a_forced_recovery_leaves_the_filings_that
     let survivor = source.node("log-3").plan.address.to_string();
     let recover = ["admin", "force-recovery", "--accept-data-loss", "--join", &survivor];
     eventually("the recovery is accepted", async || crate::commands::tidemark(&recover).await.ok()).await;
-    takes_writes(&source).await;
+    takes_writes(source).await;
+    lift
+}
+
+#[tokio::test]
+async fn a_rule_that_a_forced_recovery_revives_reaches_the_backup_only_once_it_is_confirmed() {
+    let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    lose_a_lift(&mut source, &desk, &place).await;
+    let target = restore(&place, &source).await;
+    crate::closure::open(&target).await;
+    assert_eq!(shown(&target).await, names([0]));
+
+    desk.run(&source, "seals confirm").await.unwrap();
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);
+}
+
+#[tokio::test]
+async fn a_lift_that_is_repeated_after_a_forced_recovery_leaves_the_filings_that_followed_the_first() {
+    let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    let lift = lose_a_lift(&mut source, &desk, &place).await;
     desk.run(&source, &lift).await.unwrap();
     crate::closure::open(&source).await;
     let target = restore(&place, &source).await;

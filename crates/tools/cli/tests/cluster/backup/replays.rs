@@ -19,7 +19,7 @@ async fn deliver_history(cluster: &Cluster, rank: usize) {
     cluster.load(&[in_docket(rank, 2, "open")]).await;
 }
 
-async fn cluster_with_imported_rule(desk: &Desk) -> Cluster {
+pub(super) async fn cluster_with_imported_rule(desk: &Desk) -> Cluster {
     let (source, target) =
         tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start_with(SMALL, |_| {}));
     desk.run(&source, SEAL).await.unwrap();
@@ -29,7 +29,7 @@ async fn cluster_with_imported_rule(desk: &Desk) -> Cluster {
 }
 
 /// Nothing is lost.
-async fn force_recovery(cluster: &mut Cluster) {
+pub(super) async fn force_recovery(cluster: &mut Cluster) {
     for name in ["log-1", "log-2"] {
         cluster.node(name).kill().await;
     }
@@ -207,4 +207,38 @@ async fn a_closed_cluster_exports_no_seals() {
     cluster.get("/v1/seals").await.unwrap_err().assert(503, "unavailable", "`tidemark open`");
     crate::closure::open(&cluster).await;
     Desk::new().run(&cluster, "seals export seals.jsonl").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restored_cluster_awaits_a_writer_that_began_after_the_backup() {
+    let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    send_watermark(&source, "keyword", "early").await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    send_watermark(&source, "keyword", "late").await;
+
+    let target = super::known_issues::restore(&place, &source).await;
+    for (writer, is_awaiting) in [("early", true), ("late", false)] {
+        send_watermark(&target, "keyword", writer).await;
+        let status = target.get("/v1/status").await.unwrap();
+        assert_eq!(
+            status["indexes"]["keyword"]["writers"].to_string().contains("restored-backup"),
+            is_awaiting
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_batchs_own_watermark_shows_that_it_is_a_replay() {
+    let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    Desk::new().run(&source, SEAL).await.unwrap();
+    let target = super::known_issues::restore(&place, &source).await;
+    send_watermark(&target, "keyword", "live").await;
+    let ops = [in_docket(0, 1, "sealed").put("keyword")];
+    let replay = json!({"ops": ops, "writer": "unknown", "complete_through": "2020-01-01T00:00:00Z"});
+    target.try_write("keyword", replay).await.unwrap();
+    target.load(&[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&target).await, names([0]));
 }

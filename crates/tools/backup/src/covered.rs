@@ -1,0 +1,175 @@
+//! The backup's keyword puts that a seal by filter covers, and that no delete hides.
+//!
+//! The old cluster's sweep passed over such a put, so it had been replaced there. It must not be shown. But a delete binds its
+//! revision in every index, and the replacement may have the same revision, or still use its vectors. So the put is deleted only
+//! if the old cluster has no use for its revision. Otherwise it is left out, or replaced if it has been restored already.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use tidemark_core::{
+    Commit, DocKey, Index, Revision, View,
+    record::{Delete, Put},
+    sealing::may_be_in_use,
+};
+use tidemark_log::Submission;
+use tidemark_wire::{
+    seals::PastSeal,
+    shard::{Content, ExportPuts, GetStandings, Held, Read, ShardCall, Standing},
+};
+
+use crate::{Backup, Cluster, cluster::Failure, error::Result};
+
+pub(crate) struct Cover<'a> {
+    pub seals: Vec<PastSeal>,
+    pub cluster: &'a Cluster,
+    /// Without it, any revision may still be in use.
+    pub old_cluster: Option<&'a Cluster>,
+}
+
+impl Cover<'_> {
+    /// Takes the covered puts out of those that are about to be restored.
+    pub async fn keep_out(&self, puts: &mut Vec<Put>) -> Result<()> {
+        let covered = self.covered(puts).await?;
+        if let Some(old_cluster) = self.old_cluster {
+            let standings = old_cluster.standings(&covered).await?;
+            let unused = covered.iter().filter(|put| !is_in_use(put.revision, &standings[&put.key]));
+            self.delete(unused.map(|put| delete(put)).collect()).await?;
+        }
+        let keys = BTreeSet::from_iter(covered.iter().map(|put| put.key));
+        puts.retain(|put| !keys.contains(&put.key));
+        Ok(())
+    }
+
+    /// Takes back the covered puts that were restored before their seal was known. Returns the filings in which they are replaced.
+    pub async fn take_back(&self, backup: &Backup) -> Result<BTreeSet<DocKey>> {
+        let mut replaced = BTreeSet::new();
+        if self.seals.is_empty() {
+            return Ok(replaced);
+        }
+        let mut files = std::pin::pin!(backup.keyword_puts());
+        while let Some(puts) = files.try_next().await? {
+            let mut deletes = Vec::new();
+            for put in self.covered(&puts).await? {
+                if self.cluster.holds(put).await? && !self.replace(put).await? {
+                    deletes.push(delete(put));
+                } else {
+                    replaced.insert(put.key);
+                }
+            }
+            self.delete(deletes).await?;
+        }
+        Ok(replaced)
+    }
+
+    /// Puts what the old cluster has in its place, unless a delete would do no harm.
+    async fn replace(&self, put: &Put) -> Result<bool> {
+        let Some(old_cluster) = self.old_cluster else { return Ok(false) };
+        let standing = old_cluster.standings(&[put]).await?[&put.key];
+        if !is_in_use(put.revision, &standing) || standing.held.keyword < Some(put.revision) {
+            return Ok(false);
+        }
+        let export =
+            |view: View| ExportPuts { index: Index::Keyword, at: view.at.keyword, keys: vec![put.key] };
+        let puts = old_cluster.ask_about(put.key, export).await?;
+        let is_yielding = puts.iter().all(|newer| newer.revision > put.revision);
+        let text_bytes = puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content)).sum();
+        let submission = Submission { puts, is_yielding, text_bytes, ..Submission::default() };
+        self.cluster.submit(Index::Keyword, submission).await?;
+        Ok(true)
+    }
+
+    async fn covered<'a>(&self, puts: &'a [Put]) -> Result<Vec<&'a Put>> {
+        if self.seals.is_empty() {
+            return Ok(Vec::new());
+        }
+        let covered = PastSeal::cover(self.seals.iter(), puts.iter().map(|put| (put.revision, fields(put))));
+        self.cluster.unsealed(puts.iter().zip(covered).filter(|it| it.1).map(|it| it.0).collect()).await
+    }
+
+    async fn delete(&self, deletes: Vec<Delete>) -> Result<()> {
+        if !deletes.is_empty() {
+            self.cluster.submit(Index::Keyword, Submission { deletes, ..Submission::default() }).await?;
+        }
+        Ok(())
+    }
+}
+
+fn is_in_use(revision: Revision, standing: &Standing) -> bool {
+    standing.sealed < revision && may_be_in_use(revision, standing.held)
+}
+
+fn fields(put: &Put) -> &str {
+    tidemark_keyword::fields_of(&put.content).unwrap_or_default()
+}
+
+/// The filing may have stopped matching since the backup, so later revisions are left to be tested when they arrive.
+fn delete(put: &Put) -> Delete {
+    Delete { key: put.key, revision: put.revision }
+}
+
+impl Cluster {
+    /// Saves a restore's submission. A keyword put that matches one of this cluster's rules becomes a delete.
+    pub(crate) async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
+        let submit = async |_| {
+            let mut submission = submission.clone();
+            if index == Index::Keyword && !submission.puts.is_empty() {
+                self.screen(&mut submission).await.map_err(Failure::passing)?;
+            }
+            Ok(self.window.carry(async |deadline| self.log.submit(index, submission, deadline).await).await?)
+        };
+        Ok(self.retry("write to the log", submit).await?.commit)
+    }
+
+    async fn screen(&self, submission: &mut Submission) -> Result<()> {
+        let book = self.seal_rules().await?;
+        let matching = submission.puts.iter().filter(|put| book.seals(fields(put))).collect();
+        let deletes = Vec::from_iter(self.unsealed(matching).await?.into_iter().map(delete));
+        let keys = BTreeSet::from_iter(deletes.iter().map(|delete| delete.key));
+        submission.puts.retain(|put| !keys.contains(&put.key));
+        submission.deletes.extend(deletes);
+        submission.screened = Some(book.version);
+        Ok(())
+    }
+
+    /// One that another index has sealed is restored as it is, since it counts in the statistics behind others' scores.
+    async fn unsealed<'a>(&self, mut puts: Vec<&'a Put>) -> Result<Vec<&'a Put>> {
+        let standings = self.standings(&puts).await?;
+        puts.retain(|put| standings[&put.key].sealed < put.revision);
+        Ok(puts)
+    }
+
+    async fn standings(&self, puts: &[&Put]) -> Result<BTreeMap<DocKey, Standing>> {
+        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+        for put in puts {
+            by_partition.entry(put.key.partition(self.settings.partitions)).or_default().push(put.key);
+        }
+        let mut all = BTreeMap::new();
+        for keys in by_partition.into_values() {
+            let standings = self.ask_about(keys[0], |view| GetStandings { view, keys: keys.clone() }).await?;
+            all.extend(keys.into_iter().zip(standings));
+        }
+        Ok(all)
+    }
+
+    /// Whether the keyword index holds this revision with these fields.
+    async fn holds(&self, put: &Put) -> Result<bool> {
+        let read = |view: View| Read {
+            index: Index::Keyword,
+            at: view.at.keyword,
+            seals: Some(view.seals),
+            keys: vec![put.key],
+        };
+        Ok(self.ask_about(put.key, read).await?.documents.iter().any(|Held { revision, content, .. }| {
+            let is_same =
+                matches!(content, Some(Content::Keyword { fields: held, .. }) if held == fields(put));
+            *revision == Some(put.revision) && is_same
+        }))
+    }
+
+    /// Asks a filing's partition, once it has all that has been acknowledged.
+    async fn ask_about<C: ShardCall>(&self, key: DocKey, call: impl Fn(View) -> C) -> Result<C::Reply> {
+        let least = self.newest().await?.map(|stamp| stamp.commit);
+        self.ask_newest(key.partition(self.settings.partitions), least, call).await
+    }
+}
