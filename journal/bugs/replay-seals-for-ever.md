@@ -45,6 +45,7 @@ A test of that fix, and a second reading, found three more cases.
 | After a forced recovery, a writer without watermarks delivered again, and an older rule sealed a public filing for ever | The loss had just been made a writer in every index, and a source time overruled the closure | A closed cluster never seals a put for ever |
 | After a recovery, with no watermarks, an early sweep sealed a public filing for ever | The loss counted as a writer only if there were others | It always does, until `staleness accept-loss` or the opening. That is the moment which counting every closed cluster lacked |
 | A writer that began after the backup delivered again last. Its history was sealed for ever, and its absence was no staleness | Only the backup's writers were awaited, and a batch's own watermark was not read | A follower adds later writers, and so does `--seals-from`. The batch's watermark counts |
+| A writer whose clock was ahead, and which said so, had its replay sealed for ever | Its watermark was compared with the cluster's times as it was | Its lead is taken off |
 
 ## Still open
 After a restore or a recovery, a replay that sends no watermark is taken to be over once the writers that send them are back. The cluster gets the same bytes as from a

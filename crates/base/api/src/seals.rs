@@ -22,6 +22,10 @@ pub struct SealRuleRequest {
     /// The rule is another cluster's, so old revisions of filings that have stopped matching may yet arrive here.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub imported: bool,
+    /// When another cluster made the rule. The request then fails if the rule has been lifted here since.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub first_created: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
     /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.

@@ -179,7 +179,7 @@ impl Ingest {
     /// What the last barrier said. A look-up or a listing has just passed one.
     pub fn replay(&self) -> Replay {
         let seen = self.views.barriers.seen();
-        seen.map_or_else(Replay::default, |seen| Replay::of(&seen.terms, seen.newest.keyword.source_time))
+        seen.map_or_else(Replay::default, |seen| Replay::of(&seen.terms, seen.keyword_source_time))
     }
 
     /// As of the last barrier.

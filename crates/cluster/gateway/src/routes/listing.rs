@@ -14,7 +14,7 @@ use crate::{
     error::from_log,
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
-    ranking::{Cursors, check_new_filter, checked_filter},
+    ranking::{Cursors, checked_filter},
     services::Services,
     view::{READ_TIMEOUT, Wanted},
 };
@@ -24,7 +24,7 @@ const PAGE: usize = 2000;
 
 impl Gateway {
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
-        check_new_filter(&request.filter.0)?;
+        self.check_unless_a_rules(&request.filter.0).await?;
         self.list_any(request).await
     }
 

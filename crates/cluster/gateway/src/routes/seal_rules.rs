@@ -63,9 +63,12 @@ impl Gateway {
         let ingest = &self.services()?.ingest;
         let filter = sealing_filter(request.filter)?;
         if request.sweep == Sweep::Forever && request.created.is_none() {
-            check_new_filter(&filter)?;
+            self.check_unless_a_rules(&filter).await?;
         }
         let id = RuleId::of(&filter);
+        if let Some(first_created) = request.first_created {
+            self.check_not_lifted(&filter, first_created).await?;
+        }
         // The leader may have a rule that the sweep's barrier would not cover yet. An acknowledgement rules that out.
         match request.created {
             Some(created) => ingest.save_under_rule(id, created, Vec::new(), DeleteList::default()).await?,
@@ -85,6 +88,31 @@ impl Gateway {
                 unavailable(format!("the rule is in force, but its sweep did not finish: {}", error.message))
             }
         })
+    }
+
+    /// A rule that an earlier release made may have a bound which a new filter may not.
+    pub(super) async fn check_unless_a_rules(&self, filter: &Filter) -> Result<(), ApiError> {
+        let Err(refusal) = check_new_filter(filter) else { return Ok(()) };
+        let book = self.services()?.ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
+        if book.rules.contains_key(&RuleId::of(&checked_filter(filter.clone())?)) {
+            Ok(())
+        } else {
+            Err(refusal)
+        }
+    }
+
+    /// An imported record has swept nothing, so it does not count as a lift here.
+    async fn check_not_lifted(&self, filter: &Filter, created: Timestamp) -> Result<(), ApiError> {
+        let book = self.services()?.ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
+        let (id, rule) =
+            (RuleId::of(filter), Rule { filter: Arc::new(filter.clone()), created, swept: true });
+        let is_its_lift = |seal: &PastSeal| seal.id == id && seal.swept_before.is_some() && seal.ends(&rule);
+        if !book.rules.contains_key(&id) && book.past_seals.iter().any(is_its_lift) {
+            return Err(not_found(
+                "the rule has been lifted here since `first_created`, so it was not made again",
+            ));
+        }
+        Ok(())
     }
 
     async fn make_rule(&self, filter: Filter, is_imported: bool) -> Result<(), ApiError> {

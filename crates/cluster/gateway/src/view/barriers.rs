@@ -39,6 +39,8 @@ pub struct Seen {
     number: u64,
     pub started: Instant,
     pub newest: PerIndex<CommitStamp>,
+    /// The keyword index's source time, less what its writers' clocks may be ahead.
+    pub keyword_source_time: Option<Timestamp>,
     pub leaders: PerIndex<Option<Address>>,
     pub terms: ReadTerms,
     pub waivers: PerIndex<Option<Waiver>>,
@@ -136,10 +138,12 @@ impl Barriers {
         }
         let newest = memory.history.newest();
         let ceiling = ceiling.merge(newest.map(|stamp| stamp.commit));
+        let lead_ms = allowances.keyword.lead_ms(stamps.keyword.commit);
         let seen = Arc::new(Seen {
             number,
             started,
             newest,
+            keyword_source_time: stamps.keyword.source_time.map(|time| time.minus_millis(lead_ms)),
             terms: passed.terms.clone(),
             leaders: passed.leaders.clone(),
             waivers: memory.history.waivers(),

@@ -116,7 +116,10 @@ fn yield_and_strays_give_their_recorded_answers() {
 
 #[test]
 fn long_strays_give_their_recorded_answers() {
-    assert_eq!([answers(DIMS, [3, 4]), answers(WIDE, [4, 4])], [(114, 731_456_375_674_654_909), (8, 5_599_125_583_059_929_722)]);
+    assert_eq!(
+        [answers(DIMS, [3, 4]), answers(WIDE, [4, 4])],
+        [(114, 731_456_375_674_654_909), (8, 5_599_125_583_059_929_722)]
+    );
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tidemark_client::{
     },
 };
 use tidemark_core::{
-    Commit, Index, PerIndex, Revision,
+    Commit, Index, PerIndex, Revision, Timestamp,
     limits::{MAX_BATCH_OPS, MAX_READ_IDS, MAX_REVISION},
     sealing::last_revision_to_seal,
 };
@@ -144,7 +144,7 @@ pub async fn run(args: Args) -> Result<()> {
         if report.leaves_rule {
             let mut swept = Vec::new();
             let rule = async {
-                let rule = make_rule(&client, args.filter.filter(), false).await?;
+                let rule = make_rule(&client, args.filter.filter(), false, None).await?;
                 sweep(&client, rule, Sweep::Forever, |page| swept.extend(page)).await
             };
             let rule = rule.await;
@@ -213,12 +213,18 @@ pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T,
 }
 
 /// Leaves the sweep to calls that name the rule, since those may be repeated for long, and must end if it is lifted.
-pub async fn make_rule(client: &Client, filter: SearchFilter, imported: bool) -> Result<SealRule, Error> {
+pub async fn make_rule(
+    client: &Client,
+    filter: SearchFilter,
+    imported: bool,
+    first_created: Option<Timestamp>,
+) -> Result<SealRule, Error> {
     let request = SealRuleRequest {
         filter,
         sweep: Sweep::None,
         created: None,
         imported,
+        first_created,
         session: None,
         land_within: None,
     };
@@ -237,6 +243,7 @@ pub async fn sweep(
         sweep,
         created: Some(rule.created),
         imported: rule.imported,
+        first_created: None,
         session: None,
         land_within: None,
     };

@@ -13,9 +13,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tidemark_client::api::{Seal, SearchFilter, json_problem};
+use tidemark_core::Timestamp;
 
-/// Version 1 has no past seals.
-const VERSION: u32 = 2;
+/// Version 1 has no past seals, and version 2 no times of rules.
+const VERSION: u32 = 3;
 
 /// One line.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +24,7 @@ const VERSION: u32 = 2;
 pub enum Entry {
     TidemarkSeals(u32),
     Rule(SearchFilter),
+    DatedRule { filter: SearchFilter, created: Timestamp },
     Seal(Seal),
     PastSeal(String),
     End(Totals),
@@ -43,7 +45,7 @@ impl Totals {
     fn add(&mut self, entry: &Entry) -> String {
         let json = serde_json::to_string(entry).expect("an entry is plain data");
         match entry {
-            Entry::Rule(_) => self.rules += 1,
+            Entry::Rule(_) | Entry::DatedRule { .. } => self.rules += 1,
             Entry::Seal(_) => self.seals += 1,
             Entry::PastSeal(_) => self.past_seals += 1,
             Entry::TidemarkSeals(_) | Entry::End(_) => return json,

@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::Either, stream};
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{SealImport, SealRule, SealRuleList, Sweep},
+    api::{ErrorCode, SealImport, SealRule, SealRuleList, SearchFilter, Sweep},
 };
-use tidemark_core::limits::MAX_BATCH_OPS;
+use tidemark_core::{Timestamp, limits::MAX_BATCH_OPS};
 
 use super::{
     output::{count, table},
@@ -70,18 +70,21 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             format.print(&totals.context("nothing was exported")?, did("Exported"))
         }
         Command::Import { file, caught_up } => {
-            let (totals, entries) = seal_file::read(&file).context("nothing was imported")?;
-            let (own, others) = import(&client, entries, caught_up)
+            let (mut totals, entries) = seal_file::read(&file).context("nothing was imported")?;
+            let Imported { own, others, lifted } = import(&client, entries, caught_up)
                 .await
                 .context("the import did not finish; run it again")?;
-            format.print(&totals, |totals| did("Imported")(totals) + note_imported(&own) + &warn_of(&others))
+            totals.rules -= lifted.len() as u64;
+            format.print(&totals, |totals| {
+                did("Imported")(totals) + note_imported(&own) + &warn_of(&others) + &warn_of_lifted(&lifted)
+            })
         }
     }
 }
 
 async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> {
     for rule in patiently(async || client.seal_rules().await).await? {
-        file.add(Entry::Rule(rule.filter))?;
+        file.add(Entry::DatedRule { filter: rule.filter, created: rule.created })?;
     }
     let mut cursor = None;
     loop {
@@ -95,19 +98,27 @@ async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> 
     }
 }
 
+/// The rules, after an import.
+struct Imported {
+    /// The file's.
+    own: Vec<SealRule>,
+    others: Vec<SealRule>,
+    /// Those of the file that this cluster has lifted.
+    lifted: Vec<SearchFilter>,
+}
+
 /// The rules come last, so that their sweeps find only what the seals have left. The seals have what the old cluster
 /// sealed for ever. It may show a later revision of anything else that matches here.
-///
-/// Returns the file's rules, and this cluster's others.
 async fn import(
     client: &Client,
     entries: impl Iterator<Item = Result<Entry>>,
     is_caught_up: bool,
-) -> Result<(Vec<SealRule>, Vec<SealRule>)> {
+) -> Result<Imported> {
     let (mut filters, mut batch, mut past_bytes) = (Vec::new(), SealImport::default(), 0);
     for entry in entries {
         match entry? {
-            Entry::Rule(filter) => filters.push(filter),
+            Entry::Rule(filter) => filters.push((filter, Timestamp(0))),
+            Entry::DatedRule { filter, created } => filters.push((filter, created)),
             Entry::Seal(seal) => batch.seals.push(seal),
             Entry::PastSeal(seal) => {
                 past_bytes += seal.len();
@@ -122,13 +133,31 @@ async fn import(
     }
     patiently(async || client.import_seals(&batch).await).await?;
     // A sweep starts over whenever the rules change, so all are made first.
-    let rules = stream::iter(filters).map(|filter| make_rule(client, filter, !is_caught_up));
-    let rules: Vec<_> = rules.buffer_unordered(RULES_AT_ONCE).try_collect().await?;
+    let make = async |(filter, created): (SearchFilter, _)| match make_rule(
+        client,
+        filter.clone(),
+        !is_caught_up,
+        Some(created),
+    )
+    .await
+    {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(Either::Right(filter)),
+        made => made.map(Either::Left),
+    };
+    let (mut made, mut rules, mut lifted) =
+        (stream::iter(filters).map(make).buffer_unordered(RULES_AT_ONCE), Vec::new(), Vec::new());
+    while let Some(outcome) = made.try_next().await? {
+        match outcome {
+            Either::Left(rule) => rules.push(rule),
+            Either::Right(filter) => lifted.push(filter),
+        }
+    }
     let imported = BTreeSet::from_iter(rules.iter().map(|rule| rule.id.clone()));
     let sweeps = stream::iter(rules).map(|rule| sweep(client, rule, Sweep::Matching, drop));
     sweeps.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect::<()>().await?;
     let all = patiently(async || client.seal_rules().await).await?;
-    Ok(all.into_iter().partition(|rule| imported.contains(&rule.id)))
+    let (own, others) = all.into_iter().partition(|rule| imported.contains(&rule.id));
+    Ok(Imported { own, others, lifted })
 }
 
 fn note_imported(rules: &[SealRule]) -> &'static str {
@@ -145,6 +174,16 @@ fn warn_of(others: &[SealRule]) -> String {
     }
     let advice = "Lift any that the old cluster has lifted.";
     format!("\nWarning: the file lacks these rules, which go on sealing here. {advice}\n{}", describe(others))
+}
+
+fn warn_of_lifted(filters: &[SearchFilter]) -> String {
+    let warning = |filter| {
+        format!(
+            "\nWarning: the rule {} was left out, since it has been lifted here. To make it again, use `tidemark seal`.",
+            json(filter)
+        )
+    };
+    filters.iter().map(warning).collect()
 }
 
 fn json(value: &impl Serialize) -> String {

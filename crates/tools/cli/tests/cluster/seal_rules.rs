@@ -112,3 +112,39 @@ async fn a_sweep_that_goes_on_does_not_make_a_lifted_rule_again() {
     let said = desk.run(&cluster, "seal --where docket=wide --forever").await.unwrap();
     assert_says(&said, &["Sealed 1 filing for ever"]);
 }
+
+#[tokio::test]
+async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
+    let start = || Cluster::start_with(SMALL, |_| {});
+    let ((source, target), desk) = (tokio::join!(start(), start()), Desk::new());
+    let seal_and_export = async |file| {
+        desk.run(&source, "seal --where docket=sealed --forever").await.unwrap();
+        desk.run(&source, &format!("seals export {file}")).await.unwrap();
+    };
+    seal_and_export("first").await;
+    desk.run(&target, "seals import first").await.unwrap();
+    tokio::join!(lift_the_first_rule(&source), lift_the_first_rule(&target));
+    target.load(&[in_docket(0, 1, "sealed")]).await;
+    let said = desk.run(&target, "seals import first --caught-up").await.unwrap();
+    assert_eq!(shown(&target).await, names([0]));
+    assert_says(&said, &["0 rules", "has been lifted here"]);
+
+    seal_and_export("second").await;
+    desk.run(&target, "seals import second").await.unwrap();
+    assert_eq!(shown(&target).await, names([]));
+}
+
+#[tokio::test]
+async fn an_imported_rule_can_be_made_again_though_a_new_filter_may_not_have_its_bound() {
+    let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let filter = json!({"filed": {"gte": "2020-01-01", "lte": "now"}});
+    let seal = format!("seal --filter {filter} --forever");
+    desk.run(&cluster, &seal).await.unwrap_err();
+    cluster
+        .post("/v1/seal-rules", json!({"filter": filter, "imported": true, "sweep": "none"}))
+        .await
+        .unwrap();
+    desk.run(&cluster, &seal).await.unwrap();
+    let again = cluster.post("/v1/seal-rules", json!({"filter": filter})).await.unwrap();
+    assert_eq!((&again["rule"]["swept"], &again["rule"]["imported"]), (&json!(true), &Value::Null));
+}

@@ -1,6 +1,7 @@
 //! While writers deliver again, a rule seals only what matches. Afterwards it seals for ever, as before.
 
 use serde_json::json;
+use tidemark_core::Timestamp;
 use tidemark_wire::map::Settings;
 
 use super::{Place, age::send_watermark, refusals::RESTORE};
@@ -241,4 +242,23 @@ async fn a_batchs_own_watermark_shows_that_it_is_a_replay() {
     target.try_write("keyword", replay).await.unwrap();
     target.load(&[in_docket(0, 2, "open")]).await;
     assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
+async fn a_watermark_from_a_fast_clock_does_not_end_a_replay() {
+    let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    let before_rule = source.write("keyword", json!([])).await["commit_time"].take();
+    place.run("backup create", Some(&source)).await.unwrap();
+    Desk::new().run(&source, SEAL).await.unwrap();
+    let target = super::known_issues::restore(&place, &source).await;
+    target.load(&[in_docket(0, 1, "early")]).await;
+    let lead_ms = 300_000;
+    let ahead = serde_json::from_value::<Timestamp>(before_rule).unwrap().plus_millis(lead_ms);
+    let watermark = json!({"ops": [], "writer": "fast", "complete_through": ahead, "clock_lead_ms": lead_ms});
+    target.try_write("keyword", watermark).await.unwrap();
+    Desk::new().run(&target, "seal --where docket=early --forever").await.unwrap();
+    deliver_history(&target, 1).await;
+    target.load(&[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&target).await, names(0..2));
 }
