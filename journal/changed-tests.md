@@ -40,6 +40,15 @@ Later changes each had a second reader too:
 
 No promise in `docs/promises.md` became weaker. A forced recovery now needs one more step, `tidemark open`.
 
+A third reading covered the rest, and found these weaker:
+
+| Test | What could slip through | Now |
+| --- | --- | --- |
+| Two in `memory` | They passed if everything was refused | They need answers too |
+| A log that was forced out of sight | Health was asked for only once the rival was gone | Every other node must be healthy beside it. The rival does not rejoin by itself |
+| The log's harness | It takes commit numbers from the records, so a needless skip passes | Left. Any restart may skip, and the chain of hashes still shows a missing record |
+| `check` beside other users | It gives a write up after 1.5 s, and so does not hold a later acknowledgement to "saved" | Left: waiting is [what made others' searches fail](bugs/shared-check-causes-refusals.md). Alone, it waits as before |
+
 ## The recorded searches
 
 The old releases can say what the new hits must be: a sealed document gives up its place just as a blank one now does. `correct_for_blank_tokens` starts
@@ -65,10 +74,11 @@ its assertions are unchanged, and a new test covers the case with spares.
 
 ## Tests that 0.2.0 had loosened
 
-- **Shedding** must stop within a second of an overload, where it once had half a second. The limit grew when the test's queue came to be reported 100 ms late, not 50.
+- **Shedding** must stop within a second of an overload, where it once had half a second. ada0c6d made the rule gentler, since the old one answers too few when reports come 100 ms late, and that broke the limit.
   Two rules were tried in a model of that test. Forgetting faster while the queue is empty meets the old limit, but with reports 150 ms late it swings: 15% fewer answers,
   and waits of 140 ms for 78. Forgetting at once after 15-28 idle waves gave waits of up to 2 s. A 429 for half a second more is the lesser harm, so the rule is unchanged, and
   the test stays looser. It also bounds the refusals that come after half a second.
-- **`tidemark check` beside an erasure** sets aside a failure if the index still awaited some delete while an erasure deleted, or the erasure lists that hold as ended. It never excuses a
-  sealed filing or a broken intersection. The outside check stays exact there: it finds the erasure's commits.
+- **`tidemark check` beside an erasure** sets aside a failure if the index still awaited some delete while an erasure deleted, or the erasure lists that hold as ended. A second reader found that
+  an answer's first fault, once excused, hid a sealed filing further on. Seals and the intersection are now judged first, and `seals_behind_another_fault` plants that case.
+  The outside check finds the erasure's commits, and leaves an answer unjudged only if those had expired.
 - **`bench`'s check of staleness** had [a second reading](real-text-workload.md#staleness-is-understated-on-a-starved-machine), which found it as strict.

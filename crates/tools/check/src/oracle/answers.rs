@@ -29,6 +29,10 @@ fn close(stored: &[f32], sent: &[f32]) -> bool {
     stored.len() == sent.len() && f64::from(squared_distance.sqrt()) <= VECTOR_TOLERANCE
 }
 
+fn has_content(held: &HeldDocument) -> bool {
+    held.text.is_some() || held.fields.is_some() || held.vector.is_some() || held.tokens.is_some()
+}
+
 impl Oracle {
     pub(super) fn judge_read(&self, read: &Read, answer: &ReadResponse) -> Verdict {
         let (index, commit) = (read.index, answer.commit);
@@ -39,6 +43,15 @@ impl Oracle {
             Saved,
             "a read returned other ids than it named"
         );
+        // These come first: only one fault is reported, and an erasure may excuse any other.
+        for (&doc, held) in read.docs.iter().zip(&answer.documents).filter(|(_, held)| has_content(held)) {
+            let record = self.model.record(doc);
+            require!(
+                held.revision.is_some_and(|revision| record.sealed(revision, &window) != Sealed::Yes),
+                Sealed,
+                "a read of {index} commit {commit} shows {doc}, which is sealed"
+            );
+        }
         for (&doc, held) in read.docs.iter().zip(&answer.documents) {
             let record = self.model.record(doc);
             let state = record.at(index, commit);
@@ -50,16 +63,8 @@ impl Oracle {
                 Saved,
                 "{index} commit {commit} has {doc} as (held, deleted) {found:?}, but the writes make {expected:?}"
             );
-            let shown = held.text.is_some()
-                || held.fields.is_some()
-                || held.vector.is_some()
-                || held.tokens.is_some();
             let sealed = state.held.as_ref().map_or(Sealed::Yes, |put| record.sealed(put.revision, &window));
-            require!(
-                !shown || sealed != Sealed::Yes,
-                Sealed,
-                "a read of {index} commit {commit} shows {doc}, which is sealed"
-            );
+            let shown = has_content(held);
             if let Some(put) =
                 state.held.as_ref().filter(|put| !put.disputed && (shown || sealed == Sealed::No))
             {

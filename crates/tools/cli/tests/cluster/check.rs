@@ -163,6 +163,7 @@ async fn a_fault_planted_for_each_promise_is_caught() {
     let history = History::record(&Cluster::start().await, true).await;
     saved(&history);
     intersection_and_seals(&history);
+    seals_behind_another_fault(&history);
     one_commit(&history);
     sessions_and_staleness(&history);
     full(&history);
@@ -228,6 +229,27 @@ fn saved(history: &History) {
             read.call.outcome = Err(ApiError::invalid("no such commit").into())
         }
         _ => {}
+    });
+}
+
+/// An erasure may excuse an answer's first fault, but not a sealed filing further on.
+fn seals_behind_another_fault(history: &History) {
+    history.catches_in_searches(Promise::Sealed, "though sealed", |search, answer| {
+        let Some(earlier) = original(search).map(|original| &original.hits) else { return };
+        if !answer.hits.is_empty() && earlier.first().is_some_and(|first| first.id == answer.hits[0].id) {
+            answer.hits = earlier.clone();
+            answer.hits[0].scores.token = Some(1e9);
+        }
+    });
+    history.catches(Promise::Sealed, "which is sealed", |entry| {
+        if let Entry::Read(read) = entry
+            && let Ok(answer) = &mut read.call.outcome
+            && let [first, rest @ ..] = &mut answer.documents[..]
+        {
+            first.deleted_revision = Some(Revision(1 << 30));
+            let held = rest.iter_mut().filter(|held| held.revision.is_some());
+            held.for_each(|held| _ = held.text.get_or_insert_default());
+        }
     });
 }
 

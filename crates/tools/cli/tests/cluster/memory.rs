@@ -81,7 +81,9 @@ async fn a_rush_of_listings_of_holds_does_not_fill_the_log_nodes() {
         }
     }
     let list = async || cluster.get("/v1/holds").await.map(|list| list["holds"].as_array().unwrap().len());
-    for answer in join_all((0..LISTERS).map(|_| list())).await {
+    let answers = join_all((0..LISTERS).map(|_| list())).await;
+    assert!(answers.iter().any(Result::is_ok), "every listing was refused");
+    for answer in answers {
         match answer {
             Ok(holds) => assert_eq!(holds, HOLDS),
             Err(refused) => assert!([429, 503].contains(&refused.status), "{refused:?}"),
@@ -108,6 +110,11 @@ async fn large_searches_that_have_to_wait_are_bounded_in_bytes() {
         open.push(cluster.send(search.clone()));
         while let Ok(Some(answer)) = timeout(Duration::from_millis(30), open.next()).await {
             if answer.unwrap_err().error["message"].as_str().unwrap().contains("too many large searches") {
+                assert!(open.len() >= 80, "only {} were let in", open.len());
+                drop(open);
+                cluster.node("shard-1").resume();
+                eventually("a large search is answered", async || cluster.send(search.clone()).await.ok())
+                    .await;
                 return;
             }
         }
