@@ -1,8 +1,9 @@
 //! `tidemark receipt`.
 
-use std::{fs, io, path::PathBuf};
+use std::{collections::BTreeMap, fs, io, path::PathBuf};
 
 use anyhow::{Context, Result};
+use serde_json::value::RawValue;
 use tidemark_client::{Client, ClientOptions, api::OpenedReceipt};
 
 use super::{
@@ -30,9 +31,14 @@ pub async fn run(args: Args) -> Result<()> {
     args.format.print(&opened, describe)
 }
 
-fn describe(opened: &OpenedReceipt) -> String {
-    let mut search: serde_json::Map<_, _> = serde_json::from_str(opened.request.get()).unwrap_or_default();
+/// The values stay as they were sent, since a filter may name one field twice.
+fn stated(request: &str) -> String {
+    let mut search: BTreeMap<String, &RawValue> = serde_json::from_str(request).unwrap_or_default();
     search.retain(|name, _| !["vector", "tokens", "receipt", "snippets", "timeout_ms"].contains(&&**name));
+    serde_json::to_string(&search).expect("its keys are strings")
+}
+
+fn describe(opened: &OpenedReceipt) -> String {
     let rows = opened.ranked().flat_map(|(rank, hit)| {
         let ranks = [rank.to_string(), String::new()];
         ranks
@@ -46,8 +52,19 @@ fn describe(opened: &OpenedReceipt) -> String {
     };
     format!(
         "Search: {}\n\n{}\n\n{}\n\n{withheld}",
-        inert(&serde_json::Value::from(search).to_string()),
+        inert(&stated(opened.request.get())),
         table(["rank", "id", "revision", "score", "filing"], rows),
         stages(&opened.stages)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_is_stated_with_every_condition_on_a_field() {
+        let filter = r#""filter":{"judges":["Lynch"],"judges":["Stahl"]}"#;
+        assert_eq!(stated(&format!(r#"{{{filter},"receipt":true}}"#)), format!("{{{filter}}}"));
+    }
 }
