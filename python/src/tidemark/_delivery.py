@@ -108,7 +108,7 @@ class Delivery:
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
-            if error.status == 429:
+            if error.status in (429, 503) and any(isinstance(op, Put) for op in self._pending):
                 yield from self._send_deletes()
             raise
         for _ in batch:

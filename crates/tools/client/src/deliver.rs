@@ -70,7 +70,7 @@ fn wall_clock() -> Timestamp {
 impl Client {
     /// Sends a batch until it is saved, it is rejected, or `patience` runs out.
     ///
-    /// A seal must not wait behind a throttle, so the deletes of a throttled batch go ahead alone, without
+    /// A seal must not wait behind puts, so the deletes of a batch that gets 429 or 503 go ahead alone, without
     /// its watermark. After an error, those deletes or the whole batch may have been saved.
     ///
     /// A watermark without `clock_lead_ms` is taken to be by this machine's clock, and gets that clock's lead.
@@ -107,11 +107,10 @@ impl Client {
                 Err(error) if error.is_transient() => error,
                 Err(error) => return Err(error),
             };
-            if error.status() == Some(429) {
-                throttled += 1;
-                if deletes_ahead.is_none() {
-                    deletes_ahead = self.send_deletes_alone(index, write, &mut failed).await;
-                }
+            throttled += u32::from(error.status() == Some(429));
+            let has_puts = write.ops.iter().any(|op| op.op == OpKind::Put);
+            if matches!(error.status(), Some(429 | 503)) && has_puts && deletes_ahead.is_none() {
+                deletes_ahead = self.send_deletes_alone(index, write, &mut failed).await;
             }
             if !pauses.wait(&error).await {
                 return Err(error);

@@ -80,10 +80,14 @@ impl Loader {
         Self { on_widening: Box::new(note), ..self }
     }
 
-    /// Saves the ops in order, in as many batches as it takes. Neighbouring ops on one id stay in one batch.
+    /// Saves each id's ops in order, in as many batches as it takes. Neighbouring ops on one id stay in one batch.
     /// The write must have no watermark, since its first part would claim the rest.
     pub async fn load(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {
         assert!(write.complete_through.is_none(), "a write with a watermark can't be split");
+        if write.only_if_newer {
+            // In a later batch, a put would yield to this load's own earlier one.
+            write.ops.sort_by(|one, other| one.id.cmp(&other.id));
+        }
         let (mut rest, mut loaded) = (VecDeque::from(std::mem::take(&mut write.ops)), Loaded::default());
         while !rest.is_empty() {
             let saved = self.save_part(index, &mut write, &mut rest).await?;

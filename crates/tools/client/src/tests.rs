@@ -65,6 +65,15 @@ async fn throttled_deletes_go_ahead_once_and_without_the_watermark() {
 }
 
 #[tokio::test]
+async fn deletes_go_ahead_of_puts_that_a_gateway_cannot_take() {
+    let (url, seen) = gateway(&[None, Some(ErrorCode::Unavailable)]).await;
+    let client = Client::for_url(&url).unwrap();
+    let delivered = client.deliver(Index::Keyword, &redaction(), Duration::from_secs(60)).await.unwrap();
+    assert!(delivered.deletes_ahead.is_some());
+    assert_eq!(seen.lock()[2].2, json!({"ops": [{"op": "delete", "id": "a", "revision": 1}]}));
+}
+
+#[tokio::test]
 async fn a_rejected_batch_is_not_sent_again() {
     let (url, seen) = gateway(&[None, Some(ErrorCode::InvalidRequest)]).await;
     let client = Client::new(&ClientOptions::new([&url, &url])).unwrap();
@@ -202,4 +211,18 @@ async fn a_load_goes_on_in_smaller_batches_after_a_slow_upload() {
     loader.load(Index::Keyword, ops.clone().into()).await.unwrap();
     assert!(saved.lock().iter().all(|batch| batch.len() % 2 == 0), "a delete stays with its put");
     assert!(saved.lock().concat() == ops);
+}
+
+#[tokio::test]
+async fn puts_that_yield_are_not_parted_from_others_of_their_id() {
+    let (url, seen) = gateway(&[None, Some(ErrorCode::TooLarge)]).await;
+    let loader = crate::Loader::new(Client::for_url(&url).unwrap(), Duration::from_secs(60));
+    let puts = [("a", "first"), ("b", "other"), ("c", "other"), ("a", "final")];
+    let ops = Vec::from(puts.map(|(id, text)| Op::put_text(id, Revision(1), text, None)));
+    let both = [ops[0].clone(), ops[3].clone()];
+    loader.load(Index::Keyword, WriteRequest { only_if_newer: true, ..ops.into() }).await.unwrap();
+    let sent =
+        |request: &(_, _, Value)| serde_json::from_str::<WriteRequest>(&request.2.to_string()).unwrap().ops;
+    let parts = Vec::from_iter(seen.lock()[2..].iter().map(sent));
+    assert!(parts.len() > 1 && parts.iter().any(|part| *part == both), "{parts:?}");
 }

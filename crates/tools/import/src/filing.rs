@@ -54,7 +54,8 @@ impl Filing {
                 insert(&mut columns, name, value)?;
             }
         }
-        if let Some(op) = columns.get("op").filter(|op| *op == "delete") {
+        let is_delete = |op: &&Value| op.as_str().is_some_and(|op| op.trim().eq_ignore_ascii_case("delete"));
+        if let Some(op) = columns.get("op").filter(is_delete) {
             return Err(format!("`op` is {op}, but import only puts; use `tidemark seal`"));
         }
         let id_name = columns.keys().rfind(|name| input.is_id(name)).cloned();

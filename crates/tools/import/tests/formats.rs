@@ -118,6 +118,7 @@ fn faults_name_the_file_the_line_and_the_cause() {
         ("f.jsonl", b"{\"id\": 1, \"text\": \"x\", \"revision\": 0}\n", "the revision is 0"),
         ("f.jsonl", b"{\"id\": 1, \"text\": \"x\", \"a\": {\"b\": 1}}\n", "the field \"a\" must be"),
         ("f.jsonl", b"{\"id\": 1, \"op\": \"delete\", \"text\": \"x\"}\n", "use `tidemark seal`"),
+        ("f.csv", b"id,op,text\n1,DELETE,x\n", "use `tidemark seal`"),
         ("f.json", b"[{\"id\": 1, \"text\": \"x\"}]\n", "one whole object on each line"),
         ("f.jsonl.gz", &gzip(JSONL)[..40], "damaged or cut short"),
         ("f.xlsx", b"", "give --format"),
