@@ -19,6 +19,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
+use super::pace;
 use crate::error::{overloaded, unavailable};
 
 /// The start of every body draws on a budget of its own, so that large bodies cannot crowd out small ones.
@@ -27,9 +28,10 @@ const SMALL_BUDGET_BYTES: usize = 128 << 20;
 /// Four of the largest batches.
 const LARGE_BUDGET_BYTES: usize = 256 << 20;
 
-/// A client has this long, and a second more for each [`SLOWEST_BYTES_PER_SECOND`] that it sends.
+/// A client has this long, and more as it keeps its [`pace`]. It may fall silent for this long, and a second more for
+/// each [`BYTES_A_SILENT_SECOND`] that it has sent.
 const GRACE: Duration = Duration::from_secs(10);
-const SLOWEST_BYTES_PER_SECOND: usize = 256 << 10;
+const BYTES_A_SILENT_SECOND: usize = 256 << 10;
 
 /// Gzip is unpacked this much at a time, which makes a megabyte at most.
 const PACKED_STEP_BYTES: usize = 1 << 10;
@@ -96,12 +98,11 @@ impl Budget {
         is_gzip: bool,
         limit: usize,
     ) -> Result<Bytes, ApiError> {
-        let (started, mut received, mut body) = (Instant::now(), 0, Charged::default());
+        let (mut due, mut received, mut body) = (Instant::now() + GRACE, 0, Charged::default());
         let mut gzip = is_gzip.then(|| MultiGzDecoder::new(Vec::new()));
         let bad_gzip = |error| ApiError::invalid(format!("the body is not whole gzip: {error}"));
         loop {
-            let allowed = GRACE + Duration::from_secs((received / SLOWEST_BYTES_PER_SECOND) as u64);
-            let chunk = match timeout_at(started + allowed, chunks.next()).await {
+            let chunk = match timeout_at(due, chunks.next()).await {
                 Ok(Some(Ok(chunk))) => chunk,
                 Ok(None) => break,
                 Ok(Some(Err(error))) => {
@@ -118,6 +119,8 @@ impl Budget {
             if received > limit {
                 return Err(too_large(limit));
             }
+            let silence = GRACE + Duration::from_secs((received / BYTES_A_SILENT_SECOND) as u64);
+            due = pace::extended(due, chunk.len(), silence);
             let Some(gzip) = &mut gzip else {
                 self.append(&mut body, &chunk, limit)?;
                 continue;
@@ -211,6 +214,21 @@ mod tests {
         assert_eq!(read(packed.clone()).await, Ok(text.into()));
         assert_eq!(read(packed[..packed.len() - 4].into()).await, Err(ErrorCode::InvalidRequest));
         assert_eq!(read(pack(&vec![b' '; 2 << 20])).await, Err(ErrorCode::TooLarge));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_link_may_send_a_body_but_a_trickle_may_not_keep_one() {
+        let read = async |at_once, bytes_a_second| {
+            let slowly =
+                stream::repeat(Bytes::from(vec![b' '; bytes_a_second])).take(600).then(async |chunk| {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    Ok(chunk)
+                });
+            let request = Request::new(Body::from_stream(megabytes(at_once).chain(slowly)));
+            Budget::default().read(request, 64 << 20).await.map(|body| body.len()).map_err(|error| error.code)
+        };
+        assert_eq!(read(0, 10_000).await, Ok(6_000_000));
+        assert_eq!(read(32, 100).await, Err(ErrorCode::Unavailable));
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,6 +17,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream},
     net::TcpStream,
@@ -28,7 +29,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::outflow::WRITE_TIMEOUT;
+use super::outflow::{LONGEST_WAIT, PIECE_BYTES, WRITE_TIMEOUT};
 
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -96,6 +97,8 @@ impl Handshakes {
 
 pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
     let _ = socket.set_nodelay(true);
+    // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
+    let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
     let with_timeout = |socket| {
         let mut socket = TimeoutWriter::new(socket);
         socket.set_timeout(Some(WRITE_TIMEOUT));
@@ -152,7 +155,10 @@ async fn converse(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
+        .max_send_buf_size(PIECE_BYTES)
         .keep_alive_interval(PING_EVERY)
+        // A ping queues behind what a slow client has yet to read.
+        .keep_alive_timeout(LONGEST_WAIT)
         .serve_connection(TokioIo::new(tokio::io::join(reader, written)), service);
     let conversation = async {
         Box::pin(run(connection, idle, &stopping)).await;
@@ -215,6 +221,29 @@ mod tests {
         let (client, server) = tokio::io::duplex(1 << 16);
         let router = Router::new().route("/slow", get(async || sleep(2 * HEADER_TIMEOUT).await));
         (client, tokio::spawn(converse(server, true, router, CancellationToken::new())))
+    }
+
+    /// The timeouts count from the last piece that the socket took, so it must not take far more than its client reads.
+    #[tokio::test]
+    async fn the_socket_takes_little_more_of_an_answer_than_its_client_has_room_for() {
+        let taken = Arc::new(Mutex::new(0));
+        let counted = taken.clone();
+        let answer = async move || {
+            Body::from_stream(futures::stream::repeat_with(move || {
+                *counted.lock() += PIECE_BYTES;
+                io::Result::Ok(vec![0; PIECE_BYTES])
+            }))
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = tokio::net::TcpSocket::new_v4().unwrap();
+        client.set_recv_buffer_size(PIECE_BYTES as u32).unwrap();
+        let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, router) = (listener.accept().await.unwrap().0, Router::new().route("/", get(answer)));
+        tokio::spawn(serve(socket, None, router, CancellationToken::new()));
+        client.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+        client.read_u8().await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+        assert!(*taken.lock() <= 10 * PIECE_BYTES, "{} bytes", taken.lock());
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ mod connection;
 mod console;
 mod erasure;
 mod outflow;
+mod pace;
 mod routes;
 mod seals;
 mod server;

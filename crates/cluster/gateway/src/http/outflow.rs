@@ -6,11 +6,18 @@ use std::{io, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+
+use super::pace;
 
 /// A client that takes nothing of its answer for this long is cut off.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
-const PIECE_BYTES: usize = 64 << 10;
+/// One that has taken megabytes at once may still be reading them, and gets up to this long.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(120);
+pub const PIECE_BYTES: usize = 64 << 10;
 
 pub fn body(answer: Bytes) -> Body {
     if answer.len() <= PIECE_BYTES {
@@ -19,8 +26,11 @@ pub fn body(answer: Bytes) -> Body {
     let (sender, pieces) = mpsc::channel(1);
     let length = answer.len();
     tokio::spawn(async move {
+        let mut due = Instant::now();
         for piece in answer.chunks(PIECE_BYTES) {
-            let Ok(Ok(place)) = timeout(WRITE_TIMEOUT, sender.reserve()).await else { return };
+            let deadline = due.max(Instant::now() + WRITE_TIMEOUT);
+            let Ok(Ok(place)) = timeout_at(deadline, sender.reserve()).await else { return };
+            due = pace::extended(due.max(Instant::now()), piece.len(), LONGEST_WAIT);
             // A slice would keep the whole answer in memory.
             place.send(Bytes::copy_from_slice(piece));
         }
@@ -42,6 +52,15 @@ mod tests {
 
     use super::*;
     use crate::http::body::Budget;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_reader_that_makes_room_a_megabyte_at_a_time_gets_it_all() {
+        let mut bursts = body(vec![0; 8 << 20].into()).into_data_stream().chunks((1 << 20) / PIECE_BYTES);
+        while let Some(burst) = bursts.next().await {
+            assert!(burst.iter().all(Result::is_ok));
+            sleep(Duration::from_secs((1 << 20) / 40_000)).await;
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_reader_gets_it_all_and_a_stalled_one_gives_its_memory_back() {
