@@ -10,6 +10,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use futures::future::OptionFuture;
+use rustix::process::{Resource, getrlimit};
 use tidemark_env::reload_forever;
 use tidemark_rpc::tls::{TlsError, https_acceptor};
 use tokio::{
@@ -131,6 +132,9 @@ impl Server {
     async fn accept(&self, gateway: &Gateway, connections: &Arc<Semaphore>, stopping: &CancellationToken) {
         let router = router(gateway.clone(), self.access.clone());
         while let Ok(permit) = connections.clone().acquire_owned().await {
+            while MAX_CONNECTIONS as usize - connections.available_permits() > files_for_clients() {
+                sleep(ACCEPT_PAUSE).await;
+            }
             let handshake = OptionFuture::from(self.tls.as_ref().map(Handshakes::turn)).await;
             match self.listener.accept().await {
                 Ok((socket, _)) => {
@@ -156,6 +160,11 @@ impl Server {
         let (path, keys) = (path.clone(), keys.clone());
         reload_forever(gateway.env(), "the API keys", move || reload(&path, &keys)).await
     }
+}
+
+/// Clients leave a quarter of the process's files, or else idle ones could keep it from reaching a node that restarts.
+fn files_for_clients() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| (files - files / 4) as usize)
 }
 
 fn reload(path: &Path, keys: &ArcSwap<Keys>) -> Result<(), KeyFileError> {

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::{
@@ -126,4 +127,24 @@ async fn clients_that_stall_or_hang_up_delay_nobody_and_leave_nothing_open() {
     for read in join_all(reads).await {
         assert_eq!(read["documents"][0]["text"].as_str().unwrap().len(), 5 * MIB);
     }
+}
+
+#[tokio::test]
+async fn idle_clients_leave_a_gateway_files_for_its_own_calls() {
+    const FILES: u64 = 400;
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let session = cluster.load(&ranked(0..10)).await;
+    let shard = cluster.replicas(0).await.remove(0);
+    cluster.node(&shard).kill().await;
+    let pid = cluster.node("gateway-1").pid().unwrap();
+    let limit = Rlimit { current: Some(FILES), maximum: Some(FILES) };
+    prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+    let address = cluster.url.trim_start_matches("http://").to_owned();
+    let _idle = try_join_all((0..FILES).map(|_| TcpStream::connect(&address))).await.unwrap();
+    let open = || fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
+    eventually("it has accepted most of them", async || (open() >= FILES * 3 / 4).then_some(())).await;
+
+    cluster.node(&shard).start().unwrap();
+    let found = cluster.search_through_faults(json!({"session": session})).await.unwrap();
+    assert_eq!(ids(&found), names(0..10));
 }
