@@ -41,5 +41,6 @@ The format. About five bytes of memory and disk for each edit that another index
 Two designs were dropped before any code. Keeping the first time when it is sealed is never too low, but makes every redaction of an old filing look years late.
 Keeping every time is exact, but grows without end for a filing whose edits need no new vectors.
 
-A later check of a record showed that the error is not confined to seals over 32 revisions back. After 70 edits, a seal 17 back was dated one edit too early
-(`near_seal_dated_early.py`): the arrivals that are joined can be among the last 32. It only overstates, and is open.
+A later check of a record showed that the error was not confined to seals over 32 revisions back. After 70 edits, a seal 17 back was dated one edit too early,
+because the arrivals that were joined could be among the last 32. Now those are never joined, and up to 32 older ones are kept besides. That doubles the most that a version
+keeps, and changes no format. Arrivals that an earlier version joined stay so. The test is `a_seal_among_the_last_32_of_many_revisions_is_dated_exactly`.

@@ -21,5 +21,4 @@ None.
 ## What failed
 Nothing was tried and dropped.
 
-A later check of a record found what is left, and open: sealing revision 1 of a filing that is waived at revision 5 ends the waiver, though nothing new is missing
-(`earlier_seal_ends_waiver.py`). A waiver ends whenever the sealed revision rises.
+A later check of a record found that [sealing an earlier revision](earlier-seal-ends-waiver.md) still ended a waiver.

@@ -21,8 +21,9 @@ use crate::{
     guard::{BLOCK_BYTES, CHECKSUMS},
 };
 
-/// Version 2 is laid out as 1 is, but has a section that a program which reads only version 1 would lose in a merge.
-const VERSION: u32 = 2;
+/// All versions are laid out alike. Version 2 has a section that a program which reads only version 1 would lose in a
+/// merge, and 3 gives a meaning to a bit of each tombstone that was always clear.
+const VERSION: u32 = 3;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;
 

@@ -27,7 +27,7 @@ use crate::{
     formats::IndexFormat,
     segment::{self, NewRow, Segment, Span},
     table::{Ordinal, Version},
-    tombstones::StoredTombstone,
+    tombstones::{DeletedRevision, StoredTombstone},
 };
 
 /// One commit, with its puts in order.
@@ -113,11 +113,15 @@ impl<F: IndexFormat> IndexStore<F> {
         let deletes = own_deletes(record, self.config.shape.slots);
         let key = |delete: &Delete| delete.key;
         self.documents.with_entries(&deletes, key, |delete, ordinal| {
-            let document = self.documents.table.lock(ordinal);
+            let mut document = self.documents.table.lock(ordinal);
             if document.deleted(F::INDEX, previous) >= delete.revision {
                 return;
             }
-            let (key, revision) = (delete.key.0, delete.revision.into());
+            let never_held = document.never_held(F::INDEX, previous);
+            if never_held {
+                document.note_never_held(F::INDEX, commit);
+            }
+            let (key, revision) = (delete.key.0, DeletedRevision::new(delete.revision, never_held));
             outcome.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
             outcome.superseded.push((commit, ordinal));
             if let Some(held) =

@@ -216,7 +216,7 @@ impl Part<'_> {
             } else {
                 let stored = tombstones[mention.place as usize - rows.len()];
                 has_past[*index] = true;
-                document.insert_tombstone(*index, stored.commit.get(), stored.revision.get());
+                document.add_tombstone(stored.of_index(*index));
             }
         }
         has_past

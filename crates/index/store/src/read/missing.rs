@@ -69,7 +69,7 @@ impl Reader<'_> {
         let mut check = |since, ordinal| {
             let document = self.documents.table.lock(ordinal);
             if document.missing_since(index, &self.view) == Some(since)
-                && !self.is_waived(&document, since, waiver)
+                && !self.is_waived(&document, index, since, waiver)
             {
                 oldest.insert((since, ordinal));
             }
@@ -88,10 +88,18 @@ impl Reader<'_> {
         oldest
     }
 
-    fn is_waived(&self, document: &Document, since: Timestamp, waiver: Option<Waiver>) -> bool {
+    /// A later seal may be what made the document missing, unless the index had no revision for it to take.
+    fn is_waived(
+        &self,
+        document: &Document,
+        lacking: Index,
+        since: Timestamp,
+        waiver: Option<Waiver>,
+    ) -> bool {
         waiver.is_some_and(|waiver| {
+            let is_sealed_further = document.sealed(&self.view.seals) > document.sealed(&waiver.granted_at);
             since <= waiver.through
-                && document.sealed(&self.view.seals) <= document.sealed(&waiver.granted_at)
+                && (!is_sealed_further || document.never_held(lacking, self.view.at[lacking]))
         })
     }
 
@@ -117,7 +125,10 @@ impl Store {
                 if request.after < Some(place)
                     && document.missing_since(request.index, &reader.view) == Some(since)
                 {
-                    page.insert(place, (ordinal, reader.is_waived(&document, since, request.waiver)));
+                    page.insert(
+                        place,
+                        (ordinal, reader.is_waived(&document, request.index, since, request.waiver)),
+                    );
                 }
                 if page.len() > limit {
                     page.pop_last();

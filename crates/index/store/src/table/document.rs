@@ -18,6 +18,9 @@ pub struct Tombstone {
     pub index: Index,
     pub commit: PackedCommit,
     pub revision: PackedRevision,
+    /// The index had held no revision of the document by then, which nothing else shows once dead versions are
+    /// forgotten. It is set when the commit is applied.
+    pub never_held: bool,
 }
 
 /// The result of a put that won.
@@ -122,6 +125,17 @@ impl Document {
         self.version_at(index, commit).filter(|version| version.revision() > self.deleted(index, commit))
     }
 
+    /// Whether the index is known to have held no revision up to `commit`, which it must have applied.
+    pub fn never_held(&self, index: Index, commit: Commit) -> bool {
+        self.version_at(index, commit).is_none()
+            && self.tombstone_at(index, commit).is_none_or(|tombstone| tombstone.never_held)
+    }
+
+    pub fn note_never_held(&mut self, index: Index, commit: Commit) {
+        let noted = self.tombstones.iter_mut().find(|it| it.index == index && it.commit.get() == commit);
+        noted.expect("a delete is noted before it is applied").never_held = true;
+    }
+
     /// The unsealed version that each pinned view holds.
     #[inline]
     pub fn unsealed(&self, view: &View) -> PerIndex<Option<&Version>> {
@@ -190,9 +204,19 @@ impl Document {
 
     /// Adds a delete that is known to be above the index's earlier ones.
     pub fn insert_tombstone(&mut self, index: Index, commit: Commit, revision: Revision) {
-        let tombstones = &mut self.tombstones;
-        let place = tombstones.partition_point(|other| (other.index, other.commit.get()) <= (index, commit));
-        tombstones.insert(place, Tombstone { index, commit: commit.into(), revision: revision.into() });
+        self.add_tombstone(Tombstone {
+            index,
+            commit: commit.into(),
+            revision: revision.into(),
+            never_held: false,
+        });
+    }
+
+    /// Adds one in any order.
+    pub fn add_tombstone(&mut self, tombstone: Tombstone) {
+        let order = |it: &Tombstone| (it.index, it.commit.get());
+        let place = self.tombstones.partition_point(|other| order(other) <= order(&tombstone));
+        self.tombstones.insert(place, tombstone);
     }
 
     /// The birth and death of each of the index's versions that has died.

@@ -374,10 +374,11 @@ fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
         out.write([*index as i64, (latest.born().0 - version.born().0) as i64]);
         out.write(differences(version, Some(latest)));
     }
-    for &Tombstone { index, commit, revision } in &document.tombstones {
+    for &Tombstone { index, commit, revision, never_held } in &document.tombstones {
         let latest = &document.latest[index];
         let later = commit.get().0 as i64 - latest.born().0 as i64;
-        out.write([index as i64, later, revision.get().0 as i64 - latest.revision().0 as i64]);
+        let kind = (index as i64) << 1 | i64::from(never_held);
+        out.write([kind, later, revision.get().0 as i64 - latest.revision().0 as i64]);
     }
     if outline.has(Outline::BETWEEN) {
         versions(document).for_each(|version| out.write([version.between.len() as i64]));
@@ -404,12 +405,12 @@ fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
         document.earlier.push((index, restored(born, read(bytes), Some(latest))));
     }
     for _ in 0..stored.outline.tombstones() {
-        let [index, later, higher] = read(bytes);
-        let index = Index::ALL[index as usize];
+        let [kind, later, higher] = read(bytes);
+        let (index, never_held) = (Index::ALL[kind as usize >> 1], kind & 1 == 1);
         let latest = &document.latest[index];
         let commit = Commit(latest.born().0.strict_add_signed(later)).into();
         let revision = Revision(latest.revision().0.strict_add_signed(higher)).into();
-        document.tombstones.push(Tombstone { index, commit, revision });
+        document.tombstones.push(Tombstone { index, commit, revision, never_held });
     }
     if stored.outline.has(Outline::BETWEEN) {
         unpack_between(bytes, document);
@@ -461,7 +462,10 @@ mod tests {
                 let (at, revision) = (stamp(commit, commit as i64 * 3), Revision(revision));
                 let change = |document: &mut Document| match action {
                     0 if revision > document.deleted(index, at.commit) => {
-                        document.insert_tombstone(index, at.commit, revision)
+                        document.insert_tombstone(index, at.commit, revision);
+                        if commit % 2 == 0 {
+                            document.note_never_held(index, at.commit);
+                        }
                     }
                     1 => drop(document.prune(index, &keeping_from(at.commit))),
                     _ => drop(document.put(index, &at, revision, &Commits::default())),

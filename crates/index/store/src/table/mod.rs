@@ -19,7 +19,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering},
 };
 
-pub use document::{Born, Document};
+pub use document::{Born, Document, Tombstone};
 pub use entry::Sighting;
 use entry::{Entry, Locked};
 use key_map::KeyMap;

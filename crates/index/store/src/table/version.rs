@@ -13,9 +13,12 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::packed::{PackedCommit, PackedRevision, PackedTime};
 
+/// The latest arrivals keep their own times, so a seal among them is dated exactly.
+const EXACT_ARRIVALS: usize = if cfg!(test) { 1 } else { 32 };
+
 /// Each takes a few bytes in every later version. Unit tests get to the limit in histories that are short enough to try
 /// every view of.
-const MOST_ARRIVALS: usize = if cfg!(test) { 2 } else { 32 };
+const MOST_ARRIVALS: usize = EXACT_ARRIVALS + if cfg!(test) { 2 } else { 32 };
 
 /// The index got the revisions above the previous arrival's, up to this one, from this time on.
 #[derive(Clone, Copy)]
@@ -83,7 +86,7 @@ impl Version {
             past[0].revision = past.remove(1).revision;
         }
         if past.len() > MOST_ARRIVALS {
-            let place = least_missed(&past, stamp.time, cuts.sealed);
+            let place = least_missed(&past[..past.len() - EXACT_ARRIVALS], stamp.time, cuts.sealed);
             past[place].revision = past.remove(place + 1).revision;
         }
 

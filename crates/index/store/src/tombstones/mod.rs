@@ -10,7 +10,7 @@ mod section;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-pub use section::{StoredTombstone, TombstoneSection};
+pub use section::{DeletedRevision, StoredTombstone, TombstoneSection};
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex};
 
 use crate::{segment::Segment, table::Document};
@@ -54,7 +54,7 @@ impl SavedTombstones {
                 documents.iter().for_each(|document| section.prefetch(document.key));
                 for document in &mut documents {
                     for stored in section.of(document.key) {
-                        document.insert_tombstone(index, stored.commit.get(), stored.revision.get());
+                        document.add_tombstone(stored.of_index(index));
                     }
                 }
             }

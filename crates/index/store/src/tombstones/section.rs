@@ -5,11 +5,14 @@ use std::{
     ops::Range,
 };
 
-use tidemark_core::DocKey;
+use tidemark_core::{DocKey, Index, Revision};
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U64};
 
-use crate::table::packed::{PackedCommit, PackedRevision};
+use crate::table::{
+    Tombstone,
+    packed::{PackedCommit, PackedRevision},
+};
 
 /// Each key sets this many bits of one word, and a word serves this many keys. About one absent key in 200 passes.
 const BITS_A_KEY: usize = 5;
@@ -22,10 +25,32 @@ const WRITTEN_AT_ONCE: usize = 2048;
 pub struct StoredTombstone {
     pub key: [u8; 16],
     pub commit: PackedCommit,
-    pub revision: PackedRevision,
+    pub revision: DeletedRevision,
+}
+
+/// A revision, with [`Tombstone::never_held`] in its top bit. Before version 3 that is clear, which claims nothing.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(transparent)]
+pub struct DeletedRevision(PackedRevision);
+
+const NEVER_HELD: u64 = 1 << 55;
+
+impl DeletedRevision {
+    pub fn new(revision: Revision, never_held: bool) -> Self {
+        Self(Revision(revision.0 | if never_held { NEVER_HELD } else { 0 }).into())
+    }
+
+    pub fn get(self) -> Revision {
+        Revision(self.0.get().0 & !NEVER_HELD)
+    }
 }
 
 impl StoredTombstone {
+    pub fn of_index(&self, index: Index) -> Tombstone {
+        let never_held = self.revision.0.get().0 & NEVER_HELD != 0;
+        Tombstone { index, commit: self.commit, revision: self.revision.get().into(), never_held }
+    }
+
     /// Its place in a section.
     pub fn order(&self) -> (u128, u64) {
         (u128::from_be_bytes(self.key), self.commit.get().0)
@@ -144,7 +169,7 @@ impl TombstoneSection {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{Commit, Revision};
+    use tidemark_core::Commit;
 
     use super::*;
 
@@ -160,7 +185,7 @@ mod tests {
             let tombstone = |number, commit| StoredTombstone {
                 key: key(number).0,
                 commit: Commit(commit).into(),
-                revision: Revision(commit).into(),
+                revision: DeletedRevision::new(Revision(commit), false),
             };
             let mut all =
                 Vec::from_iter((0..keys).flat_map(|n| (0..copies(n)).map(move |c| tombstone(n, c))));

@@ -1,6 +1,6 @@
 //! A document is missing since its first unsealed revision reached another index, however many edits follow.
 
-use tidemark_core::{Index, Timestamp, View};
+use tidemark_core::{Index, Timestamp, View, Waiver};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::Missing;
 use tidemark_store::Store;
@@ -18,6 +18,43 @@ fn edit(history: &mut History, revision: u64) -> Timestamp {
     history.now = history.now.plus_millis(1000);
     history.commit(Index::Keyword, [put(0, revision)]);
     history.commit(Index::Dense, [put(0, revision)]).time
+}
+
+/// Whether a waiver from before them covers the document after each of two seals of earlier revisions, and again once
+/// all that the store may forget is gone.
+fn waived_after_seals(token_has_held_it: bool) -> Vec<bool> {
+    let (disk, mut history) = (MemoryDisk::new(0), History::new());
+    let mut store = open(&disk);
+    if token_has_held_it {
+        history.commit_to_all([put(0, 1)]);
+    }
+    let waiver = Some(Waiver { through: edit(&mut history, 5), granted_at: history.view().at });
+    let is_waived = |store: &Store, view| {
+        let request = Missing { view, index: Index::Token, waiver, after: None, limit: 10 };
+        store.missing(&request).unwrap()[0].is_waived
+    };
+    let mut verdicts = Vec::new();
+    for sealed in [1, 2] {
+        history.commit_to_all([Op::Delete(0, sealed)]);
+        history.feed(&store);
+        verdicts.push(is_waived(&store, history.view()));
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+        store = restart(store, &disk);
+        verdicts.push(is_waived(&store, history.view()));
+    }
+    history.now = history.now.plus_millis(1000);
+    history.commit(Index::Keyword, [Op::Delete(0, 5), put(0, 6)]);
+    history.feed(&store);
+    assert!(!is_waived(&store, history.view()), "revision 6 came after the waiver");
+    verdicts
+}
+
+#[test]
+fn sealing_an_earlier_revision_ends_a_waiver_only_if_it_may_have_made_the_document_missing() {
+    assert_eq!(waived_after_seals(false), [true; 4]);
+    assert_eq!(waived_after_seals(true), [false; 4]);
 }
 
 #[test]
@@ -62,6 +99,14 @@ fn after_a_late_seal(revisions: u64, sealed: u64) -> (Timestamp, Timestamp, Time
 fn a_late_seal_may_cut_the_revisions_anywhere() {
     for sealed in 1..32 {
         let (arrived, since, _) = after_a_late_seal(32, sealed);
+        assert_eq!(since, arrived, "sealed through {sealed}");
+    }
+}
+
+#[test]
+fn a_seal_among_the_last_32_of_many_revisions_is_dated_exactly() {
+    for sealed in 168..200 {
+        let (arrived, since, _) = after_a_late_seal(200, sealed);
         assert_eq!(since, arrived, "sealed through {sealed}");
     }
 }
