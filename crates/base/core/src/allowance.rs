@@ -21,7 +21,7 @@ pub struct Allowances {
     setbacks: Steps<Timestamp>,
     /// The most that commit times have lost over any stretch from the last setback to now.
     slipped_ms: u64,
-    /// By commit: the largest lead since.
+    /// By commit: its lead.
     leads: Steps<Commit>,
     pub waiver: Option<Waiver>,
 }
@@ -42,7 +42,7 @@ impl Allowances {
 
     /// Notes how far a commit's source time may be ahead of the truth.
     pub fn note_lead(&mut self, commit: Commit, lead_ms: u64) {
-        self.leads.raise(commit, lead_ms);
+        self.leads.set(commit, lead_ms);
     }
 
     /// At most this much more time has passed since `time` than commit times show.
@@ -56,7 +56,7 @@ impl Allowances {
     }
 }
 
-/// A falling step function. Each step gives the value up to and including its key; after the last it is 0.
+/// A step function. Each step gives the value up to and including its key; after the last it is 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Steps<K>(Vec<(K, u64)>);
 
@@ -65,31 +65,47 @@ impl<K: Copy + Ord> Steps<K> {
         self.0.iter().find(|step| step.0 >= key).map_or(0, |step| step.1)
     }
 
-    /// Adds to every value up to `key`, which is the highest so far.
-    fn add(&mut self, key: K, amount: u64) {
-        self.0.iter_mut().for_each(|step| step.1 = step.1.saturating_add(amount));
-        if self.0.last().is_none_or(|last| last.0 < key) {
-            self.push(key, amount);
-        }
-    }
-
-    /// Makes every value up to `key`, which is the highest so far, at least `least`.
-    fn raise(&mut self, key: K, least: u64) {
-        if least > 0 {
-            self.0.retain(|step| step.1 > least);
-            self.push(key, least);
-        }
-    }
-
-    /// Makes room by levelling the lowest drop between two steps.
-    fn push(&mut self, key: K, value: u64) {
+    /// Adds a step. If there is no room, it first levels the two neighbours for which that costs least.
+    fn push(&mut self, step: (K, u64), cost: impl Fn((K, u64), (K, u64)) -> f64) {
         let steps = &mut self.0;
         if steps.len() == MAX_STEPS {
-            let lower = (1..MAX_STEPS).min_by_key(|&lower| steps[lower - 1].1 - steps[lower].1);
-            let lower = lower.expect("there are several steps");
-            steps[lower - 1].0 = steps.remove(lower).0;
+            let cost = |later: usize| cost(steps[later - 1], steps[later]);
+            let later = (1..MAX_STEPS).min_by(|&a, &b| cost(a).total_cmp(&cost(b)));
+            let later = later.expect("there are several steps");
+            let (key, value) = steps.remove(later);
+            steps[later - 1] = (key, value.max(steps[later - 1].1));
         }
-        steps.push((key, value));
+        steps.push(step);
+    }
+}
+
+impl Steps<Timestamp> {
+    /// Adds to every value up to `key`, which is the highest so far.
+    fn add(&mut self, key: Timestamp, amount: u64) {
+        self.0.iter_mut().for_each(|step| step.1 = step.1.saturating_add(amount));
+        if self.0.last().is_none_or(|last| last.0 < key) {
+            self.push((key, amount), |earlier, later| earlier.1.abs_diff(later.1) as f64);
+        }
+    }
+}
+
+impl Steps<Commit> {
+    /// Gives a value to one commit, which is the highest so far.
+    fn set(&mut self, commit: Commit, value: u64) {
+        if value == 0 {
+            return;
+        }
+        // An error matters less the older a commit is, and most reads are at the last few.
+        let cost = |earlier: (Commit, u64), later: (Commit, u64)| {
+            let raised = if earlier.1 < later.1 { earlier.0 } else { later.0 };
+            earlier.1.abs_diff(later.1) as f64 / (commit.0.saturating_sub(raised.0) + 1) as f64
+        };
+        let previous = Commit(commit.0.saturating_sub(1));
+        if self.0.last().map_or(Commit::ZERO, |last| last.0) < previous {
+            self.push((previous, 0), cost);
+        }
+        self.0.pop_if(|last| last.1 == value);
+        self.push((commit, value), cost);
     }
 }
 
@@ -113,6 +129,18 @@ mod tests {
             for (commit, stamped, made_ms, lead_ms) in commits {
                 prop_assert!(time.millis_since(stamped) + allowances.lost_since_ms(stamped) >= now_ms - made_ms);
                 prop_assert!(allowances.lead_ms(commit) >= lead_ms);
+            }
+        }
+    }
+
+    #[test]
+    fn a_lead_counts_only_for_the_commits_that_have_it() {
+        let mut allowances = Allowances::default();
+        let lead_ms = |commit: u64| if commit % 100 == 50 { 60_000 } else { 0 };
+        for commit in 1..2000 {
+            allowances.note_lead(Commit(commit), lead_ms(commit));
+            for recent in commit.saturating_sub(60).max(1)..=commit {
+                assert_eq!(allowances.lead_ms(Commit(recent)), lead_ms(recent), "{recent} at {commit}");
             }
         }
     }
