@@ -23,4 +23,7 @@ A watermark after 200 ms of silence takes an empty write first. Deletes that sha
 attempt, about 2 s. A gateway submits each of `bench`'s batches alone, as it does the Python writer's; that was not measured.
 
 ## What failed
-Nothing was tried and dropped. `check` still sends its batches without `land_within`, as a plain HTTP writer does.
+Nothing was tried and dropped.
+
+`tidemark check` was left out at first. Its watermarks now have 250 commits to land in, and it waits out an unanswered one before it removes its writers.
+Its batches without a watermark still go as a plain HTTP writer's do. The test is `writers_are_removed_only_once_no_watermark_can_land`.

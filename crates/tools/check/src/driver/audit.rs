@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidemark_api::{ErrorCode, Op, Session};
-use tidemark_core::{Commits, Index, Revision, limits::MAX_REVISION};
+use tidemark_api::{ErrorCode, Op, Session, WriteRequest};
+use tidemark_core::{Commit, Commits, Index, Revision, limits::MAX_REVISION};
 use tokio::time::{Instant, sleep};
 
 use super::{READERS, RETRY_PAUSE, Run, WRITERS_PER_INDEX};
@@ -56,8 +56,21 @@ impl<G: Gateway> Run<'_, G> {
         Ok(())
     }
 
+    /// Makes empty writes, which make an idle index commit sooner, until it has reached `commit`.
+    async fn reach(&self, index: Index, commit: Commit) -> Result<(), String> {
+        let mut reached = self.newest.get()[index];
+        while reached < commit {
+            let write = async |gateway: &G| gateway.write(index, WriteRequest::default()).await;
+            let write = async || self.call(READERS, write).await.outcome;
+            reached =
+                self.insist("wait out its unanswered watermarks", CLEAN_UP_PATIENCE, write).await?.commit;
+        }
+        Ok(())
+    }
+
     pub(super) async fn remove_writers(&self) -> Result<(), String> {
         for index in Index::ALL.into_iter().filter(|&index| self.has_watermarks(index)) {
+            self.reach(index, self.watermarks_land_by[index].get()).await?;
             for name in (0..WRITERS_PER_INDEX).map(|number| self.writer_name(number)) {
                 let remove = async || match self
                     .call(READERS, async |gateway| gateway.remove_writer(index, &name).await)

@@ -86,6 +86,8 @@ pub async fn drive(
         random: RefCell::new(Random::new(&[options.corpus.seed, 1])),
         routing: RefCell::new(Routing::new(gateways.len(), options.alone)),
         newest: Cell::default(),
+        acknowledged_at: PerIndex::default(),
+        watermarks_land_by: PerIndex::default(),
         cluster_time: Cell::default(),
         docs_made: Cell::default(),
         filings: RefCell::default(),
@@ -122,6 +124,10 @@ struct Run<'a, G> {
     routing: RefCell<Routing>,
     /// The newest commits that were acknowledged.
     newest: Cell<Commits>,
+    /// When each index last acknowledged a batch.
+    acknowledged_at: PerIndex<Cell<Option<Instant>>>,
+    /// The last commit in which a watermark that got no answer may land.
+    watermarks_land_by: PerIndex<Cell<Commit>>,
     /// The newest commit time. Watermarks are made of it, so that this machine's wall clock plays no part.
     cluster_time: Cell<Option<Timestamp>>,
     docs_made: Cell<u32>,

@@ -1,7 +1,9 @@
 //! A writer: it sends what is due in its backlog until the cluster acknowledges it.
 
+use std::time::Duration;
+
 use tidemark_api::{ErrorCode, Op, Session, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{Index, Revision, Timestamp};
+use tidemark_core::{Commit, Index, Revision, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::{RETRY_PAUSE, Run, receipts::Receipt, routing::READERS, source::Delivery};
@@ -13,6 +15,11 @@ use crate::{
 
 /// Above all that the source makes, so that a spoiled batch would show if it were saved.
 const POISON: Revision = Revision(1 << 40);
+
+/// Five seconds of a busy index. The clean-up waits them out, so that no late watermark brings back a removed writer.
+const WATERMARK_LAND_WITHIN: u64 = 250;
+/// A session this old leaves most of those. With an older one, a batch goes without its watermark.
+const WATERMARK_SESSION_AGE: Duration = Duration::from_secs(2);
 
 impl<G: Gateway> Run<'_, G> {
     pub(super) fn writer_name(&self, number: usize) -> String {
@@ -60,6 +67,7 @@ impl<G: Gateway> Run<'_, G> {
     /// Just before the oldest change that stays in the backlog. Now and then it is older still, as if the writer
     /// had taken over another's work.
     fn watermark(&self, index: Index, number: usize) -> Option<(usize, Timestamp)> {
+        self.acknowledged_at[index].get().filter(|at| at.elapsed() < WATERMARK_SESSION_AGE)?;
         let backlog = self.backlogs[index][number].borrow();
         let oldest = backlog.iter().map(|delivery| delivery.made).fold(self.cluster_time.get(), Ord::min)?;
         let margin_ms = if oldest.0 % 16 == 0 { 300 } else { 1 };
@@ -81,8 +89,9 @@ impl<G: Gateway> Run<'_, G> {
             ops.insert(random.below(ops.len() + 1), Op::delete(corpus.id(Doc(0)), Revision(0)));
         }
         let session = Session(self.newest.get());
+        let land_within = batch.watermark.map(|_| WATERMARK_LAND_WITHIN);
         let request = WriteRequest {
-            land_within: None,
+            land_within,
             ops,
             writer: batch.watermark.map(|(number, _)| self.writer_name(number)),
             complete_through: batch.watermark.map(|(_, time)| time),
@@ -104,6 +113,7 @@ impl<G: Gateway> Run<'_, G> {
                 let mut newest = self.newest.get();
                 newest[index] = newest[index].max(saved.commit);
                 self.newest.set(newest);
+                self.acknowledged_at[index].set(Some(Instant::now()));
                 self.cluster_time.set(self.cluster_time.get().max(Some(saved.commit_time)));
                 self.keep_spare_receipts(index, spares);
                 if random.percent(5) {
@@ -116,6 +126,9 @@ impl<G: Gateway> Run<'_, G> {
             }
             Err(failure) if failure.may_be_saved() => {
                 *receipt = None;
+                if let Some(commits) = land_within {
+                    self.watermarks_land_by[index].update(|it| it.max(Commit(session.0[index].0 + commits)));
+                }
                 self.receipts[index].borrow_mut().follow(name, stamped, session.0[index], spoiled);
             }
             Err(_) => {}
