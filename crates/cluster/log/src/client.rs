@@ -5,6 +5,7 @@ mod erasure;
 mod fetch;
 mod holds;
 mod leader;
+mod overtaking;
 mod peers;
 mod records;
 mod recovery;
@@ -28,8 +29,8 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
-use self::{leader::Leader, peers::Suspects, window::Window};
-pub use self::{screen::Screen, submit::Submission};
+use self::{leader::Leader, overtaking::Reading, peers::Suspects, window::Window};
+pub use self::{overtaking::Arrival, screen::Screen, submit::Submission};
 use crate::placement::{self, COPIES};
 
 /// Encoding or checking this much takes about as long as handing it to another thread and back.
@@ -41,7 +42,7 @@ const STORING_BYTES: usize = 12 << 20;
 /// The orders for one index that a client sends at once: thousands a second at the usual pace of commits.
 const ORDERS_AT_ONCE: usize = 256;
 
-/// Why something was not acknowledged. All but `Unknown` mean that it certainly did not take effect.
+/// Why something was not acknowledged. See [`LogError::maybe_saved`] for whether it took effect.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LogError {
     #[error(transparent)]
@@ -50,6 +51,9 @@ pub enum LogError {
     DiskFull,
     #[error("the batch takes {bytes} bytes when encoded, which is too many; split it")]
     TooLarge { bytes: usize },
+    /// If `in_doubt`, an earlier attempt may have landed, though only before that request.
+    #[error("a later request has put other content at the same revision")]
+    Overtaken { in_doubt: bool },
     #[error("the log did not save it: {0}")]
     NotSaved(Refusal),
     #[error("the log may or may not have saved it: {0}")]
@@ -58,7 +62,7 @@ pub enum LogError {
 
 impl LogError {
     pub fn maybe_saved(&self) -> bool {
-        matches!(self, Self::Unknown(_))
+        matches!(self, Self::Unknown(_) | Self::Overtaken { in_doubt: true })
     }
 }
 
@@ -81,6 +85,7 @@ pub struct LogClient {
 #[derive(Default)]
 struct Knowledge {
     leader: Leader,
+    clock: Mutex<Option<Reading>>,
     slow_for_records: Suspects,
     slow_for_batches: Suspects,
     storing: Window<STORING_BYTES>,

@@ -15,6 +15,7 @@ use tidemark_wire::{
         FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
     },
     map::{ClusterMap, Report},
+    overtaking::SubmitPuts,
     recovery::GetRecoveries,
     seals::GetRules,
 };
@@ -126,7 +127,7 @@ impl LogNode {
         let mut queues = PerIndex::default();
         let sequencers = PerIndex::from_fn(|index| {
             let Opened { group, store } = opened[index].clone();
-            let (sequencer, queue) = Sequencer::new(index, me.clone(), group, store);
+            let (sequencer, queue) = Sequencer::new(index, me.clone(), group, store, self.env.now());
             queues[index] = Some(queue);
             sequencer
         });
@@ -152,6 +153,7 @@ impl LogNode {
                 trim_point: self.map.trim_point(),
                 room: room.clone(),
                 refuses_deletes: sequencers[index].refuses_deletes.clone(),
+                clock: sequencers[index].clock.clone(),
             };
             self.env.spawn(driver.run());
             self.env.spawn(sequencers[index].clone().watch_untrimmed_deletes());
@@ -253,7 +255,8 @@ struct LeaderRoutes<'a> {
 
 impl LeaderRoutes<'_> {
     fn add_all(&self, archive_room: watch::Receiver<u64>) {
-        self.add(|it, call: Submit| async move { it.submit(call.order, call.leads).await });
+        self.add(|it, call: Submit| async move { it.submit(call).await });
+        self.add(|it, call: SubmitPuts| async move { it.submit_puts(call).await });
         self.add(|it, call: GetRules| async move { it.seal_rules(call.known_edition).await });
         self.add(|it, call: GetRecoveries| async move { it.recoveries(call.partition).await });
         self.add(|it, _: GetErasures| async move { it.erasures().await });

@@ -15,7 +15,7 @@ use crate::error::unavailable;
 
 const BEAT: Duration = Duration::from_millis(100);
 /// Writers wait at least this long for an answer, since an election takes about as long.
-pub const LEAST_PAUSE: Duration = Duration::from_secs(1);
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Requests that were sent during a pause wait in the sockets, and seem new when they are read. That takes less than this.
 const BACKLOG_TIME: Duration = Duration::from_secs(1);
 

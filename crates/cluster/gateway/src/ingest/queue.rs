@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use tidemark_api::ApiError;
 use tidemark_core::{CommitStamp, Index};
 use tidemark_env::Env;
-use tidemark_log::{LogClient, LogError, Submission};
+use tidemark_log::{Arrival, LogClient, LogError, Submission};
 use tidemark_wire::log::Rejection;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -191,6 +191,7 @@ fn join<'a>(
         all.screened = part.screened;
         all.is_yielding = part.is_yielding;
         all.last_commit = all.last_commit.or(part.last_commit);
+        all.arrival = all.arrival.into_iter().chain(part.arrival).reduce(Arrival::join);
         all
     })
 }
@@ -200,12 +201,17 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
     let Some((first, last)) = entries.first().zip(entries.last()) else { return };
     let (mut finished, deadline) = (metrics.write_steps(index, first.queued), last.queued + SUBMIT_TIMEOUT);
     finished("queue");
-    // One new writer too many fails the whole submission. Its neighbours must then be sent again.
-    let keep = entries.len() > 1 && entries.iter().any(|entry| !entry.submission.watermarks.is_empty());
+    // A large batch takes longer to prepare, but must not win over a correction that came after it.
+    entries.sort_by_key(|entry| entry.submission.arrival.map_or(entry.queued, |arrival| arrival.first));
+    // One new writer too many, or one overtaken put, fails the whole submission. Its neighbours must then be sent again.
+    let may_fail = |part: &Submission| !part.watermarks.is_empty() || part.arrival.is_some();
+    let keep = entries.len() > 1 && entries.iter().any(|entry| may_fail(&entry.submission));
     let parts = entries.iter_mut().map(|entry| &mut entry.submission);
     let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
     match log.submit_in_steps(index, submission, deadline, finished).await {
-        Err(LogError::Rejected(Rejection::TooManyWriters { .. })) if keep => {
+        Err(
+            LogError::Rejected(Rejection::TooManyWriters { .. }) | LogError::Overtaken { in_doubt: false },
+        ) if keep => {
             futures::future::join_all(entries.into_iter().map(async |entry| {
                 let _ = entry
                     .answer

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision};
-use tidemark_log::LogError;
+use tidemark_log::{Arrival, LogError};
 use tidemark_wire::{log::Rejection, shard::GetStandings};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, HeldUp, Prepared, SUBMIT_TIMEOUT, Target, Upload, can_undo},
+    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target, arrival, can_undo},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -29,17 +29,17 @@ fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
 
 impl Gateway {
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Parsed(request), None).await
+        self.write_batch(index, Batch::Parsed(request), self.begin_upload(index)).await
     }
 
     /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
     pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Json(body), None).await
+        self.write_batch(index, Batch::Json(body), self.begin_upload(index)).await
     }
 
     /// To be called when a write's head has come.
-    pub(crate) fn begin_upload(&self, index: Index) -> Upload {
-        self.services().map_or_else(|_| Upload::begin(Commit::ZERO), |it| it.ingest.begin_upload(index))
+    pub(crate) fn begin_upload(&self, index: Index) -> Arrival {
+        arrival(self.env().now(), self.services().map_or(Commit::ZERO, |it| it.ingest.known_saved(index)))
     }
 
     /// As [`Gateway::write_json`], for a body that has just come in whole.
@@ -47,28 +47,22 @@ impl Gateway {
         &self,
         index: Index,
         body: Bytes,
-        upload: Upload,
+        head: Arrival,
     ) -> Result<WriteResponse, ApiError> {
-        let held_up = upload.end(body.len());
-        self.write_batch(index, Batch::Json(body), held_up).await
+        self.write_batch(index, Batch::Json(body), head).await
     }
 
     async fn write_batch(
         &self,
         index: Index,
         batch: Batch,
-        held_up: Option<HeldUp>,
+        head: Arrival,
     ) -> Result<WriteResponse, ApiError> {
-        let saved = self.save_batch(index, batch, held_up).await;
+        let saved = self.save_batch(index, batch, head).await;
         self.services()?.views.numbering().outward(saved)
     }
 
-    async fn save_batch(
-        &self,
-        index: Index,
-        batch: Batch,
-        held_up: Option<HeldUp>,
-    ) -> Result<WriteResponse, ApiError> {
+    async fn save_batch(&self, index: Index, batch: Batch, head: Arrival) -> Result<WriteResponse, ApiError> {
         let Services { settings, shards, views, ingest, .. } = self.services()?;
         let target = Target {
             index,
@@ -94,8 +88,8 @@ impl Gateway {
             .then(|| submission.puts.iter().map(|put| (put.key, put.revision, put.id.clone())).collect());
         let at_risk_since = can_undo(&submission).then_some(arrived);
         let save = async {
-            if let Some(held_up) = held_up.filter(|_| can_undo(&submission)) {
-                held_up.check(ingest, index, session[index], &submission.puts).await?;
+            if can_undo(&submission) {
+                submission.arrival = Some(ingest.vouch(index, head, session[index], &submission.puts).await);
             }
             if index == Index::Keyword && !submission.puts.is_empty() {
                 ingest.save_screened(submission, deletes).await

@@ -103,8 +103,8 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
         let expires = self.expiry(index, deadline).await?;
-        self.send_order(index, Order { id: self.env.random_id(), expires, action }, Leads::new(), deadline)
-            .await
+        let order = Arc::new(Order { id: self.env.random_id(), expires, action });
+        self.send_order(Submit { index, order, leads: Leads::new() }, deadline).await
     }
 
     /// The expiry for an order that starts now.
@@ -122,15 +122,22 @@ impl LogClient {
 
     pub(super) async fn send_order(
         &self,
-        index: Index,
-        order: Order,
-        leads: Leads,
+        submit: Submit,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
-        let _place = self.indexes[index].ordering.enter(1, deadline).await?;
-        let (recent, asked) = (&self.indexes[index].leader.recent, Instant::now());
-        let Asked { reply, in_doubt } =
-            self.ask_leader(index, &Submit { index, order: Arc::new(order), leads }, deadline).await;
+        let _place = self.indexes[submit.index].ordering.enter(1, deadline).await?;
+        let asked = Instant::now();
+        self.settle(submit.index, self.ask_leader(submit.index, &submit, deadline).await, asked)
+    }
+
+    /// What became of an order that was first sent at `asked`.
+    pub(super) fn settle(
+        &self,
+        index: Index,
+        Asked { reply, in_doubt }: Asked<Result<CommitStamp, Rejection>>,
+        asked: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        let recent = &self.indexes[index].leader.recent;
         let refusal = match reply {
             Ok(Ok(stamp)) => {
                 *recent.lock() = Some((stamp.commit, asked));

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -15,13 +16,15 @@ use tidemark_env::warn_if_slow;
 use tidemark_wire::{
     Address, Refusal,
     batch::{self, BatchError},
-    log::{Action, Leads, Order, StoreBatch, Write},
+    log::{Action, Leads, Order, StoreBatch, Submit, Write},
+    overtaking::Marks,
     seals::RulesVersion,
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     LogClient, LogError,
+    overtaking::{self, Arrival},
     peers::{RETRY_PAUSE, patience},
 };
 use crate::placement;
@@ -54,6 +57,8 @@ pub struct Submission {
     pub screened: Option<RulesVersion>,
     /// The last commit that they may land in, if their writer names one.
     pub last_commit: Option<Commit>,
+    /// With it, they are refused if a later request puts other content at one of their revisions first.
+    pub arrival: Option<Arrival>,
 }
 
 impl LogClient {
@@ -85,17 +90,23 @@ impl LogClient {
             leads,
             screened,
             last_commit,
+            arrival,
         } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let expires = last_commit.map_or(expires, |last| last.min(expires));
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screened, ..Write::default() };
+        let mut marks = Marks::new();
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;
-            let encode = if is_yielding { batch::encode_yielding } else { batch::encode };
-            let encoded = self.compute(index, size, move || encode(id, expires, &puts, &directives));
-            let batch = encoded.await.map_err(|error| match error {
+            let encode = move || match is_yielding {
+                true => (batch::encode_yielding(id, expires, &puts, &directives), Marks::new()),
+                false => (batch::encode(id, expires, &puts, &directives), overtaking::marks(&puts)),
+            };
+            let encoded;
+            (encoded, marks) = self.compute(index, size, encode).await;
+            let batch = encoded.map_err(|error| match error {
                 BatchError::TooLarge(bytes) => LogError::TooLarge { bytes },
                 other => LogError::NotSaved(Refusal::Invalid(other.to_string())),
             })?;
@@ -107,8 +118,14 @@ impl LogClient {
             write.copies = synced.len() as u8;
             write.batch = Some(BatchRef { id, holders: synced.into_iter().chain(pending).collect(), bytes });
         }
-        let ordering =
-            self.send_order(index, Order { id, expires, action: Action::Write(write) }, leads, deadline);
+        let submit =
+            Submit { index, order: Arc::new(Order { id, expires, action: Action::Write(write) }), leads };
+        let ordering = async {
+            match marks.is_empty() {
+                true => self.send_order(submit, deadline).await,
+                false => self.order_puts(submit, marks, arrival, deadline).await,
+            }
+        };
         warn_if_slow("order a write", index, ordering).await.inspect(|_| finished("order"))
     }
 

@@ -4,6 +4,7 @@ mod archive;
 mod faults;
 mod harness;
 mod known_issues;
+mod overtaking;
 mod readiness;
 mod reserve;
 mod storage;

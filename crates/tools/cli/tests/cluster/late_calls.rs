@@ -185,6 +185,9 @@ async fn a_batch_whose_body_was_held_up_replaces_only_what_came_before_it() {
 
     let answer = held_up(&cluster, &put("a", "draft"), cluster.write("keyword", put("b", "other"))).await;
     assert_eq!(text().await, "draft", "{answer}");
+
+    let answer = held_up(&cluster, &put("a", "final"), cluster.write("keyword", put("a", "final"))).await;
+    assert!(answer.starts_with("HTTP/1.1 200"), "only its own retry overtook it: {answer}");
 }
 
 #[tokio::test]

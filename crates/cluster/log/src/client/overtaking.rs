@@ -1,0 +1,162 @@
+//! Orders puts so that they undo no request that [overtook](tidemark_wire::overtaking) them.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_core::{Commit, CommitStamp, Index, SlotRange, Timestamp, record::Put};
+use tidemark_wire::{
+    Refusal,
+    log::Submit,
+    overtaking::{Guard, LeaderTime, Marks, SubmitPuts, Verdict},
+};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{LogClient, LogError, leader::Asked};
+use crate::sequencer::SHORTEST_GAP;
+
+/// Two clocks drift apart by less than a millisecond in this time.
+const READING_FRESH_FOR: Duration = Duration::from_secs(5);
+
+/// An order that was turned away is sent again only if it can now be dated at least this much later.
+const LEAST_GAIN_US: i64 = 2000;
+
+/// Bounds the memory of a look at the log.
+const COMMITS_A_FETCH: usize = 4;
+
+/// When the requests behind a submission reached their gateway.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub first: Instant,
+    /// The same moment on the wall clock, which alone runs on while the machine is suspended.
+    pub first_time: Timestamp,
+    pub last: Instant,
+    /// No put up to this commit overtook any of them.
+    pub checked: Commit,
+}
+
+impl Arrival {
+    /// At most this long ago.
+    fn age(&self, now: Timestamp) -> Duration {
+        let whole_ms = now.millis_since(self.first_time).saturating_sub(1);
+        self.first.elapsed().max(Duration::from_millis(whole_ms))
+    }
+
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            first: self.first.min(other.first),
+            first_time: self.first_time.min(other.first_time),
+            last: self.last.max(other.last),
+            checked: self.checked.min(other.checked),
+        }
+    }
+}
+
+/// What a leader's clock showed some time before `received`.
+#[derive(Clone)]
+pub struct Reading {
+    time: LeaderTime,
+    received: Instant,
+}
+
+impl Reading {
+    /// The least that the clock can have shown this long ago.
+    fn ago(&self, age: Duration) -> LeaderTime {
+        let micros = self.time.micros + self.received.elapsed().as_micros() as i64 - age.as_micros() as i64;
+        LeaderTime { clock: self.time.clock.clone(), micros }
+    }
+}
+
+fn revision_mark(put: &Put) -> u64 {
+    xxh3_64_with_seed(&put.key.0, put.revision.0)
+}
+
+pub fn marks(puts: &[Put]) -> Marks {
+    let mut marks = Marks::new();
+    marks.extend(puts.iter().map(|put| (revision_mark(put), xxh3_64(&put.content))));
+    marks
+}
+
+fn is_better(new: &LeaderTime, old: Option<&LeaderTime>) -> bool {
+    old.is_none_or(|old| new.clock != old.clock || new.micros >= old.micros + LEAST_GAIN_US)
+}
+
+impl LogClient {
+    pub(super) async fn order_puts(
+        &self,
+        submit: Submit,
+        marks: Marks,
+        arrival: Option<Arrival>,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        let index = submit.index;
+        let _place = self.indexes[index].ordering.enter(1, deadline).await?;
+        let (last_reading, asked) = (&self.indexes[index].clock, Instant::now());
+        let fresh = last_reading.lock().clone().filter(|it| it.received.elapsed() < READING_FRESH_FOR);
+        let guard = arrival
+            .map(|it| Guard { checked: it.checked, arrived: fresh.map(|r| r.ago(it.age(self.env.now()))) });
+        let mut call = SubmitPuts { submit, marks: Arc::new(marks), age_us: 0, guard };
+        let mut in_doubt = false;
+        let reply = loop {
+            call.age_us = arrival.map_or(0, |it| it.last.elapsed().as_micros() as u64);
+            let answer = self.ask_leader(index, &call, deadline).await;
+            in_doubt |= answer.in_doubt;
+            let (verdict, time) = match answer.reply {
+                Ok(reply) => reply,
+                Err(refusal) => break Err(refusal),
+            };
+            let reading = Reading { time, received: Instant::now() };
+            *last_reading.lock() = Some(reading.clone());
+            let unchecked = match verdict {
+                Verdict::Decided(outcome) => break Ok(outcome),
+                Verdict::Overtaken => None,
+                Verdict::Unchecked(through) => Some(through),
+            };
+            let (arrival, guard) =
+                arrival.zip(call.guard.as_mut()).expect("only a guard turns an order away");
+            let age = arrival.age(self.env.now());
+            let arrived = reading.ago(age);
+            if is_better(&arrived, guard.arrived.as_ref()) {
+                guard.arrived = Some(arrived);
+                continue;
+            }
+            let Some(through) = unchecked else { return Err(LogError::Overtaken { in_doubt }) };
+            let after = guard.checked.max(made_ago(age, through));
+            match self.has_other_content(index, (after, through), &call.marks, deadline).await {
+                Ok(false) => guard.checked = through,
+                Ok(true) => return Err(LogError::Overtaken { in_doubt }),
+                Err(refusal) => break Err(refusal),
+            }
+        };
+        self.settle(index, Asked { reply, in_doubt }, asked)
+    }
+
+    /// Whether a put after one commit and up to another has one of these revisions, with other content.
+    async fn has_other_content(
+        &self,
+        index: Index,
+        (mut after, through): (Commit, Commit),
+        marks: &Marks,
+        deadline: Instant,
+    ) -> Result<bool, Refusal> {
+        let differs =
+            |put: &Put| marks.get(&revision_mark(put)).is_some_and(|&it| it != xxh3_64(&put.content));
+        while after < through {
+            let mut records = self.records(index, after, deadline).await?.records;
+            after = records.last().map_or(after, |record| record.stamp.commit);
+            records.retain(|record| !record.batches.is_empty() && record.stamp.commit <= through);
+            for records in records.chunks(COMMITS_A_FETCH) {
+                let changes = self.changes(index, records, SlotRange::ALL, deadline).await?;
+                if changes.iter().flat_map(|changes| &changes.puts).any(differs) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// A commit that had been made this long ago, given one that exists now. A gateway that has just started knows no better.
+fn made_ago(age: Duration, existing: Commit) -> Commit {
+    let most_since = age.as_millis() / SHORTEST_GAP.as_millis() + 2;
+    Commit(existing.0.saturating_sub(most_since as u64))
+}

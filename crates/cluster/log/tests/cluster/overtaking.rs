@@ -1,0 +1,104 @@
+//! Puts that a cut holds up between a gateway and the log, while their writer corrects them through another.
+
+use std::time::Duration;
+
+use tidemark_core::{Commit, CommitStamp};
+use tidemark_env::Clock;
+use tidemark_log::{Arrival, LogClient, LogError, Submission};
+use tidemark_rpc::Rpc;
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
+
+use crate::harness::*;
+
+const GATEWAY: &str = "gateway:1";
+const DRAFT: usize = 10;
+const CORRECTED: usize = 20;
+
+/// A put of filing 1, of a content that its length stands for, whose request arrives now.
+fn arriving(cluster: &Cluster, content: usize, checked: Commit) -> Submission {
+    let (now, first_time) = (Instant::now(), cluster.bed.clock(GATEWAY).now());
+    Submission { arrival: Some(Arrival { first: now, first_time, last: now, checked }), ..puts([1], content) }
+}
+
+/// A second client, with the commit of a write that it has made.
+async fn gateway(cluster: &Cluster) -> (LogClient, Commit) {
+    let env = cluster.bed.env(GATEWAY);
+    let client = LogClient::new(env.clone(), Rpc::new(env), cluster.shard.map().await.unwrap());
+    let saved = client.submit(INDEX, puts([2], 1), soon()).await.unwrap();
+    (client, saved.commit)
+}
+
+/// Sends the draft, and cuts the gateway off so many milliseconds later.
+async fn send_into_cut(cluster: &Cluster, after_ms: u64) -> JoinHandle<Result<CommitStamp, LogError>> {
+    let (client, saved) = gateway(cluster).await;
+    let draft = arriving(cluster, DRAFT, saved);
+    let sent = tokio::spawn(async move { client.submit(INDEX, draft, soon()).await });
+    sleep(Duration::from_millis(after_ms)).await;
+    cluster.bed.network.isolate(GATEWAY);
+    sleep(Duration::from_millis(100)).await;
+    sent
+}
+
+async fn last_content(cluster: &Cluster) -> usize {
+    sleep(seconds(1)).await;
+    let saved = cluster.saved_puts().await;
+    saved.iter().rfind(|(_, put)| put.id == "filing-1").unwrap().1.content.len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_a_cut_held_up_undoes_no_correction() {
+    for (after_ms, elects) in (0..6).flat_map(|after_ms| [(after_ms, false), (after_ms, true)]) {
+        let cluster = Cluster::start(after_ms, 3, 0).await;
+        let sent = send_into_cut(&cluster, after_ms).await;
+        let retry = cluster.submit(arriving(&cluster, DRAFT, Commit::ZERO)).await;
+        cluster.submit(arriving(&cluster, CORRECTED, retry.commit)).await;
+        if elects {
+            cluster.restart(&cluster.leader().await).await;
+            cluster.submit(puts([3], 1)).await;
+        }
+        cluster.bed.network.heal();
+        let outcome = sent.await.unwrap();
+        assert_eq!(last_content(&cluster).await, CORRECTED, "cut after {after_ms} ms: {outcome:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_up_batch_is_saved_if_only_its_retry_overtook_it() {
+    for elects in [false, true] {
+        let cluster = Cluster::start(7, 3, 0).await;
+        let sent = send_into_cut(&cluster, 0).await;
+        cluster.submit(arriving(&cluster, DRAFT, Commit::ZERO)).await;
+        if elects {
+            cluster.restart(&cluster.leader().await).await;
+        }
+        cluster.bed.network.heal();
+        sent.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_wins_though_its_gateway_has_not_heard_of_what_it_corrects() {
+    let cluster = Cluster::start(8, 3, 0).await;
+    let (client, saved) = gateway(&cluster).await;
+    for idle in [0, 10] {
+        sleep(seconds(idle)).await;
+        cluster.submit(puts([1], DRAFT)).await;
+        client.submit(INDEX, arriving(&cluster, CORRECTED, saved), soon()).await.unwrap();
+        assert_eq!(last_content(&cluster).await, CORRECTED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_whose_monotonic_clock_stood_still_undoes_no_correction() {
+    let cluster = Cluster::start(9, 3, 0).await;
+    let (client, saved) = gateway(&cluster).await;
+    let Arrival { first_time, .. } = arriving(&cluster, DRAFT, saved).arrival.unwrap();
+    sleep(seconds(1)).await;
+    cluster.submit(puts([1], CORRECTED)).await;
+    let mut draft = arriving(&cluster, DRAFT, saved);
+    draft.arrival.as_mut().unwrap().first_time = first_time;
+    assert_eq!(client.submit(INDEX, draft, soon()).await, Err(LogError::Overtaken { in_doubt: false }));
+}
