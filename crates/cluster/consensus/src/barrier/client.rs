@@ -61,6 +61,10 @@ impl Barrier {
 
     /// Replaces the nodes that are asked when the known voters don't answer.
     pub fn set_seeds(&self, seeds: Vec<Address>) {
+        // The first seeds only stood in for the voters, and one of them may lead a log of its own.
+        if self.furthest.lock().values().all(Option::is_none) {
+            *self.voters.lock() = seeds.iter().cloned().collect();
+        }
         *self.seeds.lock() = seeds;
     }
 

@@ -2,11 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tidemark_api::{SearchRequest, Session};
+use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_env::disk::DiskImage;
 use tidemark_log::ForLeader;
 use tidemark_map::{AdminError, NodeAction};
-use tidemark_sim::{Client, Cluster, Shape, within};
+use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, log::GetSequencer, map::Role};
 use tokio::time::{Instant, sleep};
 
@@ -118,19 +120,50 @@ async fn a_recovery_that_names_a_former_voter_is_refused_while_the_present_ones_
     assert!(refusal.contains("still has a majority"), "{refusal}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_log_that_was_forced_out_of_sight_of_the_voters_acknowledges_nothing() {
+/// A recovery was forced on a former voter while it and the operator were cut from the voters, which go on working.
+async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
     let (cluster, client, former) = with_a_former_voter().await;
+    cluster.administer(&former, NodeAction::Undrain).await.unwrap();
     let voters = cluster.with_role(Role::Log).split_off(1);
     let cut = |node: &Address| voters.iter().for_each(|voter| cluster.bed.network.cut(node, voter));
     cut(&"operator:1".into());
     cut(&former);
     force_recovery(&cluster, &former).await.unwrap();
     cluster.bed.network.heal();
+    (cluster, client, former, voters)
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() {
+    let (cluster, client, former, voters) = with_a_rival_log().await;
+    let shards = cluster.with_role(Role::Shard);
+    sleep(seconds(5)).await;
+    shards.iter().for_each(|shard| cluster.kill(shard));
+    let session = delete(&client, 0).await.unwrap();
+    voters[1..].iter().for_each(|voter| cluster.kill(voter));
+    shards.iter().for_each(|shard| cluster.boot(shard));
+    sleep(seconds(15)).await;
+    voters[1..].iter().for_each(|voter| cluster.boot(voter));
+    sleep(seconds(15)).await;
+    assert_eq!(count_held(&client, 0..1, Session::default()).await, 0, "the seal is lost");
+    client.search(SearchRequest { session: Some(session), ..filings::query(0) }).await.unwrap();
+
+    // The way out that the rival's log gives.
+    return_with(&cluster, &former, &DiskImage::default());
+    cluster.until_healthy(seconds(30)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_was_forced_out_of_sight_of_the_voters_acknowledges_nothing() {
+    let (cluster, client, former, voters) = with_a_rival_log().await;
     let fault = async {
         restart_leader(&cluster, &voters).await;
         sleep(seconds(10)).await;
         assert!(leads(&cluster, &former).await);
+        let others = cluster.all().into_iter().filter(|node| *node != former);
+        others.for_each(|node| assert!(cluster.is_ready(&node), "{node} is not ready"));
+        client.call(|gateway| async move { gateway.ready() }).await.unwrap();
+        client.search(filings::query(0)).await.unwrap();
         // It follows its own map by now, so the cluster can't be healthy with it.
         cluster.retire(&former);
     };
