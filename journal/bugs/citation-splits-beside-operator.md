@@ -30,4 +30,9 @@ initials, so `08-1234 gun /s rifle` would have lost its `gun`. Initials now have
 An independent test of the fix found that a footnote, as in `384 U. S. 436, 444, n. 4 (1966)`, still ended the item.
 Another found that any words before a year passed for a court, as in `429 U.S. 97 (prison guards 1976)`. Asking a capital or a dot of each
 was undone, because a third test found it worse: the year of `(sdny 2002)` or `(decided June 1, 2002)` became a term, which gave filings without the citation.
-Without case, only a list of all courts tells `(new york 2002)` from `(prison guards 1976)`. So such words only improve the rank, and `open_bugs.rs` has the case.
+Without case, only a list of all courts tells `(new york 2002)` from `(prison guards 1976)`, and no such list is complete.
+
+So a parenthesis must now show what it is (`court.rs`): by a dot, a number, an abbreviation, a district, a state, a month, or capitals. Any other is refused where the
+two readings find different filings, so a gap in the list costs a refusal and never a wrong answer. Reading it as words, as 0.2.0 did, would bring back the filings without the citation.
+`(Prison Guards 1976)` has the shape of `(Approved Draft 1962)`, and goes with the citation. The test is
+`words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters`.

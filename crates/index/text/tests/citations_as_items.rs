@@ -63,6 +63,25 @@ fn what_goes_with_a_citation_still_scores_and_other_words_stay_items() {
 }
 
 #[test]
+fn words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters() {
+    for unclear in ["(prison guards 1976)", "(1976) (abortion, 1973)", "(Prison guards in 1976)"] {
+        for form in
+            ["429 U.S. 97 ?", "429 U.S. 97 ? AND care", "care NOT 429 U.S. 97 ?", "care /p No. 08-1234 ?"]
+        {
+            let query = form.replace('?', unclear);
+            let problem = Query::parse(&query, Syntax::Legal).map_err(|error| error.problem);
+            assert_eq!(problem, Err(Problem::UnclearCourt), "{query}");
+        }
+        assert!(parse(&format!("care 429 U.S. 97 {unclear}")).matches("prison abortion"));
+    }
+    for court in ["McKinney", "Civil Rights Act of", "supreme court", "cal app", "edpa", "ca9", "as amended"]
+    {
+        let query = parse(&format!("429 U.S. 97 ({court} 1976) AND care"));
+        assert!(query.matches("care in 429 U.S. 97") && !query.matches("care in 1976"), "{court}");
+    }
+}
+
+#[test]
 fn a_caption_or_a_name_in_a_sentence_requires_nothing() {
     for prose in [
         "Arden -v- Bellweather",

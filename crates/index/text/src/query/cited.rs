@@ -2,6 +2,7 @@
 
 use super::{
     citation::{AUTHORITY_LEADS, Kind, LEADS},
+    court::is_court,
     lexer::{Role, Token},
     terms::Terms,
 };
@@ -83,6 +84,15 @@ impl Tokens<'_> {
             .then_some(close + 1)
     }
 
+    /// The offset of the parenthesis at `place`, if its words before the year may as well be searched for.
+    fn unclear_parenthesis(&self, place: usize) -> Option<usize> {
+        let close = self.parenthesis_end(place)? - 1;
+        let has_words = (place + 1..close).any(|inner| self.role(inner) != Some(Role::Incidental));
+        let (open, last) = (self.all[place].0, self.all[close - 1].0);
+        let has_year = self.word(close - 1).starts_with(|first: char| first.is_ascii_digit());
+        (has_words && has_year && !is_court(&self.text[open..last])).then_some(open)
+    }
+
     /// The places of the citations in the item that begins at `start`, if it has any, and the item's end.
     fn item(&self, start: usize) -> Option<(Vec<usize>, usize)> {
         let first = (start..).find(|&place| self.role(place) != Some(Role::Incidental))?;
@@ -128,7 +138,9 @@ pub(super) fn join(text: &str, all: &[(usize, Token)], terms: &Terms) -> Vec<(us
                 _ => {}
             }
         }
-        joined.push((*at, Token::Cited { citations, others }));
+        let mut opens = (start..end).filter(|&place| all[place].1 == Token::Open);
+        let unclear = opens.find_map(|place| tokens.unclear_parenthesis(place));
+        joined.push((*at, Token::Cited { citations, others, unclear }));
         start = end;
     }
     joined

@@ -31,6 +31,10 @@ pub enum Problem {
     Plus,
     #[error("this may or may not be meant to exclude; write NOT before what is to be left out")]
     UnclearExclusion,
+    #[error(
+        "this may be the citation's court and year, or words to search for; write a court with capitals, or words without the parentheses"
+    )]
+    UnclearCourt,
     #[error("write AND, OR or NOT, with a space on each side")]
     UnknownOperator,
     #[error("~ and ^ are not supported; use a root such as liab! for variants, and /5 for nearness")]

@@ -31,6 +31,8 @@ pub(super) enum Token {
     Cited {
         citations: Vec<Phrase>,
         others: Vec<Phrase>,
+        /// The offset of a parenthesis among those that may as well be words to search for.
+        unclear: Option<usize>,
     },
     Quoted(Phrase),
     Open,

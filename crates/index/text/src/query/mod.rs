@@ -3,6 +3,7 @@
 mod caption;
 mod citation;
 mod cited;
+mod court;
 mod earlier;
 mod error;
 mod lexer;

@@ -45,6 +45,10 @@ pub(super) fn parse_legal(text: &str, terms: Terms) -> Result<Query, QueryError>
     let binds =
         tokens.iter().any(|(_, token)| !token.is_unquoted() && !matches!(token, Token::Open | Token::Close));
     let citations = if binds { None } else { only_citations(&tokens) };
+    // Among plain words, both readings of such a parenthesis find the same.
+    if let Some(at) = unclear_parenthesis(&tokens).filter(|_| binds || citations.is_some()) {
+        return Err(QueryError::new(text, at, Problem::UnclearCourt));
+    }
     let mut parser =
         Parser { text, tokens: tokens.into_iter().peekable(), terms, binds, depth: 0, negations: 0 };
     let condition = parser.query()?.condition;
@@ -57,6 +61,13 @@ pub(super) fn parse_legal(text: &str, terms: Terms) -> Result<Query, QueryError>
     let binds = binds || citations.is_some();
     let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
     Ok(Query { terms: parser.terms.list, condition, binds, groups: parser.terms.groups, ..Query::default() })
+}
+
+fn unclear_parenthesis(tokens: &[(usize, Token)]) -> Option<usize> {
+    tokens.iter().find_map(|(_, token)| match token {
+        Token::Cited { unclear, .. } => *unclear,
+        _ => None,
+    })
 }
 
 /// That a document has one of the citations, if the query is nothing but those and the words that go with them.
@@ -213,7 +224,7 @@ impl Parser<'_> {
         match self.tokens.next() {
             Some((_, Token::Bare(phrase, _))) => Ok(self.phrase(phrase, true)),
             Some((_, Token::Quoted(phrase))) => Ok(self.phrase(phrase, false)),
-            Some((_, Token::Cited { citations, others })) => Ok(self.cited(citations, others)),
+            Some((_, Token::Cited { citations, others, .. })) => Ok(self.cited(citations, others)),
             Some((_, Token::Open)) => self.group(at),
             Some((_, Token::Close)) if self.depth == 0 => Err(self.error(at, Problem::UnopenedParenthesis)),
             _ => Err(self.error(at, Problem::MissingOperand)),

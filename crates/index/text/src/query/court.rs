@@ -1,0 +1,32 @@
+//! Tells a court or a date, in the parenthesis after a citation, from words that may be searched for.
+
+use crate::words::is_abbreviation;
+
+/// The words of courts' names and of dates that are no abbreviation. Each state has one here.
+const TELLING_WORDS: &str = "alabama alaska amended april arizona arkansas august banc california carolina circuit \
+                             colorado columbia connecticut court curiam dakota december decided delaware district \
+                             february florida georgia guam hampshire hawaii idaho illinois indiana iowa island islands \
+                             january jersey july june kansas kentucky louisiana maine march maryland massachusetts may \
+                             mexico michigan minnesota mississippi missouri montana nebraska nevada november october \
+                             ohio oklahoma oregon pennsylvania rico scotus september tennessee texas utah vermont \
+                             virginia washington west wisconsin wyoming york";
+
+/// A federal district, as in `sdny` or `edpa`.
+fn is_district(word: &str) -> bool {
+    matches!(word.as_bytes(), [b'n' | b's' | b'e' | b'w' | b'm' | b'c', b'd', _, _])
+}
+
+/// Whether the text before a year shows that it says who decided or published, or when. It does if it has a dot,
+/// a number, an abbreviation or a telling word, or if it is a name.
+pub(super) fn is_court(written: &str) -> bool {
+    let words = || written.split(|next: char| !next.is_alphanumeric()).filter(|word| !word.is_empty());
+    let is_telling = |word: &str| {
+        let lower = word.to_ascii_lowercase();
+        (word.len() > 1 && is_abbreviation(&word.to_ascii_uppercase()))
+            || is_district(&lower)
+            || TELLING_WORDS.split(' ').any(|listed| listed == lower)
+    };
+    written.contains(|next: char| next == '.' || next.is_ascii_digit())
+        || words().any(is_telling)
+        || words().all(|word| word.starts_with(char::is_uppercase) || matches!(word, "of" | "the" | "and"))
+}
