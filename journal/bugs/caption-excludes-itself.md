@@ -24,6 +24,8 @@ A list of over eight plain words with `-word` among them now gets 400. Of 15,408
 ## What failed
 Letting a hyphen exclude when it comes last, as people type it, was considered and dropped: a pasted fragment can end there too. In a short fragment such as
 `not Teague -barred`, a hyphen after a name is refused if the query has a word such as `not` or `the`. Such a word alone proves nothing, as
-`statute of limitations -tolling` shows. `Teague -barred` has the very shape of the documented `Miranda -waived`, so no rule can part them, and it still excludes.
+`statute of limitations -tolling` shows. `Teague -barred` has the very shape of `Miranda -waived`, which uses the documented `a -b`, so no rule can part them, and it still excludes.
+Refusing both would stop every program that excludes a word after a name. The 2,000 opinions print that shape 7 times.
+Matching both readings fails too: a hyphen is not stored, so `Miranda -waived` would find `Miranda waived his rights`.
 
 An independent test of the fix noticed that `-against-interest` had stopped excluding. A party's name must now follow, if anything does.

@@ -29,10 +29,14 @@ A section in a query has five more terms to look up. A filing gets about one imp
 A word for every section would have broken phrases across long ranges. The blocks first stood after a range's end, where they cut off a footnote mark that followed:
 2 of 43,358 queries lost their opinion. They now stand after its start.
 
-Other parallel citations have no fix in the text. `410 U.S. 113` is `93 S. Ct. 705` by no rule of arithmetic, so it takes a table of every case. Learning one from
+Other parallel citations have no fix in the text. `410 U.S. 113` is `93 S. Ct. 705` by no rule of arithmetic, so it takes a table of every case.
+A filing with only `93 S. Ct. 705` and one with only `93 S. Ct. 739` differ in nothing else, yet the second cites 410 U.S. 179. Learning one from
 the filings would let a later put change a held answer.
 
-Nor can a citation among other words always rank first while scores are exact BM25: enough of the other words outweigh any one term. Quoting it requires it.
+Nor can a citation among other words always rank first while scores are exact BM25: enough of the other words outweigh any one term. The promised formula fixes both
+scores, and any one word is promised to be enough, so neither a bonus nor a requirement is open to us. What is promised, that a citation ranks above its scattered parts, holds:
+they score nothing. Quoting it requires it.
 
 A third test found that a footnote's mark after a section, as in `§ 1964,[7]`, passed for a list's member in 43 of 2,000 opinions. Brackets now count only straight after a lead.
-`42 U.S. Code 1983` and wide digits get no mark, which is open (`section_strays.py`).
+`42 U.S. Code 1983` and wide digits got no mark. The fifth rules give them one. In the opinions that adds one section, in `Ala. Code 15-9-81`, and three years, as in `Miss. Code 1942`,
+which has the shape of `Penal Code 1203`. A query could have looked for `Code` itself, but not for a list after it, nor for wide digits, which fold to the same word.

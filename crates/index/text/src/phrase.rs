@@ -20,6 +20,8 @@ pub(crate) struct Interruptions {
     rejoined_in_text: Vec<u32>,
     /// For each page's footnotes, their first word and the first after them.
     footnotes: Vec<Range<u32>>,
+    /// The halves of each word that footnotes part. Its whole stands after the second.
+    parted: Vec<Span>,
 }
 
 impl Interruptions {
@@ -33,7 +35,11 @@ impl Interruptions {
             let starts = places.marked(Mark::Footnotes);
             Some(*starts[..starts.partition_point(|&start| start < end)].last()?..end)
         });
-        Self { asides, aside_set, rejoined, rejoined_in_text, footnotes: footnotes.collect() }
+        let footnotes = Vec::from_iter(footnotes);
+        let wholes = if footnotes.is_empty() { &[] } else { places.marked(Mark::Parted) };
+        let parted = footnotes.iter().filter(|notes| wholes.binary_search(&(notes.end + 1)).is_ok());
+        let parted = parted.map(|notes| Span { first: notes.start - 1, last: notes.end }).collect();
+        Self { asides, aside_set, rejoined, rejoined_in_text, footnotes, parted }
     }
 
     /// The footnotes that end by `position`, and those that begin after it.
@@ -41,6 +47,17 @@ impl Interruptions {
         let before = self.footnotes.partition_point(|notes| notes.end <= position);
         let after = self.footnotes.partition_point(|notes| notes.start <= position);
         (&self.footnotes[..before], &self.footnotes[after..])
+    }
+
+    /// The parts of a span that are not footnotes which it goes over.
+    pub fn around_footnotes(&self, span: Span) -> Vec<Span> {
+        let (mut parts, mut first) = (Vec::new(), span.first);
+        for notes in self.footnotes_around(span.first).1.iter().take_while(|notes| notes.end <= span.last) {
+            parts.push(Span { first, last: notes.start - 1 });
+            first = notes.end;
+        }
+        parts.push(Span { first, ..span });
+        parts
     }
 
     /// How many words apart two positions are. An aside counts as none, and a broken word as one.
@@ -51,8 +68,11 @@ impl Interruptions {
         (later - earlier).saturating_sub(between(&self.asides) + 2 * between(&self.rejoined_in_text))
     }
 
-    /// The stretch of text that the word at `position` covers: both halves, if it is rejoined.
+    /// The stretch of text that the word at `position` covers: both halves, if it is rejoined or parted.
     fn cover(&self, position: u32) -> Span {
+        if let Ok(place) = self.parted.binary_search_by_key(&position, |halves| halves.last + 1) {
+            return self.parted[place];
+        }
         if !self.rejoined.contains(position as usize) {
             return Span { first: position, last: position };
         }
@@ -75,6 +95,11 @@ impl Interruptions {
         from + (from..from + MAX_PHRASE_STEP).take_while(|&at| self.is_aside(at)).count() as u32
     }
 
+    /// Where a phrase goes on in the text after its word at `last`.
+    fn following(&self, last: u32) -> u32 {
+        if self.is_aside(last) { self.next(last) } else { self.next_in_text(last) }
+    }
+
     /// Lengthens each span by a word at one of `positions`, and drops those that no such word follows.
     ///
     /// Asides are passed over only from one word of the text to the next, so that no phrase is made of the text's
@@ -92,14 +117,14 @@ impl Interruptions {
                 positions.first() == Some(&span.last)
             });
         }
-        let mut further = Vec::new();
+        let mut further = self.through_parted(spans, positions);
         spans.retain_mut(|span| {
             let last = span.last;
             skip_before(&mut positions, last + 1);
             if positions.first().is_none_or(|&position| position - last > MAX_PHRASE_STEP) {
                 return false;
             }
-            let in_text = if self.is_aside(last) { self.next(last) } else { self.next_in_text(last) };
+            let in_text = self.following(last);
             // The whole of a broken word stands after its first half.
             let near = positions.iter().take_while(|&&at| at <= in_text + 1 && at - last <= MAX_PHRASE_STEP);
             let mut next = near
@@ -112,6 +137,19 @@ impl Interruptions {
         });
         spans.append(&mut further);
         order_by_ends(spans);
+    }
+
+    /// The spans that a parted word at one of `positions` follows, lengthened by it.
+    fn through_parted(&self, spans: &[Span], positions: &[u32]) -> Vec<Span> {
+        let found = self.parted.iter().filter(|halves| positions.binary_search(&(halves.last + 1)).is_ok());
+        let lengthened = found.filter_map(|halves| {
+            let before = spans[..spans.partition_point(|span| span.last < halves.first)].iter().rev();
+            let span = before
+                .take(MAX_PHRASE_STEP as usize)
+                .find(|span| self.following(span.last) == halves.first)?;
+            Some(Span { last: halves.last, ..*span })
+        });
+        lengthened.collect()
     }
 
     /// Where footnotes follow a span, adds the span as it is when stretched over them.
@@ -137,7 +175,7 @@ impl Interruptions {
             (None, []) => return Vec::new(),
             (None, [first, rest @ ..]) => {
                 let mut spans = Vec::from_iter(places.positions(*first).iter().map(|&at| self.cover(at)));
-                if !self.rejoined.is_empty() {
+                if !self.rejoined.is_empty() || !self.parted.is_empty() {
                     order_by_ends(&mut spans);
                 }
                 (spans, rest)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Condition, Mark, Pattern, Places, Query, Rules, TermId,
     matching::{distinct, unless_stopped},
-    phrase::phrase_spans,
+    phrase::{Interruptions, phrase_spans},
     scan::Scan,
     spans::{Span, Spans},
 };
@@ -117,9 +117,11 @@ fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, 
 
     let code_point = |byte: usize| text[start..byte.clamp(start, end)].chars().count() as u32;
     let mut highlights: Vec<[u32; 2]> = Vec::new();
-    for Match { span, .. } in
-        matches.iter().filter(|found| found.span.last >= first && found.span.first <= last)
-    {
+    let interruptions = Interruptions::of(scan);
+    let shown = matches.iter().filter(|found| found.span.last >= first && found.span.first <= last);
+    let mut marked = Vec::from_iter(shown.flat_map(|found| interruptions.around_footnotes(found.span)));
+    marked.sort();
+    for span in marked {
         let from = code_point(scan.offsets[span.first as usize].0);
         let to = code_point(scan.offsets[span.last as usize].1);
         match highlights.last_mut() {

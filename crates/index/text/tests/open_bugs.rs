@@ -20,7 +20,5 @@ macro_rules! open_bugs {
 open_bugs! {
     a_citation_has_its_parallel_ones: "410 U.S. 113", "93 S. Ct. 705", true;
     a_phrase_passes_over_a_footnote_that_runs_on_from_the_last_page: "\"qualified immunity\"", "has qualified\n\nthe record below.\n\u{c}immunity", true;
-    a_word_passes_over_a_footnote: "immunity", "has immu-\n\n1 See the record below.\n\u{c}nity", true;
-    plain_words_before_a_year_are_no_court: "429 U.S. 97 (prison guards 1976) AND care", "care by prison guards", true;
     a_name_and_its_suffix_do_not_exclude_themselves: "Teague -barred", "The claim is not Teague -barred.", true;
 }

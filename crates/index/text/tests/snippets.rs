@@ -20,6 +20,17 @@ fn highlights_count_code_points_and_keep_the_text_as_written() {
 }
 
 #[test]
+fn footnotes_inside_a_match_are_not_marked() {
+    let text = "has qualified immu-\n\n1 See below.\n\u{c}nity here";
+    assert_eq!(marked("immunity", text), "has qualified [immu]-\n\n1 See below.\n\u{c}[nity] here");
+    assert_eq!(
+        marked("\"qualified immunity\"", text),
+        "has [qualified immu]-\n\n1 See below.\n\u{c}[nity] here"
+    );
+    assert_eq!(marked("\"see below\"", text), "has qualified immu-\n\n1 [See below].\n\u{c}nity here");
+}
+
+#[test]
 fn only_the_places_that_meet_the_query_are_marked() {
     let text = "A design, a ladder and its defective design.";
     assert_eq!(marked("design /1 defect!", text), "A design, a ladder and its [defective] [design].");

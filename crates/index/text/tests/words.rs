@@ -78,6 +78,7 @@ fn every_character_reads_as_it_always_has() {
     assert_eq!(digest_of_every_character(Rules::Second), 14_866_834_475_070_062_222);
     assert_eq!(digest_of_every_character(Rules::Third), 14_866_834_475_070_062_222);
     assert_eq!(digest_of_every_character(Rules::Fourth), 4_912_578_141_767_894_265);
+    assert_eq!(digest_of_every_character(Rules::Fifth), 4_912_578_141_767_894_265);
 }
 
 #[test]

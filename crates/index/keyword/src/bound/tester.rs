@@ -85,8 +85,11 @@ fn by_text(parts: &[Part<'_>], rows: &[Row]) -> Mask {
 impl<'a> Tester<'a> {
     /// Nothing, if every candidate matches.
     pub fn new(query: &'a Query, condition: &'a Condition) -> Option<Self> {
-        let (mut open, mut columns, mut marks) =
-            (Vec::new(), Vec::new(), vec![Mark::Aside, Mark::Rejoined, Mark::Footnotes, Mark::Resumed]);
+        let (mut open, mut columns, mut marks) = (
+            Vec::new(),
+            Vec::new(),
+            vec![Mark::Aside, Mark::Rejoined, Mark::Footnotes, Mark::Resumed, Mark::Parted],
+        );
         add_open(condition, &mut open);
         if open.is_empty() {
             return None;

@@ -50,6 +50,7 @@ pub(crate) fn mark_word(mark: Mark) -> &'static [u8] {
         Mark::Footnotes => b".footnotes",
         Mark::Resumed => b".resumed",
         Mark::MaybeSection => b".section?",
+        Mark::Parted => b".parted",
     }
 }
 

@@ -72,8 +72,26 @@ fn the_fourth_rules_leave_older_rows_found_as_they_are_written() {
 }
 
 #[test]
+fn the_fifth_rules_leave_rows_of_the_fourth_as_they_were() {
+    let texts = vec!["Code 1983, § １９８５, has immu-\n\n1 See below.\n\u{c}nity here".to_owned(); 2];
+    let parts = [Part::build_under(Rules::Fourth, &texts, &[0]), Part::build(&texts, &[1])];
+    let parts = [Part::merge(&parts, |_| true)];
+    let searcher = Searcher::new(&parts, &[true; 2]);
+    for (query, expected) in [
+        ("\"has immu nity here\"", &[0, 1][..]),
+        ("\"has immunity here\"", &[1]),
+        ("§ 1983", &[1]),
+        ("§ 1985", &[1]),
+    ] {
+        let mut found = Vec::from_iter(searcher.best(&parse(query), 9).iter().map(|hit| hit.0));
+        found.sort();
+        assert_eq!(found, expected, "{query}");
+    }
+}
+
+#[test]
 fn a_dying_row_takes_away_the_sections_of_its_ranges() {
-    let texts = vec!["under §§ 1981-1988 and [t]he rest".to_owned(); 2];
+    let texts = vec!["under §§ 1981-1988 and [t]he re-\n\n1 See below.\n\u{c}st".to_owned(); 2];
     let (parts, query) = (one_segment(&texts), parse("§ 1985 the rest"));
     let (part, segments) = (&parts[0], segments(&parts));
     let tally = Tally::rebuild(Commit(1), &segments, |_| part.row_set(|_| true));

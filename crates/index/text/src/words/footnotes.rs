@@ -5,8 +5,9 @@
 use std::ops::Range;
 
 use super::{
-    Mark, Marks,
+    Mark, Marks, Rules,
     boundary::{Boundary, has_blank_line, is_abbreviation},
+    fold,
     pages::is_line_end,
 };
 
@@ -39,6 +40,29 @@ fn is_numbered(text: &str, gap: &str, word: &Range<usize>) -> bool {
     !space.is_empty()
         && !is_volume
         && rest.starts_with(|first: char| first.is_ascii_uppercase() || "\"“".contains(first))
+}
+
+fn begins_with_letter(text: &str) -> bool {
+    text.starts_with(|first| fold::is_spaced_letter(first, Rules::Fifth))
+}
+
+/// Whether a hyphen breaks off the word that stands before footnotes.
+pub(super) fn is_first_half(text: &str, word: &Range<usize>) -> bool {
+    let (written, rest) = (&text[word.clone()], &text[word.end..]);
+    let has_hyphen =
+        rest.strip_prefix(['-', '‐', '‑']).is_some_and(|rest| rest.starts_with(char::is_whitespace));
+    begins_with_letter(written) && (has_hyphen || written.ends_with('\u{ad}'))
+}
+
+/// The folded word whose halves start at these places, if the second is one of letters.
+pub(super) fn whole(text: &str, first: usize, second: usize) -> Option<String> {
+    begins_with_letter(&text[second..]).then(|| {
+        let mut whole = String::new();
+        for half in [first, second] {
+            fold::fold_word(&text[half..], Rules::Fifth, &mut whole);
+        }
+        whole
+    })
 }
 
 impl Footnotes {

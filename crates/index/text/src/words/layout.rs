@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{
-    Mark, Marks,
+    Mark, Marks, Rules,
     boundary::Boundary,
     footnotes::Footnotes,
     lists::{self, Lead},
@@ -14,19 +14,22 @@ use super::{
 };
 
 // What a gap has: a byte that may end a sentence or a paragraph, a line end, a sign that may make an aside of a number
-// after it, `(`, or a rare sign.
+// after it, `(`, a rare sign, or a sign that a rule is typed with.
 const STOP: u8 = 1;
 const LINE_END: u8 = 2;
 const BEFORE_NUMBER: u8 = 4;
 const PARENTHESIS: u8 = 8;
 const RARE: u8 = 16;
+const TYPED_RULE: u8 = 32;
 const GAP_CLASSES: [u8; 256] = {
     let (mut classes, mut byte) = ([0; 256], 0);
     while byte < 256 {
         classes[byte] = match byte as u8 {
             b'.' | b'?' | b'!' | b']' => STOP,
             b'\n' | b'\r' => STOP | LINE_END,
-            b'[' | b'*' | b'-' => BEFORE_NUMBER,
+            b'[' | b'*' => BEFORE_NUMBER,
+            b'-' => BEFORE_NUMBER | TYPED_RULE,
+            b'_' => TYPED_RULE,
             b'(' => PARENTHESIS,
             b'&' | 0x0c | 0x80.. => RARE,
             _ => 0,
@@ -56,12 +59,19 @@ pub(super) struct Layout {
     /// Each is nothing if it is not to be read. The ranges are those still to come, the last first.
     ranges: Option<Vec<Sections>>,
     footnotes: Option<Footnotes>,
+    /// Whether a rule of `_` or `-` counts above a footnote that runs on, however far the page's end is.
+    reads_typed_rules: bool,
 }
 
 impl Layout {
     /// One that also reads ranges and footnotes.
-    pub fn of_filing() -> Self {
-        Self { ranges: Some(Vec::new()), footnotes: Some(Footnotes::default()), ..Self::default() }
+    pub fn of_filing(rules: Rules) -> Self {
+        Self {
+            ranges: Some(Vec::new()),
+            footnotes: Some(Footnotes::default()),
+            reads_typed_rules: rules >= Rules::Fifth,
+            ..Self::default()
+        }
     }
 
     /// The range of sections, if its first number ends by `end`.
@@ -100,8 +110,12 @@ impl Layout {
             b'a'..=b'z' => RARE,
             _ => RARE | PARENTHESIS,
         };
+        // Captions have typed rules too, but above capitals.
+        let may_run_on =
+            || self.reads_typed_rules && gap & TYPED_RULE != 0 && bytes[word.start].is_ascii_lowercase();
         if self.is_interrupted()
             || gap & telling != 0
+            || (gap & LINE_END != 0 && may_run_on())
             || (gap & LINE_END != 0 && self.is_near_feed(bytes, word.start))
         {
             return self.marks_near_interruption(text, previous, word, is_half);

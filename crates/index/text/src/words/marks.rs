@@ -33,6 +33,8 @@ pub enum Mark {
     Resumed,
     /// It is a number that may be a section's.
     MaybeSection,
+    /// It is the whole of a word whose halves stand before and after footnotes. It is an aside after the second half.
+    Parted,
 }
 
 /// A list whose later members leave out what they share with the first. Each belongs to the nearest first one before it.
@@ -55,7 +57,7 @@ impl List {
 }
 
 impl Mark {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Sentence,
         Self::Paragraph,
         Self::Aside,
@@ -70,6 +72,7 @@ impl Mark {
         Self::Footnotes,
         Self::Resumed,
         Self::MaybeSection,
+        Self::Parted,
     ];
 }
 

@@ -18,7 +18,7 @@ mod ranges;
 mod sections;
 mod unicode;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use boundary::Boundary;
 pub use boundary::Unit;
@@ -44,11 +44,13 @@ pub enum Rules {
     Third,
     /// Also reads words in pieces, the ʻokina, ranges of sections, thousands, and footnotes in mid-sentence.
     Fourth,
+    /// Also reads a word that footnotes part, a footnote that runs on below a typed rule, and sections in wide digits or after `Code`.
+    Fifth,
 }
 
 impl Rules {
     /// Those of new filings and of queries.
-    pub const NEWEST: Self = Self::Fourth;
+    pub const NEWEST: Self = Self::Fifth;
 }
 
 /// One word, with where it stood in the text.
@@ -59,7 +61,7 @@ pub struct Word<'a> {
     /// The first 16 bytes of `text`, little-endian and padded with zeros: a key that costs nothing to make.
     pub head: u128,
     /// Byte offsets, end exclusive. Those of a [`Mark::Rejoined`] word take in both its halves, and
-    /// the words that a range of sections implies have those of the word before them.
+    /// the words that a range of sections implies, or a [`Mark::Parted`] one, have those of the word before them.
     pub start: usize,
     pub end: usize,
 }
@@ -78,7 +80,9 @@ pub struct Words<'a> {
     break_end: usize,
     /// Where the last word in pieces ends.
     pieces_end: usize,
-    /// The implied words that are due, the last first.
+    /// The start of the word before the last footnotes, if it is the first half of one.
+    parted: Option<usize>,
+    /// The words that are due and that the text does not write out, the last first: a range's, or a parted word's whole.
     implied: Vec<String>,
     /// How many more there may be, so that a text of nothing but ranges has hardly more words than another.
     room_for_implied: usize,
@@ -122,21 +126,22 @@ impl<'a> Words<'a> {
             resumes: 0,
             break_end: 0,
             pieces_end: 0,
+            parted: None,
             implied: Vec::new(),
             room_for_implied: 1024 + text.len() / 8,
             at: 0,
             last: (0, 0),
             head: 0,
             folded: String::new(),
-            layout: if rules >= Rules::Fourth { Layout::of_filing() } else { Layout::default() },
-            sections: SectionNumbers::default(),
+            layout: if rules >= Rules::Fourth { Layout::of_filing(rules) } else { Layout::default() },
+            sections: SectionNumbers::under(rules),
         }
     }
 
     #[inline]
     pub fn next_word(&mut self) -> Option<Word<'_>> {
         // Ranges are found along with the marks.
-        if self.rules >= Rules::Fourth && !self.is_query {
+        if self.reads_sections() {
             return self.next_with_marks().map(|(word, _)| word);
         }
         let plain = self.advance()?;
@@ -159,34 +164,24 @@ impl<'a> Words<'a> {
         let (text, (start, end)) = (self.text, self.last);
         let is_in_break = start < self.break_end;
         let is_rejoined = is_in_break && start == previous_start;
-        let reads_sections = self.rules >= Rules::Fourth && !self.is_query;
-        if is_rejoined && reads_sections {
+        if is_rejoined && self.reads_sections() {
             self.sections.note_rejoined(&self.folded, end);
         }
         match self.rules {
-            Rules::Fourth if (start, end) == (previous_start, previous_end) => {
-                Marks::of(Mark::Aside) | Marks::when(ranges::is_block(&self.folded), Mark::LaterSection)
+            Rules::Fourth | Rules::Fifth if (start, end) == (previous_start, previous_end) => {
+                let is_range = is_implied(&self.folded);
+                Marks::of(Mark::Aside)
+                    | Marks::when(is_range && ranges::is_block(&self.folded), Mark::LaterSection)
+                    | Marks::when(!is_range, Mark::Parted)
             }
-            Rules::Fourth if is_rejoined && self.layout.is_aside_past(self.resumes) => {
+            Rules::Fourth | Rules::Fifth if is_rejoined && self.layout.is_aside_past(self.resumes) => {
                 Marks::of(Mark::Aside) | Marks::of(Mark::Rejoined)
             }
-            Rules::Third | Rules::Fourth if is_rejoined => self.layout.rejoined(start, self.resumes),
-            Rules::Third | Rules::Fourth => {
-                let previous = previous_start..previous_end;
-                let is_thousands =
-                    self.rules == Rules::Fourth && marks::is_thousands(text, previous.clone(), start..end);
-                let mut marks = self.layout.marks(text, previous.clone(), start..end, is_in_break);
-                if reads_sections {
-                    marks = marks | self.sections.marks(text, previous, start..end, marks);
-                }
-                // Nothing may stand between a first half and its whole.
-                if let Some(range) =
-                    self.layout.take_range(end).filter(|_| end > self.resumes && self.room_for_implied > 0)
-                {
-                    (self.implied, self.quick) = (range.words(), &[]);
-                    self.room_for_implied = self.room_for_implied.saturating_sub(self.implied.len());
-                }
-                marks | Marks::when(is_thousands, Mark::Thousands)
+            Rules::Third | Rules::Fourth | Rules::Fifth if is_rejoined => {
+                self.layout.rejoined(start, self.resumes)
+            }
+            Rules::Third | Rules::Fourth | Rules::Fifth => {
+                self.marks_in_layout(previous_start..previous_end, is_in_break)
             }
             Rules::Second if is_rejoined => Marks::of(Mark::Rejoined),
             // Only a page's number stands between the halves of a broken word, and nothing ends there.
@@ -198,6 +193,46 @@ impl<'a> Words<'a> {
             }
             Rules::First => Boundary::between(text, previous_start..previous_end, start).marks(),
         }
+    }
+
+    fn reads_sections(&self) -> bool {
+        self.rules >= Rules::Fourth && !self.is_query
+    }
+
+    /// The marks of a word that the text writes out, from [`Rules::Third`]. Any words that it implies become due.
+    #[inline(always)]
+    fn marks_in_layout(&mut self, previous: Range<usize>, is_in_break: bool) -> Marks {
+        let (text, (start, end)) = (self.text, self.last);
+        let is_thousands =
+            self.rules >= Rules::Fourth && marks::is_thousands(text, previous.clone(), start..end);
+        let mut marks = self.layout.marks(text, previous.clone(), start..end, is_in_break);
+        let is_ascii_number = text.as_bytes()[start].is_ascii_digit();
+        let is_wide_number =
+            self.rules >= Rules::Fifth && !is_ascii_number && (self.head as u8).is_ascii_digit();
+        if is_wide_number {
+            let gap = text.get(previous.end..start).unwrap_or_default();
+            marks = marks | Marks::when(gap.trim_end().ends_with('§'), Mark::Section);
+        }
+        if self.reads_sections() {
+            let is_number = is_ascii_number || is_wide_number;
+            marks = marks | self.sections.marks(text, previous.clone(), start..end, is_number, marks);
+        }
+        if self.rules >= Rules::Fifth && marks.has(Mark::Footnotes) {
+            self.parted = footnotes::is_first_half(text, &previous).then_some(previous.start);
+        }
+        let first_half = self.parted.take_if(|_| marks.has(Mark::Resumed));
+        // Nothing may stand between a first half and its whole.
+        let is_unbroken = end > self.resumes;
+        if let Some(range) = self.layout.take_range(end).filter(|_| is_unbroken && self.room_for_implied > 0)
+        {
+            (self.implied, self.quick) = (range.words(), &[]);
+            self.room_for_implied = self.room_for_implied.saturating_sub(self.implied.len());
+        } else if let Some(whole) =
+            first_half.filter(|_| is_unbroken).and_then(|first| footnotes::whole(text, first, start))
+        {
+            (self.implied, self.quick) = (vec![whole], &[]);
+        }
+        marks | Marks::when(is_thousands, Mark::Thousands)
     }
 
     #[inline]

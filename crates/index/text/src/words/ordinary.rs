@@ -148,7 +148,7 @@ mod tests {
             random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
             (random >> 33) as usize % count
         };
-        for round in 0..20_000 {
+        for round in 0..25_000 {
             let (kinds_of_word, kinds_of_gap) = (1 + pick(words.len()), 1 + pick(gaps.len()));
             let mut text = String::new();
             for _ in 0..pick(60) {
@@ -157,7 +157,7 @@ mod tests {
             let mut read = |short_cut: bool| {
                 let (mut reader, mut all) = (
                     Words::under(
-                        [Rules::First, Rules::Second, Rules::Third, Rules::Fourth][round % 4],
+                        [Rules::First, Rules::Second, Rules::Third, Rules::Fourth, Rules::Fifth][round % 5],
                         &text,
                     ),
                     Vec::new(),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! sections = lead number { {detail} joint {detail} number }
-//! lead     = "§" | "section", or an abbreviation of it | a code's name
+//! lead     = "§" | "section", or an abbreviation of it | a code's name | "Code"
 //! detail   = a parenthesis | "et seq." | a bracket or a quote
 //! ```
 //!
@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use super::{
-    Mark, Marks,
+    Mark, Marks, Rules,
     lists::{CODES, DASHES, JOINING_WORDS, is_any_of, is_reporter, leading, word_end},
     pages::skip_printed,
 };
@@ -22,6 +22,8 @@ const MAX_BETWEEN_BYTES: usize = 400;
 
 #[derive(Default)]
 pub(super) struct SectionNumbers {
+    /// Whether `Code` is a lead.
+    follows_code: bool,
     /// The first word of the last section.
     last: Option<Range<usize>>,
     /// The end of an aside that stands where a section may, or of a lead that is in pieces.
@@ -77,6 +79,10 @@ fn is_joined(text: &str, last: &Range<usize>, start: usize) -> bool {
 }
 
 impl SectionNumbers {
+    pub fn under(rules: Rules) -> Self {
+        Self { follows_code: rules >= Rules::Fifth, ..Self::default() }
+    }
+
     /// Notes the whole of a word in pieces, which ends at `end`.
     pub fn note_rejoined(&mut self, word: &str, end: usize) {
         if is_lead(word) {
@@ -86,8 +92,14 @@ impl SectionNumbers {
 
     /// What `word` adds to the `marks` that it has.
     #[inline]
-    pub fn marks(&mut self, text: &str, previous: Range<usize>, word: Range<usize>, marks: Marks) -> Marks {
-        let is_number = text.as_bytes()[word.start].is_ascii_digit();
+    pub fn marks(
+        &mut self,
+        text: &str,
+        previous: Range<usize>,
+        word: Range<usize>,
+        is_number: bool,
+        marks: Marks,
+    ) -> Marks {
         if !is_number && !marks.has(Mark::Aside) && !marks.has(Mark::Footnotes) {
             return Marks::NONE;
         }
@@ -95,7 +107,13 @@ impl SectionNumbers {
             let is_volume = || word.len() <= 3 && is_reporter(text, skip_printed(text, word.end));
             word.start - last.end <= MAX_BETWEEN_BYTES && is_joined(text, last, word.start) && !is_volume()
         };
-        let is_led = text.get(previous.end..word.start).is_some_and(|gap| gap.contains('§'))
+        let gap = text.get(previous.end..word.start).unwrap_or_default();
+        // A sentence may end in `Code`, and the next begin with a volume.
+        let is_after_code = || {
+            text[previous.clone()].eq_ignore_ascii_case("code") && gap.trim_end_matches('*').trim().is_empty()
+        };
+        let is_led = gap.contains('§')
+            || (self.follows_code && is_after_code())
             || self.lead_end == Some(previous.end)
             || (marks.has(Mark::Resumed) && self.is_due_after_footnotes)
             || is_lead(&text[previous]);
