@@ -21,18 +21,22 @@ An independent test of those rules, before their release.
 1. `sections.rs` marks every number that may be a section, by one lenient grammar. In older filings any such number matches, as it did when they were put.
 2. A dash after one or two digits makes a range only if it is all that follows `§§`, or if the list has a section with no dash. A later part, as in `, -705`, rules a range out.
 3. A range's words weigh as if every filing had them.
-4. In a query, a `V.` beside unspaced initials is a case name's. Among spaced ones, it and its neighbours get a caption's spellings.
-5. Bit sets replace the searches.
+4. In a query, a `V.` beside unspaced initials is a case name's. Among spaced ones, it and its neighbours get a caption's spellings, and [unquoted they are separate items](caption-in-capitals-is-one-item.md).
+5. Bit sets replace the searches. A phrase is also tried at its first few places before the rest, where it had been followed from all of them to its last word.
 
 ## Test
-`spellings.jsonl`, and the keyword index's `language.rs` and `rules.rs`. The fifth has none, since a limit on time that tight would fail on a busy machine.
+`spellings.jsonl`, and the keyword index's `language.rs` and `rules.rs`. The fifth is in `repetition.rs`.
 
 34,582 queries were tried on the real opinions that they were cut from. 424 bare sections that missed now match. 13 stopped matching: 12 had found a page mark
 after a lead, as in `this section *82`, and one a false range.
 
 ## Cost
 One more position is stored for each section. `§ 54` finds `§ 20-54`, which may be a range, and `§ 3` misses `§§ 1-5, 7-9`, which may be two sections of a state.
-The long phrase takes 1.6 s, against 0.1 s on a text with no interruption.
+In a debug build the long phrase takes 0.11 s, down from 1.8 s, and 0.09 s of that is reading the text. A phrase that fails only at its last word, or a snippet of
+one that matches, still takes a pass over the filing for each word, as on any repetitive text: 1.7 s there, and 0.2 s with no interruption. `timeout_ms` stops it between passes.
 
 ## What failed
 Adding `sect` and `s` to the query's list of leads would have left brackets, parentheses and footnotes, which older filings have no marks for.
+
+The usual linear search for a string does not apply, since a word in pieces or an aside gives a text several readings at once. Sets of positions as bits would divide a
+miss's cost by about 64, but need a second matcher beside the one that gives places.

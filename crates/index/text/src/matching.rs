@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::{
     Condition, Connector, Mark, Pattern, Reach, Rules, TermId,
-    phrase::{Interruptions, phrase_spans, spelled_spans},
+    phrase::{Interruptions, has_phrase, has_spelled, phrase_spans, spelled_spans},
     spans::{Ends, Spans},
 };
 
@@ -100,8 +100,8 @@ impl Pattern {
     fn occurs(&self, places: &mut impl Places) -> bool {
         match self {
             Self::Phrase(terms) if terms.len() == 1 => places.has(terms[0]),
-            Self::Phrase(terms) => !phrase_spans(terms, places).is_empty(),
-            Self::Spelled(slots) => !spelled_spans(slots, places).is_empty(),
+            Self::Phrase(terms) => has_phrase(terms, places),
+            Self::Spelled(slots) => has_spelled(slots, places),
             Self::Either(patterns) => patterns.iter().any(|pattern| pattern.occurs(places)),
             Self::Chain(patterns, connectors) => follow_chain(patterns, connectors, places).is_some(),
         }

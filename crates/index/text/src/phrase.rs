@@ -9,6 +9,10 @@ use crate::{List, Mark, Places, Rules, Slot, TermId, spans::Span, words::MAX_PRI
 /// The most positions from the end of a word to the next. A running header, a rejoined word, a footnote's number and
 /// two editions' page marks may all stand between.
 pub const MAX_PHRASE_STEP: u32 = MAX_PRINTED_WORDS + 5;
+/// How many words or slots are sought in the whole text before the rest. A first slot may be a sign, which needs the second.
+const OPENING: usize = 2;
+/// Few filings have a phrase's opening more often.
+const FIRST_LOT: usize = 256;
 
 /// The positions in a document that are not simply the next word of its text.
 pub(crate) struct Interruptions {
@@ -190,6 +194,58 @@ impl Interruptions {
         spans
     }
 
+    /// Where the slots are filled one after another: anywhere, or as the continuation of `before`.
+    fn fill(&self, mut before: Option<Vec<Span>>, slots: &[Slot], places: &mut impl Places) -> Vec<Span> {
+        let is_start = before.is_none();
+        for (index, slot) in slots.iter().enumerate() {
+            let mut spans = Vec::new();
+            for spelling in &slot.spellings {
+                spans.extend(self.run(before.as_deref(), spelling, slot.is_page, places));
+                order_by_ends(&mut spans);
+            }
+            if let (Some(sign), Some(before)) = (slot.sign, &before) {
+                let marked = places.marked(sign);
+                let is_signed = |at: u32| marked.binary_search(&at).is_ok();
+                let signed =
+                    |span: &&Span| is_signed(span.last + 1) || is_signed(self.next_in_text(span.last));
+                spans.extend(before.iter().filter(signed));
+                order_by_ends(&mut spans);
+            }
+            // The phrase may also begin with this slot, after the sign that stands for the first.
+            if let Some(sign) = slots[0].sign.filter(|_| index == 1 && is_start) {
+                for spelling in &slot.spellings {
+                    let alone = self.run(None, spelling, false, places);
+                    // Older rules do not mark every section, so a sign that the query has is taken on trust.
+                    let is_written = slots[0].spellings[0].is_empty();
+                    if is_written
+                        && !alone.is_empty()
+                        && places.marked(sign).is_empty()
+                        && places.rules() < Rules::Fourth
+                    {
+                        spans.extend(&alone);
+                    }
+                    for mark in [sign].into_iter().chain(slots[0].list.map(|list| list.marks()[1])) {
+                        let marked = places.marked(mark);
+                        spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));
+                    }
+                }
+                order_by_ends(&mut spans);
+            }
+            if let Some(mark) = slot.not_before {
+                let marked = places.marked(mark);
+                spans.retain(|span| marked.binary_search(&(span.last + 1)).is_err());
+            }
+            if let Some(list) = slot.list {
+                self.add_later_members(&mut spans, list, places);
+            }
+            if spans.is_empty() && (index > 0 || !is_start || slot.sign.is_none()) {
+                return spans;
+            }
+            before = Some(spans);
+        }
+        before.unwrap_or_default()
+    }
+
     /// Where a list's first member follows a span, adds the span as it is when stretched up to each later member.
     fn add_later_members(&self, spans: &mut Vec<Span>, list: List, places: &mut impl Places) {
         let [first, later] = list.marks();
@@ -224,6 +280,19 @@ fn order_by_ends(spans: &mut Vec<Span>) {
     spans.dedup_by_key(|span| span.last);
 }
 
+/// Whether `goes_on` holds for some lot of the spans. The lots grow, so a match that comes early in a repetitive
+/// text does not cost a pass over all of it for each word.
+fn any_lot(mut spans: &[Span], mut goes_on: impl FnMut(&[Span]) -> bool) -> bool {
+    let mut size = FIRST_LOT;
+    while let Some(lot) = spans.chunks(size).next() {
+        if goes_on(lot) {
+            return true;
+        }
+        (spans, size) = (&spans[lot.len()..], 16 * size);
+    }
+    false
+}
+
 /// Where the terms stand side by side, in order.
 pub(crate) fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
     let mut spans = Interruptions::of(places).run(None, terms, false, places);
@@ -231,57 +300,23 @@ pub(crate) fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Sp
     spans
 }
 
+pub(crate) fn has_phrase(terms: &[TermId], places: &mut impl Places) -> bool {
+    let interruptions = Interruptions::of(places);
+    let (opening, rest) = terms.split_at(OPENING.min(terms.len()));
+    let openings = interruptions.run(None, opening, false, places);
+    any_lot(&openings, |lot| !interruptions.run(Some(lot), rest, false, places).is_empty())
+}
+
 /// Where the slots are filled one after another, in order. The first is empty only as a sign, and the last has no sign.
 pub(crate) fn spelled_spans(slots: &[Slot], places: &mut impl Places) -> Vec<Span> {
-    let interruptions = Interruptions::of(places);
-    let mut before: Option<Vec<Span>> = None;
-    for (index, slot) in slots.iter().enumerate() {
-        let mut spans = Vec::new();
-        for spelling in &slot.spellings {
-            spans.extend(interruptions.run(before.as_deref(), spelling, slot.is_page, places));
-            order_by_ends(&mut spans);
-        }
-        if let (Some(sign), Some(before)) = (slot.sign, &before) {
-            let marked = places.marked(sign);
-            let is_signed = |at: u32| marked.binary_search(&at).is_ok();
-            let signed =
-                |span: &&Span| is_signed(span.last + 1) || is_signed(interruptions.next_in_text(span.last));
-            spans.extend(before.iter().filter(signed));
-            order_by_ends(&mut spans);
-        }
-        // The phrase may also begin with this slot, after the sign that stands for the first.
-        if let Some(sign) = slots[0].sign.filter(|_| index == 1) {
-            for spelling in &slot.spellings {
-                let alone = interruptions.run(None, spelling, false, places);
-                // Older rules do not mark every section, so a sign that the query has is taken on trust.
-                let is_written = slots[0].spellings[0].is_empty();
-                if is_written
-                    && !alone.is_empty()
-                    && places.marked(sign).is_empty()
-                    && places.rules() < Rules::Fourth
-                {
-                    spans.extend(&alone);
-                }
-                for mark in [sign].into_iter().chain(slots[0].list.map(|list| list.marks()[1])) {
-                    let marked = places.marked(mark);
-                    spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));
-                }
-            }
-            order_by_ends(&mut spans);
-        }
-        if let Some(mark) = slot.not_before {
-            let marked = places.marked(mark);
-            spans.retain(|span| marked.binary_search(&(span.last + 1)).is_err());
-        }
-        if let Some(list) = slot.list {
-            interruptions.add_later_members(&mut spans, list, places);
-        }
-        if spans.is_empty() && (index > 0 || slot.sign.is_none()) {
-            return spans;
-        }
-        before = Some(spans);
-    }
-    let mut spans = before.unwrap_or_default();
+    let mut spans = Interruptions::of(places).fill(None, slots, places);
     spans.sort();
     spans
+}
+
+pub(crate) fn has_spelled(slots: &[Slot], places: &mut impl Places) -> bool {
+    let interruptions = Interruptions::of(places);
+    let (opening, rest) = slots.split_at(OPENING.min(slots.len()));
+    let openings = interruptions.fill(None, opening, places);
+    any_lot(&openings, |lot| !interruptions.fill(Some(lot.to_vec()), rest, places).is_empty())
 }

@@ -104,6 +104,19 @@ fn a_snippet_of_a_repetitive_filing_is_made_quickly() {
 }
 
 #[test]
+fn a_long_phrase_that_is_found_early_does_not_pass_over_the_whole_filing_for_each_word() {
+    for (piece, words) in [("a[]", "a "), ("a & *1 ", "a and ")] {
+        let text = piece.repeat(2 * BYTES / piece.len()) + " b";
+        let phrase =
+            |count, end| Query::parse(&format!("\"{}{end}\"", words.repeat(count)), Syntax::Legal).unwrap();
+        let before = cpu_time();
+        assert!(phrase(500, "a").matches(&text));
+        assert!(cpu_time() - before < LONGEST, "{piece}");
+        assert!(phrase(3, "b").matches(&text) && !phrase(3, "b a").matches(&text), "{piece}");
+    }
+}
+
+#[test]
 fn ranges_do_not_multiply_a_filings_words() {
     assert!(tidemark_text::words(&"§§ 1-1999 ".repeat(BYTES / 12)).len() < BYTES / 2);
 }

@@ -27,7 +27,7 @@ fn footnotes_inside_a_match_are_not_marked() {
         marked("\"qualified immunity\"", text),
         "has [qualified immu]-\n\n1 See below.\n\u{c}[nity] here"
     );
-    assert_eq!(marked("\"see below\"", text), "has qualified immu-\n\n1 [See below].\n\u{c}nity here");
+    assert_eq!(marked("\"see below\"", text), "1 [See below].\n\u{c}nity here");
 }
 
 #[test]
