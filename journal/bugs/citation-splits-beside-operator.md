@@ -34,5 +34,6 @@ Without case, only a list of all courts tells `(new york 2002)` from `(prison gu
 
 So a parenthesis must now show what it is (`court.rs`): by a dot, a number, an abbreviation, a district, a state, a month, or capitals. Any other is refused where the
 two readings find different filings, so a gap in the list costs a refusal and never a wrong answer. Reading it as words, as 0.2.0 did, would bring back the filings without the citation.
+Of 2,082 different parentheses that end in a year after a number in the opinions, 3 are refused as they are printed, and about 2% if typed in lower case.
 `(Prison Guards 1976)` has the shape of `(Approved Draft 1962)`, and goes with the citation. The test is
 `words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters`.

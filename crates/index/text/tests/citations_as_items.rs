@@ -74,7 +74,8 @@ fn words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters(
         }
         assert!(parse(&format!("care 429 U.S. 97 {unclear}")).matches("prison abortion"));
     }
-    for court in ["McKinney", "Civil Rights Act of", "supreme court", "cal app", "edpa", "ca9", "as amended"]
+    for court in
+        ["McKinney", "Civil Rights Act of", "supreme court", "cal app", "edpa", "d me", "ca9", "as amended"]
     {
         let query = parse(&format!("429 U.S. 97 ({court} 1976) AND care"));
         assert!(query.matches("care in 429 U.S. 97") && !query.matches("care in 1976"), "{court}");

@@ -2,18 +2,19 @@
 
 use crate::words::is_abbreviation;
 
-/// The words of courts' names and of dates that are no abbreviation. Each state has one here.
-const TELLING_WORDS: &str = "alabama alaska amended april arizona arkansas august banc california carolina circuit \
-                             colorado columbia connecticut court curiam dakota december decided delaware district \
-                             february florida georgia guam hampshire hawaii idaho illinois indiana iowa island islands \
-                             january jersey july june kansas kentucky louisiana maine march maryland massachusetts may \
-                             mexico michigan minnesota mississippi missouri montana nebraska nevada november october \
-                             ohio oklahoma oregon pennsylvania rico scotus september tennessee texas utah vermont \
-                             virginia washington west wisconsin wyoming york";
+/// The words of courts' names and of dates that no rule of shape tells. Each state has one here.
+const TELLING_WORDS: &str = "alabama alaska amended april arizona arkansas august banc cadc california carolina \
+                             circuit colorado columbia connecticut court curiam dakota december decided delaware \
+                             district enacted february florida georgia guam hampshire hawaii idaho illinois indiana \
+                             iowa island islands january jersey july june kansas kentucky louisiana maine march \
+                             maryland massachusetts may mexico michigan minnesota mississippi missouri montana \
+                             nebraska nevada november october ohio oklahoma oregon pennsylvania repealed reprint \
+                             reprinted rico scotus september tennessee texas utah vermont virginia washington west \
+                             wisconsin wyoming york";
 
-/// A federal district, as in `sdny` or `edpa`.
+/// A federal district, as in `sdny`, `edpa` or `d me`.
 fn is_district(word: &str) -> bool {
-    matches!(word.as_bytes(), [b'n' | b's' | b'e' | b'w' | b'm' | b'c', b'd', _, _])
+    matches!(word.as_bytes(), [b'd'] | [b'n' | b's' | b'e' | b'w' | b'm' | b'c', b'd', _, _])
 }
 
 /// Whether the text before a year shows that it says who decided or published, or when. It does if it has a dot,
