@@ -46,8 +46,10 @@ A test of that fix, and a second reading, found three more cases.
 | After a recovery, with no watermarks, an early sweep sealed a public filing for ever | The loss counted as a writer only if there were others | It always does, until `staleness accept-loss` or the opening. That is the moment which counting every closed cluster lacked |
 | A writer that began after the backup delivered again last. Its history was sealed for ever, and its absence was no staleness | Only the backup's writers were awaited, and a batch's own watermark was not read | A follower adds later writers, and so does `--seals-from`. The batch's watermark counts |
 | A writer whose clock was ahead, and which said so, had its replay sealed for ever | Its watermark was compared with the cluster's times as it was | Its lead is taken off |
+| A writer with no watermarks delivered again beside writers that send them, and was sealed for ever once those were back | Their source time was taken to speak for every batch | Under a rule from before the restore or recovery, a batch with no watermark is in doubt until an admin says that all have caught up |
 
-## Still open
-After a restore or a recovery, a replay that sends no watermark is taken to be over once the writers that send them are back. The cluster gets the same bytes as from a
-live writer, whose filings must be sealed for ever. Doubting every batch without a watermark would weaken all rules for writers that send theirs apart.
-The test is in `backup::known_issues`.
+Such a batch has the same bytes as one from a live writer that sends its watermarks apart, so that writer's matches are sealed only through their revisions meanwhile.
+Doubting them without an end would have weakened a once restored cluster's rules for good. The admin's word is `staleness accept-backup` or `accept-loss`, which now
+count even if watermarks have removed their writer. It needed no new stored state: the index goes on awaiting an admin. Barriers report that, in protocol 4.
+
+`backup::histories` checks every short history of a filing against the old cluster. What remains is in [rule-seals-what-a-correction-uses.md](rule-seals-what-a-correction-uses.md).

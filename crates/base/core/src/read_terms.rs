@@ -31,6 +31,8 @@ pub struct ReadTerms {
     /// The keyword index's commit time at the last restore, forced recovery or import of a rule. Until its writers have
     /// passed that, it may lack revisions which another cluster, or a lost commit, has had.
     pub refilled_since: Option<Timestamp>,
+    /// Since the last restore or forced recovery, no admin has said that the keyword index's writers have all caught up.
+    pub is_refill_unconfirmed: bool,
 }
 
 /// What came after these times may have been lost.
@@ -76,6 +78,7 @@ impl ReadTerms {
             rules_in_doubt: each.keyword.rules_in_doubt,
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
             refilled_since: each.keyword.refilled_since,
+            is_refill_unconfirmed: each.keyword.is_refill_unconfirmed,
         }
     }
 

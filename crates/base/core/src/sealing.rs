@@ -44,13 +44,19 @@ pub struct Replay {
     /// How far the writers that send watermarks have come, by the cluster's clock.
     source_time: Option<Timestamp>,
     is_closed: bool,
+    is_unconfirmed: bool,
 }
 
 impl Replay {
     pub fn of(terms: &ReadTerms, source_time: Option<Timestamp>) -> Self {
         // Earlier releases noted no time for a restore.
         let began = terms.refilled_since.or((terms.commit_offset > 0).then_some(Timestamp(0)));
-        Self { began, source_time, is_closed: terms.closure.is_some() }
+        Self {
+            began,
+            source_time,
+            is_closed: terms.closure.is_some(),
+            is_unconfirmed: terms.is_refill_unconfirmed,
+        }
     }
 
     /// Whether a revision that the index holds may not be the newest that was ever delivered. A closure does not count,
@@ -68,7 +74,13 @@ impl Replay {
         is_imported: bool,
         watermark: Option<Timestamp>,
     ) -> bool {
+        if is_imported || self.is_closed {
+            return true;
+        }
+        let Some(began) = self.began else { return false };
         let is_behind = self.source_time.into_iter().chain(watermark).any(|reached| reached < created);
-        is_imported || self.is_closed || (self.began.is_some() && is_behind)
+        // The source time says nothing of a writer that sends no watermarks. Where there is none, an admin has ended the wait.
+        let may_be_silent_writer = watermark.is_none() && self.source_time.is_some() && self.is_unconfirmed;
+        is_behind || (may_be_silent_writer && created <= began)
     }
 }

@@ -213,6 +213,7 @@ impl State {
         let whole = self.recoveries.take_losses(whole);
         let first_lost = self.loss.note_recovery(&mut self.recoveries.past, whole, time, &mut self.writers);
         self.holds.release_from(index, first_lost);
+        self.restored.note_recovery();
         Some(resumed)
     }
 
@@ -227,13 +228,13 @@ impl State {
         match action {
             Action::Write(write) => self.write(rules, write, leads, record),
             Action::RemoveWriter(name) => {
-                if name == RESTORED_BACKUP {
-                    self.restored.end();
-                }
                 self.clocks.remove_writer(name);
-                let watermark = self.writers.remove(name).ok_or(Rejection::NotFound)?;
-                if is_restores_mark(name, watermark) {
+                let watermark = self.writers.remove(name);
+                self.restored.note_removal(name, &self.writers);
+                if is_restores_mark(name, watermark.ok_or(Rejection::NotFound)?) {
                     self.door.restored_at[index] = record.stamp.commit;
+                    // The old cluster may have made rules until now.
+                    self.door.refilled_since = Some(record.stamp.time);
                 }
                 Ok(())
             }
@@ -424,6 +425,7 @@ impl State {
             rules_in_doubt: self.loss.rules_in_doubt(self.seal_rules.book()),
             restored_at: self.door.restored_at,
             refilled_since: self.door.refilled_since,
+            is_refill_unconfirmed: self.restored.is_unconfirmed(),
             era: 0,
         }
     }

@@ -9,12 +9,14 @@ use tidemark_client::{
     Client,
     api::{ErrorCode, SealImport, SealRule, SealRuleList, SearchFilter, Sweep},
 };
-use tidemark_core::{Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_core::{Index, Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_wire::log::RESTORED_BACKUP;
 
 use super::{
     output::{count, table},
     seal::{make_rule, patiently, sweep},
     seal_file::{self, Entry, Totals},
+    staleness::remove_if_present,
 };
 
 /// The rules that an import makes at once. They share commits.
@@ -155,9 +157,21 @@ async fn import(
     let imported = BTreeSet::from_iter(rules.iter().map(|rule| rule.id.clone()));
     let sweeps = stream::iter(rules).map(|rule| sweep(client, rule, Sweep::Matching, drop));
     sweeps.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect::<()>().await?;
+    if is_caught_up {
+        confirm_refill(client).await?;
+    }
     let all = patiently(async || client.seal_rules().await).await?;
     let (own, others) = all.into_iter().partition(|rule| imported.contains(&rule.id));
     Ok(Imported { own, others, lifted })
+}
+
+/// Says of the keyword index what `staleness accept-backup` does, unless that would change its staleness.
+async fn confirm_refill(client: &Client) -> Result<()> {
+    let writers = patiently(async || client.status().await).await?.indexes.keyword.writers;
+    if !writers.is_empty() && writers.iter().all(|writer| writer.name != RESTORED_BACKUP) {
+        remove_if_present(client, Index::Keyword, RESTORED_BACKUP).await?;
+    }
+    Ok(())
 }
 
 fn note_imported(rules: &[SealRule]) -> &'static str {

@@ -36,7 +36,7 @@ pub enum Command {
     },
     /// Make all that an index lacks count again
     Unwaive { index: Index },
-    /// Stop counting the age of the backup that the cluster was restored from
+    /// Stop counting the age of the backup that the cluster was restored from, once the writers have delivered again
     AcceptBackup,
     /// Stop counting what a forced recovery may have lost, once the writers have delivered it again
     AcceptLoss,
@@ -73,12 +73,16 @@ pub async fn run(args: Args) -> Result<()> {
 /// The status leaves out the writers of an index that has no leader, so every index is told.
 async fn remove_everywhere(client: &Client, writer: &str) -> Result<()> {
     for index in Index::ALL {
-        match patiently(async || client.remove_writer(index, writer).await).await {
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => {}
-            removed => removed?,
-        }
+        remove_if_present(client, index, writer).await?;
     }
     Ok(())
+}
+
+pub async fn remove_if_present(client: &Client, index: Index, writer: &str) -> Result<()> {
+    match patiently(async || client.remove_writer(index, writer).await).await {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(()),
+        removed => Ok(removed?),
+    }
 }
 
 fn describe(page: &MissingResponse) -> String {

@@ -152,7 +152,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     print(format_args!(
         "Restored. {sealing}{opening}\nHave the writers deliver again from {puts_reach}, or from earlier if they send no \
          watermarks and were behind then. Searches count as no fresher than that until they have done so and sent \
-         watermarks, or you run `tidemark staleness accept-backup`."
+         watermarks, or you run `tidemark staleness accept-backup`. Run that once all have caught up, so that the seal \
+         rules seal for ever again."
     ))
 }
 

@@ -3,7 +3,7 @@
 use serde_json::json;
 use tidemark_wire::map::Settings;
 
-use super::{Place, age::send_watermark, past_seals::move_out, replays::cluster_with_imported_rule};
+use super::{Place, past_seals::move_out, replays::cluster_with_imported_rule};
 use crate::{
     analyst::Desk,
     harness::*,
@@ -31,24 +31,6 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
     target.load(&[in_docket(0, 1, "reopened")]).await;
     assert_eq!(shown(&target).await, names([0]), "the lifted rule has sealed a filing in the new cluster");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the replay has sealed a public filing for ever")]
-async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that_sends_none() {
-    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
-    let place = Place::folder(folder.path());
-    place.run("backup create", Some(&source)).await.unwrap();
-    source.load(&[in_docket(0, 1, "sealed")]).await;
-    move_out(&source, &[0]).await;
-    Desk::new().run(&source, "seal --where docket=sealed --forever").await.unwrap();
-    assert_eq!(shown(&source).await, names([0]));
-
-    let target = restore(&place, &source).await;
-    send_watermark(&target, "keyword", "live").await;
-    target.load(&[in_docket(0, 1, "sealed")]).await;
-    target.load(&[in_docket(0, 2, "open")]).await;
-    assert_eq!(shown(&target).await, names([0]), "the replay has sealed a public filing for ever");
 }
 
 #[tokio::test]

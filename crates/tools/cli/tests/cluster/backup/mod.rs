@@ -4,6 +4,7 @@ mod age;
 mod bucket;
 mod closed_output;
 mod corrections;
+mod histories;
 mod known_issues;
 mod meanwhile;
 mod outages;

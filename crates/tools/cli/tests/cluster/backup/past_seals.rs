@@ -24,7 +24,7 @@ pub(super) async fn move_out(cluster: &Cluster, ranks: &[usize]) {
     cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
 }
 
-async fn seal_and_lift(desk: &Desk, cluster: &Cluster, docket: &str) {
+pub(super) async fn seal_and_lift(desk: &Desk, cluster: &Cluster, docket: &str) {
     let made = desk.json(cluster, &format!("seal --where docket={docket} --forever")).await;
     desk.run(cluster, &format!("seals lift {}", made["rule"]["id"].as_str().unwrap())).await.unwrap();
 }

@@ -262,3 +262,45 @@ async fn a_watermark_from_a_fast_clock_does_not_end_a_replay() {
     target.load(&[in_docket(0, 2, "open")]).await;
     assert_eq!(shown(&target).await, names(0..2));
 }
+
+#[tokio::test]
+async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that_sends_none() {
+    let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
+    let (place, desk) = (Place::folder(folder.path()), Desk::new());
+    place.run("backup create", Some(&source)).await.unwrap();
+    desk.run(&source, SEAL).await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+
+    for word in ["staleness accept-backup", "seals import seals.jsonl --caught-up"] {
+        let target = super::known_issues::restore(&place, &source).await;
+        send_watermark(&target, "keyword", "live").await;
+        deliver_history(&target, 0).await;
+        let now = target.write("keyword", json!([])).await["commit_time"].take();
+        let ops = [in_docket(1, 1, "sealed").put("keyword")];
+        target
+            .try_write("keyword", json!({"ops": ops, "writer": "live", "complete_through": now}))
+            .await
+            .unwrap();
+        deliver_history(&target, 1).await;
+        desk.run(&target, word).await.unwrap();
+        deliver_history(&target, 2).await;
+        assert_eq!(shown(&target).await, names([0]), "{word}");
+    }
+}
+
+#[tokio::test]
+async fn after_a_recovery_a_writers_watermark_does_not_end_the_replay_of_one_that_sends_none() {
+    let (mut cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let rewound = json!({"ops": [], "writer": "live", "complete_through": "2020-01-01T00:00:00Z"});
+    send_watermark(&cluster, "keyword", "live").await;
+    desk.run(&cluster, SEAL).await.unwrap();
+    force_recovery(&mut cluster).await;
+    desk.run(&cluster, "seals confirm").await.unwrap();
+    cluster.try_write("keyword", rewound).await.unwrap();
+    send_watermark(&cluster, "keyword", "live").await;
+    crate::closure::open(&cluster).await;
+    deliver_history(&cluster, 0).await;
+    desk.run(&cluster, "staleness accept-loss").await.unwrap();
+    deliver_history(&cluster, 1).await;
+    assert_eq!(shown(&cluster).await, names([0]));
+}
