@@ -4,7 +4,7 @@ use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_segment::SectionWriter;
 use tidemark_vector::{
-    Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Vectors, train,
+    Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Trainer, Vectors, train,
 };
 
 use crate::{
@@ -191,8 +191,8 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
 }
 
 /// Checks that seals only remove hits and leave the list full. Returns how many of 200 first answers were inexact, and
-/// the mean recall after the seals.
-fn seal_ever_more(tolerance: f32) -> (usize, f64) {
+/// the mean recall after the seals of each of four kinds of search.
+fn seal_ever_more(tolerance: f32) -> (usize, [f64; 4]) {
     let random = &mut StdRng::seed_from_u64(4);
     let topics = Topics::new(random, DIMS, 60);
     let mut partition = Partition::new(DIMS);
@@ -201,7 +201,7 @@ fn seal_ever_more(tolerance: f32) -> (usize, f64) {
     partition.apply(&tolerate(1, tolerance));
     partition.apply(&move_to(1, 256));
 
-    let (mut inexact, mut recalls) = (0, Vec::new());
+    let (mut inexact, mut recalls) = (0, [0.0; 4]);
     for (number, query) in topics.queries(random, 200).iter().enumerate() {
         let (candidates, partitions, depth) =
             [(100, 1, 100), (10, 1, 10), (100, 2, 70), (100, 16, 17)][number % 4];
@@ -221,7 +221,7 @@ fn seal_ever_more(tolerance: f32) -> (usize, f64) {
             assert_eq!(partition.search(Search { depth: 5, ..search }), later[..5]);
             hits = later;
         }
-        recalls.push(recall(&partition, &[Search { sealed: Some(&sealed), ..search }]));
+        recalls[number % 4] += recall(&partition, &[Search { sealed: Some(&sealed), ..search }]) / 50.0;
 
         // Only the neighbours that were missed, and a few far rows, are left.
         let first = partition.search(search);
@@ -233,13 +233,14 @@ fn seal_ever_more(tolerance: f32) -> (usize, f64) {
         let left = partition.search(Search { sealed: Some(&sealed), ..search });
         assert_eq!(left.len(), sealed.count_zeroes(..).min(depth));
     }
-    (inexact, recalls.iter().sum::<f64>() / recalls.len() as f64)
+    (inexact, recalls)
 }
 
 #[test]
 fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
-    let (inexact, mean) = seal_ever_more(0.4);
-    assert!(inexact > 30 && mean >= 0.95, "{inexact} were inexact, and recall after sealing is {mean}");
+    let (inexact, recalls) = seal_ever_more(0.4);
+    assert!(inexact > 30, "{inexact} were inexact");
+    assert!(recalls.iter().all(|&recall| recall >= 0.95), "recall after sealing is {recalls:?}");
 }
 
 #[test]
@@ -272,6 +273,41 @@ fn recall_holds_however_many_of_the_best_are_sealed_later() {
         let mean = queries.iter().map(recall_of).sum::<f64>() / queries.len() as f64;
         assert!(mean >= 0.95, "recall is {mean} with the best {best} sealed");
     }
+}
+
+/// Mean recall at the tolerance that an audit fits, with so many of a partition's best rows sealed after the pinned commits.
+/// A topic has 15 rows, so a search finds its best at once, and the next only far off.
+fn recall_after_later_seals<const N: usize>(partitions: u16, sealed_rows: [usize; N]) -> [f64; N] {
+    let random = &mut StdRng::seed_from_u64(7);
+    let (topics, mut partition) = (Topics::new(random, 64, 4096), Partition::new(64));
+    partition.partitions = partitions;
+    partition.add(&topics.vectors(random, 60_000, 0.8), true);
+    partition.settle(&mut Trainer::new(64, 1), 0);
+    partition.merge(&[1.0]);
+    let queries = topics.queries(random, 50);
+    sealed_rows.map(|best| {
+        let recall_of = |query| {
+            let search = Search { partitions, ..Search::new(query) };
+            let truth = partition.search(Search { exact: true, depth: best, ..search });
+            let sealed: FixedBitSet = truth.iter().map(|hit| hit.1 as usize).collect();
+            recall(&partition, &[Search { sealed: Some(&sealed), ..search }])
+        };
+        queries.iter().map(recall_of).sum::<f64>() / queries.len() as f64
+    })
+}
+
+#[test]
+fn later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits() {
+    let recalls = recall_after_later_seals(2, [30, 150, 1000]);
+    assert!(recalls.iter().all(|&recall| recall >= 0.95), "{recalls:?}");
+}
+
+/// What the first search missed stays missed, and it misses most among the last rows of its band.
+#[test]
+#[should_panic(expected = "a known bug: recall is low")]
+fn later_seals_of_200_of_the_best_leave_a_good_list_in_eight_partitions() {
+    let [recall] = recall_after_later_seals(8, [25]);
+    assert!(recall >= 0.95, "a known bug: recall is low: {recall}");
 }
 
 /// After a forced recovery, two partitions may have different codebooks under one number.

@@ -1,0 +1,38 @@
+# A replay misses neighbours once most of its hits are sealed
+
+## Found by
+
+A review of a test that had been loosened. `later_seals_only_remove_hits_and_the_list_stays_full_and_good` had gone from a tolerance of 0.9 to 0.4 when the least number of cells that a search scans fell from 50 to 12.
+
+## How it showed
+
+At 0.9 that test has a recall of 0.91, but no audit sets over 0.09, and there it has 1.000. So we tried the tolerances that audits do set, sealing a search's best rows after its commits.
+
+| Partitions | Rows in each | Topics | Recall with no seal | The lowest, and the rows sealed in each partition |
+| --- | --- | --- | --- | --- |
+| 1 | 60,000 | 4,096 | 0.979 | 0.969, 30 |
+| 2 | 60,000 | 4,096 | 0.987 | 0.968, 30 |
+| 8 | 60,000 | 4,096 | 0.991 | 0.831, 30 |
+| 32 | 60,000 | 4,096 | 0.998 | 0.909, 20 |
+| 8 | 60,000 | 100,000 | 0.990 | 0.974, 20 |
+| 8 | 420,000 | 4,096 | 1.000 | 0.993, 30 |
+
+With eight partitions it is low from about 80 to 300 of the cluster's best. The same seals before the pinned commits leave 0.98 or more, so it takes a hold, a cursor or an `at`. These figures are from the model of one partition in the vector tests.
+
+## Cause
+
+A later seal may only remove hits, so a neighbour that the first search missed stays missed, down to the end of the first band. A partition of eight is searched for its 13 best rows, but its band has 35, as any of those may have been a hit.
+Where the best are one small topic, the search stops early, and misses many of the rest.
+
+## Fix
+
+None yet. A partition would have to learn the cluster's hundredth score before the seals, and search again below it. That is one more round between gateway and shards, and changes what held searches fill their lists with.
+
+## Test
+
+`later_seals_of_200_of_the_best_leave_a_good_list_in_eight_partitions` is expected to fail. The loosened test now judges each of its four kinds of search alone, and another checks two partitions at an audited tolerance.
+
+## What failed
+
+Audits were made to measure the band's last rows too. The tolerance fell to 0.004 or 0 on ordinary data, where searches then read nearly every cell, and yet recall stayed at 0.949 with eight partitions and 0.909 with 32.
+Sketches hide 2.5% of those rows even at a tolerance of 0.
