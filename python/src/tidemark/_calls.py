@@ -313,7 +313,15 @@ class Calls:
 
     def _await_erasure(self, erasure: Json, timeout: timedelta | None) -> Call[Json]:
         began = time.monotonic()
-        while erasure["phase"] != "finished":
+        while erasure["phase"] != "finished" or any(
+            node["state"] not in ("erased", "away") for node in erasure["nodes"]
+        ):
+            if erasure["phase"] == "finished" and erasure.get("doubted_holds"):
+                ids = [hold["id"] for hold in erasure["doubted_holds"]]
+                raise TidemarkError(
+                    "all is erased but an earlier version's dense codebook, which may have a sealed vector. "
+                    f"To erase that too, release these holds, and erase again: {ids}"
+                )
             if timeout is not None and time.monotonic() - began >= timeout.total_seconds():
                 unfinished = [node for node in erasure["nodes"] if node["state"] != "erased"]
                 raise TimeoutError(f"the erasure is still {erasure['phase']}: {unfinished}")

@@ -19,8 +19,22 @@ pub struct Erasure {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub finished: Option<Timestamp>,
     pub ended_holds: Vec<Hold>,
+    /// The holds on an earlier version's dense codebook, which may have a sealed vector. They are not ended, and their
+    /// shards are `waiting` until they are released.
+    #[serde(default)]
+    pub doubted_holds: Vec<Hold>,
     /// Every node, as it answered just now. Empty until the phase is `cleaning`.
     pub nodes: Vec<ErasureNode>,
+}
+
+/// What an erasure would do about the holds, if it began now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HoldsToErase {
+    /// It would end these.
+    pub holds: Vec<Hold>,
+    /// It would leave these, and their shards `waiting`.
+    #[serde(default)]
+    pub doubted_holds: Vec<Hold>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

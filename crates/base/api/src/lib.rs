@@ -22,7 +22,7 @@ mod waiver;
 mod write;
 
 pub use closure::{Closed, OpenRequest};
-pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState};
+pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState, HoldsToErase};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};

@@ -1,7 +1,9 @@
 //! Erasing sealed content: the keyword sequencer's record of it, and the calls that carry it out.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, SlotRange, Timestamp};
+use tidemark_core::{Commit, Commits, SlotRange, Timestamp};
 pub use tidemark_requests::{FindSealed, SealedFound};
 
 use crate::{Call, Link, log::Hold};
@@ -115,6 +117,9 @@ pub enum Cleanness {
     Away,
     /// No node says this. It stands for one that is up, and did not answer for this cause.
     Silent(String),
+    /// The shard is clean but for an earlier version's codebook, whose centroids may copy a sealed vector. It goes with
+    /// the holds at these dense commits, and the erasure finishes meanwhile.
+    HasOldCodebook(Vec<Range<Commit>>),
 }
 
 /// Asks a ready replica of these slots, once it has applied `applied`.

@@ -220,6 +220,10 @@ async fn cleanness(shard: &Shard, goal: Goal) -> Cleanness {
             waiting("it keeps a copy of a partition until that has its other replicas")
         }
         (Ok(folders), Err(cause)) if folders.has_store || shard.partition().is_some() => waiting(&cause),
+        // An erasure that nobody asked for leaves all that holds keep.
+        (_, Ok(replica)) if goal.forced != Commits::default() => {
+            replica.store.old_codebooks().map_or(Cleanness::Clean, Cleanness::HasOldCodebook)
+        }
         _ => Cleanness::Clean,
     }
 }

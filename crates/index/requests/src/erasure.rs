@@ -1,7 +1,9 @@
 //! What keeps sealed content in a partition.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, PerIndex, record::Delete};
+use tidemark_core::{Commit, Commits, PerIndex, record::Delete};
 
 /// Looks for the rows that these commits' deletes have sealed, and that an index or a hold still keeps.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,8 +18,15 @@ pub struct FindSealed {
 pub struct SealedFound {
     /// What each index must delete to stop holding revisions that another has sealed.
     pub deletes: PerIndex<Vec<Delete>>,
-    /// For each hold, whether its scores rest on a sealed row, or on a centroid that may be a copy of one.
+    /// For each hold, whether its scores rest on a sealed row.
     pub keeping: Vec<bool>,
-    /// The dense index still uses a codebook that may have such centroids. Its trainer will replace that.
-    pub has_old_codebook: bool,
+    /// The dense commits that use a codebook whose centroids may copy a sealed row.
+    pub old_codebooks: Vec<Range<Commit>>,
+}
+
+impl SealedFound {
+    /// Whether the newest commits use such a codebook. The trainer will replace it.
+    pub fn has_old_codebook(&self) -> bool {
+        self.old_codebooks.last().is_some_and(|commits| commits.end == Commit::NEVER)
+    }
 }

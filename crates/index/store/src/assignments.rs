@@ -1,6 +1,6 @@
 //! Which codebooks the dense rows are filed under, at each readable commit.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use tidemark_core::Commit;
@@ -46,11 +46,23 @@ impl Assignments {
         moves
     }
 
+    /// Each assignment, with the commits up to the next that is kept.
+    fn spans(&self) -> impl Iterator<Item = (Range<Commit>, Assignment)> {
+        let ends = self.history.iter().skip(1).map(|next| next.0).chain([Commit::NEVER]);
+        self.history.iter().zip(ends).map(|(&(start, assignment), end)| (start..end, assignment))
+    }
+
+    /// The commits whose codebooks may have a centroid of one row.
+    pub fn under_old_codebooks(&self) -> Vec<Range<Commit>> {
+        let is_old = |generation| self.codebooks.get(&generation).is_some_and(|it| it.may_copy_rows());
+        let old = self.spans().filter(|(_, assignment)| assignment.generations().into_iter().any(is_old));
+        old.map(|(commits, _)| commits).collect()
+    }
+
     /// A copy without what no readable commit uses, if there is any such thing.
     pub fn pruned(&self, retention: &Retention) -> Option<Self> {
-        let ends = self.history.iter().skip(1).map(|next| next.0).chain([Commit::NEVER]);
-        let seen = self.history.iter().zip(ends).filter(|(change, end)| retention.sees(change.0, *end));
-        let history: Vec<_> = seen.map(|(change, _)| *change).collect();
+        let seen = self.spans().filter(|(commits, _)| retention.sees(commits.start, commits.end));
+        let history: Vec<_> = seen.map(|(commits, assignment)| (commits.start, assignment)).collect();
         if history.len() == self.history.len() {
             return None;
         }

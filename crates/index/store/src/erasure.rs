@@ -4,10 +4,10 @@
 //! that only another index has sealed is first ended like any other, by a delete that comes through the log.
 //!
 //! A hold can see a dense or token row that was already sealed at its commits. Such a row takes no part in any score, so
-//! it stays, with zeros for its vectors and no id. A centroid that is a copy of a sealed row does take part, so it goes only
-//! with its codebook.
+//! it stays, with zeros for its vectors and no id. A centroid that may be a copy of a sealed row does take part, so it goes
+//! only with its codebook.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -46,40 +46,17 @@ impl Store {
             for index in Index::ALL {
                 with_index!(self, index, |store| self.find_sealed_in(store, request, &deleted, &mut found));
             }
-            self.find_sealed_centroids(request, &deleted, &mut found);
+            found.old_codebooks = self.old_codebooks().unwrap_or_default();
             Ok(found)
         })
     }
 
-    fn find_sealed_centroids(&self, request: &FindSealed, deleted: &FixedBitSet, found: &mut SealedFound) {
-        let has_seals = !deleted.is_clear() || !self.documents.tombstones.is_empty();
-        // Every partition has the codebooks, but only the first has had the rows that trained them.
-        if self.config.shape.slots.start != 0 || !has_seals {
-            return;
-        }
-        let snapshot = self.dense.snapshot();
-        let old_codebooks = |commit| {
-            let used = snapshot.assignments.at(commit).generations().into_iter();
-            used.filter_map(|it| snapshot.assignments.codebooks.get(&it)).filter(|it| it.may_copy_rows())
-        };
-        found.has_old_codebook = old_codebooks(snapshot.applied.commit).next().is_some();
-
-        let unsealed = snapshot.segments.iter().flat_map(|segment| {
-            let is_unsealed = |&row: &u32| {
-                snapshot.retention.sees(segment.born(row), segment.died(row))
-                    && (!deleted.contains(segment.ordinal(row).0 as usize)
-                        || self.sealed_row(segment, row, request.seals).is_none())
-            };
-            (0..segment.rows()).filter(is_unsealed).map(|row| (&segment.format, row))
-        });
-        let mut verdicts = BTreeMap::new();
-        for (hold, keeping) in request.holds.iter().zip(&mut found.keeping) {
-            *keeping = *keeping
-                || old_codebooks(hold.dense).any(|codebook| {
-                    let verdict = verdicts.entry(codebook.generation().trained());
-                    *verdict.or_insert_with(|| codebook.may_copy_another_row(unsealed.clone()))
-                });
-        }
+    /// If the store or its files have a codebook whose centroids may copy a sealed row: the dense commits that use one.
+    pub fn old_codebooks(&self) -> Option<Vec<Range<Commit>>> {
+        let has_seals = self.documents.table.unusual.deleted.members().next().is_some()
+            || !self.documents.tombstones.is_empty();
+        let used = self.dense.snapshot().assignments.under_old_codebooks();
+        (has_seals && (!used.is_empty() || self.dense.has_saved_old_codebook())).then_some(used)
     }
 
     /// `deleted` has the ordinals of the documents with tombstones.

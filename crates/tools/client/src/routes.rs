@@ -6,7 +6,7 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    DocumentResponse, Erasure, Hold, HoldList, HoldRequest, Landing, ListRequest, ListResponse,
+    DocumentResponse, Erasure, Hold, HoldList, HoldRequest, HoldsToErase, Landing, ListRequest, ListResponse,
     MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage,
     SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session,
     Status, Usage, WaiverRequest, WaiverResponse, WithholdRequest, WriteRequest, WriteResponse,
@@ -83,8 +83,8 @@ impl Client {
         self.get("/v1/erasures/latest").await
     }
 
-    pub async fn holds_to_erase(&self) -> Result<Vec<Hold>, Error> {
-        Ok(self.get::<HoldList>("/v1/erasures/holds").await?.holds)
+    pub async fn holds_to_erase(&self) -> Result<HoldsToErase, Error> {
+        self.get("/v1/erasures/holds").await
     }
 
     pub async fn seal_rules(&self) -> Result<Vec<SealRule>, Error> {

@@ -44,7 +44,7 @@ async fn erasure(State(service): Shared, request: Request) -> Answer {
 
 /// Lists the holds that an erasure would end if it began now.
 #[utoipa::path(
-    get, path = "/v1/erasures/holds", responses((status = 200, description = "The holds", body = api::HoldList))
+    get, path = "/v1/erasures/holds", responses((status = 200, description = "The holds", body = api::HoldsToErase))
 )]
 async fn holds_to_erase(State(service): Shared, request: Request) -> Answer {
     service.allow(&request, &[Role::Admin])?;

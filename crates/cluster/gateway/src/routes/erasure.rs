@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, HoldList};
+use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, HoldList, HoldsToErase};
+use tidemark_log::LogClient;
 use tidemark_wire::{
+    Refusal,
     erasure::{Cleanness, Phase, Step},
     log::Hold,
     map::{ClusterMap, Member, NodeState},
@@ -31,8 +33,28 @@ fn node((member, cleanness): (&Member, Option<Cleanness>)) -> ErasureNode {
         Some(Cleanness::Clean) => (ErasureState::Erased, None),
         Some(Cleanness::Rewriting) => (ErasureState::Rewriting, None),
         Some(Cleanness::Waiting(cause) | Cleanness::Silent(cause)) => (ErasureState::Waiting, Some(cause)),
+        Some(Cleanness::HasOldCodebook(_)) => (
+            ErasureState::Waiting,
+            Some("it has an earlier version's dense codebook, which goes with its holds".into()),
+        ),
     };
     ErasureNode { address: member.address.to_string(), role: node_role(member.role), state, cause }
+}
+
+/// The holds on the old codebooks that these replies name.
+async fn doubted_holds(log: &LogClient, replies: &[Option<Cleanness>]) -> Result<Vec<Hold>, Refusal> {
+    let mut used = Vec::new();
+    for reply in replies {
+        if let Some(Cleanness::HasOldCodebook(commits)) = reply {
+            used.extend(commits);
+        }
+    }
+    if used.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut holds = log.holds(None, Instant::now() + TIMEOUT).await?;
+    holds.retain(|hold| used.iter().any(|commits| commits.contains(&hold.at.dense)));
+    Ok(holds)
 }
 
 /// The shards that are down, of the partitions that can't be looked through for lack of a ready one.
@@ -44,16 +66,17 @@ fn awaited_shards(map: &ClusterMap) -> impl Iterator<Item = &Member> {
 
 impl Gateway {
     /// The holds that an erasure would end if it began now.
-    pub async fn holds_to_erase(&self) -> Result<HoldList, ApiError> {
+    pub async fn holds_to_erase(&self) -> Result<HoldsToErase, ApiError> {
         let Services { log, views, .. } = self.services()?;
         let (numbering, seals) = (views.known_numbering().await?, views.acknowledged().await?);
-        let holds =
+        let (holds, doubted) =
             log.holds_keeping_sealed(seals, None, Instant::now() + TIMEOUT).await.map_err(|refusal| {
                 unavailable(format!(
                     "the holds could not be examined ({refusal}); try again, and see /v1/status"
                 ))
             })?;
-        Ok(numbering.outward(listed(holds)))
+        let [holds, doubted_holds] = [holds, doubted].map(|holds| numbering.outward(listed(holds)).holds);
+        Ok(HoldsToErase { holds, doubted_holds })
     }
 
     pub async fn erase(&self) -> Result<Erasure, ApiError> {
@@ -71,11 +94,12 @@ impl Gateway {
     pub async fn erasure(&self) -> Result<Erasure, ApiError> {
         let Services { log, views, map, .. } = self.services()?;
         let numbering = views.known_numbering().await?;
-        let erasures = log.erasures(Instant::now() + TIMEOUT).await.map_err(|refusal| {
+        let no_report = |refusal| {
             unavailable(format!(
                 "the log could not report on erasures ({refusal}); try again, and see /v1/status"
             ))
-        })?;
+        };
+        let erasures = log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)?;
         let latest =
             erasures.latest.ok_or_else(|| not_found("no erasure has begun; POST /v1/erasures begins one"))?;
         let (phase, finished) = match latest.phase {
@@ -85,11 +109,13 @@ impl Gateway {
             Phase::Finished(_, time) => (ErasurePhase::Finished, Some(time)),
         };
         let map = map.borrow().clone();
-        let nodes = match latest.phase.goal() {
+        let (nodes, doubted) = match latest.phase.goal() {
             Some(goal) => {
-                map.members.iter().zip(log.cleanness(goal, &map.members, |_| false).await).map(node).collect()
+                let replies = log.cleanness(goal, &map.members, |_| false).await;
+                let doubted = doubted_holds(log, &replies).await.map_err(no_report)?;
+                (map.members.iter().zip(replies).map(node).collect(), doubted)
             }
-            None => awaited_shards(&map).map(|shard| node((shard, None))).collect(),
+            None => (awaited_shards(&map).map(|shard| node((shard, None))).collect(), Vec::new()),
         };
         Ok(Erasure {
             number: latest.number,
@@ -98,6 +124,7 @@ impl Gateway {
             began: latest.began,
             finished,
             ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
+            doubted_holds: numbering.outward(listed(doubted)).holds,
             nodes,
         })
     }

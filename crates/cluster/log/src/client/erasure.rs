@@ -72,13 +72,13 @@ impl LogClient {
     }
 
     /// The holds whose scores rest on a revision that `seals` cover, with any that a failed call left in only some
-    /// indexes. Those that have reached an erasure's `cut` are left out.
+    /// indexes. Those that have reached an erasure's `cut` are left out. Then come the other holds on an old codebook.
     pub async fn holds_keeping_sealed(
         &self,
         seals: Commits,
         cut: Option<Commits>,
         deadline: Instant,
-    ) -> Result<Vec<Hold>, Refusal> {
+    ) -> Result<(Vec<Hold>, Vec<Hold>), Refusal> {
         let list = |index| async move {
             self.ask_leader(index, &GetHolds { index, owner: None }, deadline).await.reply
         };
@@ -92,13 +92,20 @@ impl LogClient {
         holds.sort_by(|a, b| a.id.cmp(&b.id));
         holds.dedup_by(|a, b| a.id == b.id);
         if holds.is_empty() {
-            return Ok(holds);
+            return Ok(Default::default());
         }
         let request = FindSealed { seals, holds: holds.iter().map(|hold| hold.at).collect(), limit: 0 };
         let survey = |partition| self.survey(partition, applied, &request, deadline);
         let found = try_join_all((0..self.map().settings.partitions).map(survey)).await?;
-        let keeping = (0..).zip(holds).filter(|(place, _)| found.iter().any(|found| found.keeping[*place]));
-        Ok(keeping.map(|(_, hold)| hold).collect())
+        let (mut keeping, mut doubted) = (Vec::new(), Vec::new());
+        for (place, hold) in holds.into_iter().enumerate() {
+            if found.iter().any(|found| found.keeping[place]) {
+                keeping.push(hold);
+            } else if found.iter().flat_map(|it| &it.old_codebooks).any(|it| it.contains(&hold.at.dense)) {
+                doubted.push(hold);
+            }
+        }
+        Ok((keeping, doubted))
     }
 
     /// Asks the partition's ready replicas in turn, from one chosen at random.

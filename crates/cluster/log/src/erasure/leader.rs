@@ -170,7 +170,7 @@ impl Leader {
             while std::mem::take(&mut has_more) {
                 let found =
                     self.client.survey(partition, applied, &request, Instant::now() + SURVEY_TIME).await?;
-                if found.has_old_codebook {
+                if found.has_old_codebook() {
                     tracing::info!("an erasure waits for the dense rows to move to a new codebook");
                     sleep(CODEBOOK_PAUSE).await;
                     has_more = true;
@@ -194,7 +194,7 @@ impl Leader {
             return Ok(false);
         }
         let cut = if let Phase::Expiring { cut } = erasure.phase { Some(cut) } else { None };
-        let holds =
+        let (holds, _) =
             self.client.holds_keeping_sealed(erasure.seals, cut, Instant::now() + SURVEY_TIME).await?;
         for holds in holds.chunks(256) {
             let step = Step::ListHolds { number: erasure.number, holds: holds.to_vec() };
@@ -244,7 +244,9 @@ impl Leader {
             }
             match (reply, node.partition) {
                 (None, _) => {}
-                (Some(Cleanness::Clean), _) => drop(roll.clean.insert(node.address)),
+                (Some(Cleanness::Clean | Cleanness::HasOldCodebook(_)), _) => {
+                    roll.clean.insert(node.address);
+                }
                 (Some(unclean), partition) => {
                     roll.clean_calls = 0;
                     let has_turn =

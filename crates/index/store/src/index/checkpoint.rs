@@ -104,6 +104,8 @@ impl<F: IndexFormat> IndexStore<F> {
         let (erased, empty) = (saved.manifest.erased, Manifest::empty(self.config.shape));
         let manifest = Manifest { timeline, assignments, codebooks, erased, ..empty };
         self.write_manifest(manifest, &mut saved)?;
+        let has_old_codebook = !snapshot.assignments.under_old_codebooks().is_empty();
+        self.has_saved_old_codebook.store(has_old_codebook, Ordering::Release);
         self.checkpointed.store(commit.0, Ordering::Release);
         Ok(commit)
     }

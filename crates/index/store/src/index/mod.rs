@@ -28,7 +28,7 @@ mod soundness;
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 pub use apply::{Outcome, Step};
@@ -137,6 +137,7 @@ pub struct IndexStore<F> {
     decided: AtomicU64,
     checkpointed: AtomicU64,
     erased: AtomicU64,
+    has_saved_old_codebook: AtomicBool,
     next_file: AtomicU64,
     held_bytes: AtomicU64,
     pub demand: Demand,
@@ -153,6 +154,11 @@ impl<F: IndexFormat> IndexStore<F> {
 
     pub fn checkpointed(&self) -> Commit {
         Commit(self.checkpointed.load(Ordering::Acquire))
+    }
+
+    /// Whether the last checkpoint has a codebook that may have a centroid of one row.
+    pub fn has_saved_old_codebook(&self) -> bool {
+        self.has_saved_old_codebook.load(Ordering::Acquire)
     }
 
     pub fn erased(&self) -> Commit {

@@ -54,6 +54,7 @@ impl<F: IndexFormat> IndexStore<F> {
         pruner.prune(&documents.table, F::INDEX, &manifest.retention, applied.commit);
         documents.tombstones.publish(F::INDEX, applied.commit, &segments);
         documents.oldest_saved.lock()[F::INDEX] = manifest.retention.oldest();
+        let has_saved_old_codebook = !assignments.under_old_codebooks().is_empty();
         let snapshot = Snapshot {
             applied,
             retention: manifest.retention.clone(),
@@ -73,6 +74,7 @@ impl<F: IndexFormat> IndexStore<F> {
             decided: AtomicU64::new(applied.commit.0),
             checkpointed: AtomicU64::new(applied.commit.0),
             erased: AtomicU64::new(manifest.erased.0),
+            has_saved_old_codebook: has_saved_old_codebook.into(),
             next_file: AtomicU64::new(manifest.segments.iter().max().map_or(1, |last| last + 1)),
             held_bytes: AtomicU64::new(0),
             demand: Default::default(),

@@ -114,19 +114,24 @@ fn train(history: &mut History, generation: u32, version: u32, centroid: [u8; DE
     history.commit_to_all([]);
 }
 
-/// 0.1.0's trainer could make a centroid of one row.
+/// 0.1.0's trainer could make a centroid of one row. Whether that row was sealed or replaced leaves no trace.
 #[test]
-fn a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased() {
-    for (sealed, is_copied) in [(0, true), (20, false)] {
+fn a_hold_on_an_old_codebook_is_never_ended_for_it_and_the_store_owns_up_to_it_until_its_file_is_gone() {
+    let lone = Filing { vector: LONE.map(f32::from).to_vec(), ..Filing::from_seed(0) };
+    let at = |document, vector| Op::Put(document, 1, Filing { vector, ..lone.clone() });
+    let around = |cell| LONE.iter().zip(axis(cell)).map(|(&at, by)| f32::from(at) + f32::from(by) / 4.0);
+    // With rows all around it, the copy looks like their mean.
+    for (sealed, replaced, rows_around) in [(0, 20, 0), (20, 0, 0), (0, 20, 16)] {
         let (disk, mut history) = (MemoryDisk::new(0), History::new());
         let store = open(&disk);
-        let lone = Filing { vector: LONE.map(f32::from).to_vec(), ..Filing::from_seed(0) };
-        let other = |document| {
-            Op::Put(document, 1, Filing { vector: axis(document).map(f32::from).to_vec(), ..lone.clone() })
-        };
-        history.commit_to_all((1..16).map(other).chain([put(20, 1), Op::Put(0, 1, lone.clone())]));
+        history.commit_to_all((1..16).map(|cell| at(cell, axis(cell).map(f32::from).to_vec())));
+        history.commit_to_all((0..rows_around).map(|cell| at(100 + cell, around(cell).collect())));
+        history.commit_to_all([put(20, 1), Op::Put(0, 1, lone.clone())]);
         train(&mut history, 1, 1, LONE);
-        history.commit_to_all([Op::Delete(sealed, 1)]);
+        history.feed(&store);
+        assert_eq!(store.old_codebooks(), None, "nothing is sealed");
+
+        history.commit_to_all([Op::Delete(sealed, 1), put(replaced, 2)]);
         let held = history.newest();
         history.hold(held);
         history.expire();
@@ -134,55 +139,26 @@ fn a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased() {
         compact(&store);
         let request = FindSealed { seals: held, holds: vec![held], limit: 0 };
         let found = store.find_sealed(&request).unwrap();
-        assert_eq!((found.keeping, found.has_old_codebook), (vec![is_copied], true));
+        assert_eq!((found.has_old_codebook(), found.keeping), (true, vec![false]));
 
         train(&mut history, 2, 4, [1; DENSE_DIMS]);
         history.feed(&store);
         let found = store.find_sealed(&request).unwrap();
-        assert_eq!((found.keeping, found.has_old_codebook), (vec![is_copied], false));
+        assert_eq!((found.has_old_codebook(), found.keeping), (false, vec![false]));
+        let store = restart(store, &disk);
+        history.feed(&store);
+        let is_in_doubt = |commit| store.old_codebooks().unwrap().iter().any(|it| it.contains(&commit));
+        assert_eq!([held, history.newest()].map(|at| is_in_doubt(at.dense)), [true, false]);
 
-        if is_copied {
-            assert!(files_with(&disk, &LONE).iter().any(|path| path.ends_with("codebook")));
-            let cut = history.newest();
-            history.held = Default::default();
-            history.expire();
-            history.feed(&store);
-            Index::ALL.into_iter().for_each(|index| _ = store.checkpoint(index).unwrap());
-            erase(&store, cut);
-            assert_eq!(files_with(&disk, &LONE), [""; 0]);
-        }
+        let cut = history.newest();
+        history.held = Default::default();
+        history.expire();
+        history.feed(&store);
+        assert!(files_with(&disk, &LONE).iter().any(|path| path.ends_with("codebook")));
+        assert_eq!(store.old_codebooks(), Some(vec![]));
+        Index::ALL.into_iter().for_each(|index| _ = store.checkpoint(index).unwrap());
+        assert_eq!(store.old_codebooks(), None);
+        erase(&store, cut);
+        assert!(!files_with(&disk, &LONE).iter().any(|path| sealed == 0 || path.ends_with("codebook")));
     }
-}
-
-/// Whether a survey finds that a hold keeps the first centroid, a copy of a sealed row, beside these other rows.
-fn finds_the_copy(others: impl Iterator<Item = Op>) -> bool {
-    let (disk, mut history) = (MemoryDisk::new(0), History::new());
-    let store = open(&disk);
-    let sealed = Filing { vector: LONE.map(f32::from).to_vec(), ..Filing::from_seed(0) };
-    history.commit_to_all(others.chain([Op::Put(0, 1, sealed)]));
-    train(&mut history, 1, 1, LONE);
-    history.commit_to_all([Op::Delete(0, 1)]);
-    let held = history.newest();
-    history.hold(held);
-    history.expire();
-    history.feed(&store);
-    compact(&store);
-    store.find_sealed(&FindSealed { seals: held, holds: vec![held], limit: 0 }).unwrap().keeping[0]
-}
-
-#[test]
-fn a_copied_centroid_is_found_among_unrelated_rows() {
-    assert!(finds_the_copy((1..20).map(|document| put(document, 1))));
-}
-
-/// Once the sealed row is merged away, a copy can only be inferred from how the other rows lie around it.
-#[test]
-#[should_panic(expected = "a known bug: the hold is not ended")]
-fn a_copied_centroid_is_found_in_a_cell_that_other_rows_fill_evenly() {
-    let around =
-        |cell| LONE.iter().zip(axis(cell)).map(|(&at, by)| f32::from(at) + f32::from(by) / 4.0).collect();
-    let vectors = (1..16).map(|cell| axis(cell).map(f32::from).to_vec()).chain((0..16).map(around));
-    let others =
-        (1..).zip(vectors).map(|(id, vector)| Op::Put(id, 1, Filing { vector, ..Filing::from_seed(0) }));
-    assert!(finds_the_copy(others), "a known bug: the hold is not ended");
 }

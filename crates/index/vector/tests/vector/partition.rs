@@ -130,10 +130,6 @@ impl Partition {
         })
     }
 
-    pub fn all_rows(&self) -> Vec<(&DenseSegment, u32)> {
-        Vec::from_iter(self.live_rows(|segment| 0..segment.rows()).map(|(segment, row, _)| (segment, row)))
-    }
-
     /// Merges the live rows into segments that hold these shares of the documents.
     pub fn merge(&mut self, shares: &[f64]) {
         let (old, homes) = (std::mem::take(&mut self.segments), self.homes.clone());

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tidemark_client::{
     Client, ClientOptions,
-    api::{Erasure, ErasureNode, ErasurePhase, ErasureState, Hold, HoldList, NodeRole, NodeState, Status},
+    api::{
+        Erasure, ErasureNode, ErasurePhase, ErasureState, Hold, HoldsToErase, NodeRole, NodeState, Status,
+    },
 };
 use tokio::time::{Instant, sleep};
 
@@ -46,12 +48,12 @@ pub async fn run(args: Args) -> Result<()> {
     let mut erasure = if args.status {
         client.erasure().await?
     } else {
-        let holds = client.holds_to_erase().await?;
+        let listed = client.holds_to_erase().await?;
         if args.dry_run {
-            return args.format.print(&HoldList { holds }, |list| holds_to_end(&list.holds));
+            return args.format.print(&listed, describe_holds);
         }
-        if !holds.is_empty() {
-            note(holds_to_end(&holds));
+        if !listed.holds.is_empty() {
+            note(describe_holds(&listed));
             if !args.yes && !confirm("That cannot be undone.")? {
                 bail!("nothing was erased");
             }
@@ -61,6 +63,13 @@ pub async fn run(args: Args) -> Result<()> {
     let (mut ended_holds, mut shown) = (erasure.ended_holds.clone(), String::new());
     let mut last_unblocked = Instant::now();
     while args.wait && !is_done(&erasure) {
+        if erasure.phase == ErasurePhase::Finished && !erasure.doubted_holds.is_empty() {
+            args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
+            bail!(
+                "all is erased but an earlier version's dense codebook, which may have a sealed vector. To erase that too, \
+                 release the holds that keep it, and erase again"
+            );
+        }
         let mut progress = progress(&erasure);
         // While commits expire, it would be waiting anyway.
         let short = match erasure.phase {
@@ -136,6 +145,15 @@ fn is_done(erasure: &Erasure) -> bool {
     erasure.phase == ErasurePhase::Finished && erasure.nodes.iter().all(is_settled)
 }
 
+fn describe_holds(HoldsToErase { holds, doubted_holds }: &HoldsToErase) -> String {
+    Vec::from_iter([holds_to_end(holds)].into_iter().chain(holds_in_doubt(doubted_holds))).join("\n")
+}
+
+fn holds_in_doubt(holds: &[Hold]) -> Option<String> {
+    let said = "Erasing leaves these holds, whose dense codebook may have a sealed vector. `erase --wait` fails while they are kept.";
+    (!holds.is_empty()).then(|| format!("{said}\n{}", hold::describe(holds)))
+}
+
 fn holds_to_end(holds: &[Hold]) -> String {
     match holds {
         [] => "No hold has scores that rest on sealed content.".into(),
@@ -179,6 +197,7 @@ fn describe(erasure: &Erasure) -> String {
     if !erasure.ended_holds.is_empty() {
         parts.push(format!("It has ended these holds:\n{}", hold::describe(&erasure.ended_holds)));
     }
+    parts.extend(holds_in_doubt(&erasure.doubted_holds));
     if !erasure.nodes.is_empty() {
         let row = |node: &ErasureNode| [node.address.clone(), node.role.to_string(), state(node)];
         parts.push(table(["node", "role", "state"], erasure.nodes.iter().map(row)));
