@@ -21,9 +21,11 @@ mod keys;
 mod lag;
 mod late_calls;
 mod limits;
+mod marks;
 mod memory;
 #[cfg(feature = "encoder")]
 mod models;
+mod no_trace;
 mod promises;
 mod receipts;
 mod replays;

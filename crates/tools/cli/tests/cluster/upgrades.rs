@@ -3,7 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     fs,
-    net::{Ipv4Addr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
     path::{Path, PathBuf},
 };
 
@@ -145,10 +145,14 @@ fn stored(version: &str) -> PathBuf {
 
 /// A new cluster that runs `program` at the stored addresses, and its folder.
 pub async fn create_to_store(program: &str, settings: Settings) -> (Cluster, PathBuf) {
+    create_at(STORED_HOST, program, settings).await
+}
+
+/// The same on another host, for a cluster whose test is too long for others to wait for.
+pub async fn create_at(host: Ipv4Addr, program: &str, settings: Settings) -> (Cluster, PathBuf) {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path().to_owned();
-    let mut layout =
-        Layout::new(Shape { host: STORED_HOST.into(), log_nodes: 3, gateways: 1 }, settings).unwrap();
+    let mut layout = Layout::new(Shape { host: host.into(), log_nodes: 3, gateways: 1 }, settings).unwrap();
     layout.created = true;
     layout.save(&root).unwrap();
     let mut cluster = Cluster::stopped(folder, layout.clone());
@@ -171,11 +175,12 @@ pub fn pack(cluster: &Cluster, root: &Path) -> tar::Builder<Vec<u8>> {
 
 /// Also returns a socket that keeps other tests, in any process, off the stored addresses.
 pub async fn unpack(archive: &Path) -> (Cluster, TcpListener) {
-    let turn =
-        eventually("the stored addresses are free", async || TcpListener::bind((STORED_HOST, 9999)).ok());
-    let (turn, folder) = (turn.await, tempfile::tempdir().unwrap());
+    let folder = tempfile::tempdir().unwrap();
     tar::Archive::new(zstd::Decoder::new(fs::File::open(archive).unwrap()).unwrap()).unpack(&folder).unwrap();
     let layout = Layout::load(folder.path()).unwrap().unwrap();
+    let host = layout.nodes[0].address.parse::<SocketAddr>().unwrap().ip();
+    let turn =
+        eventually("the stored addresses are free", async || TcpListener::bind((host, 9999)).ok()).await;
     (Cluster::stopped(folder, layout), turn)
 }
 
