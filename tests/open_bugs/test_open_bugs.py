@@ -24,12 +24,6 @@ FIRST_PORT, PORTS_EACH = 5000, 100
 LONGEST_SECONDS = 240
 
 
-def lacking(name):
-    if name == "erase_ends_harmless_020_hold" and "TIDEMARK_0_2_0" not in os.environ:
-        return "it needs version 0.2.0's program in $TIDEMARK_0_2_0"
-    return None
-
-
 def run(name):
     """The script's exit status, or None if it took too long, and what it printed."""
     port = FIRST_PORT + PORTS_EACH * NAMES.index(name)
@@ -66,15 +60,13 @@ def runs(request):
     """The scripts mostly wait, so those that were chosen run side by side."""
     chosen = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 2)) as pool:
-        yield {name: pool.submit(run, name) for name in chosen if not lacking(name)}
+        yield {name: pool.submit(run, name) for name in chosen}
 
 
 # Several turn on a race or a timing, so a pass does not prove a fix.
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue")
 @pytest.mark.parametrize("name", NAMES)
 def test_the_product_behaves(runs, name):
-    if reason := lacking(name):
-        pytest.skip(f"{name}: {reason}")
     status, said = runs[name].result()
     if status not in (0, 1) or "Traceback (most recent call last)" in said:
         pytest.skip(f"{name} gave no verdict: {said[-300:]}")
