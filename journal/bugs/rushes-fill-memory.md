@@ -23,3 +23,9 @@ In such a rush, 15% of the listings got 429.
 ## What failed
 The limit on a query's text made the first script pass, while filters still had the bug. Keeping the body's own charge would
 have let waiting searches crowd out admins' calls, which share that budget.
+
+## Searches that wait for their receipts
+
+An independent test of the limits sent 600 searches at once for a receipt of 12 MB each, and stopped the gateway at 6 GB. A page's turn ended with its fetch, and the room for answers was
+taken only after the receipt was made, which is slower. Answers in between are now bounded at 128 MiB, past which they get 429. Holding the page's turn for the whole search was rejected: four
+searches that wait for a session would have stopped every receipt. The test is `a_rush_for_large_receipts_does_not_fill_the_gateway`.

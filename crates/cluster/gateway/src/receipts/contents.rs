@@ -7,13 +7,20 @@ use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, Hit, SearchRequest, SearchResponse, Stages};
 use tidemark_env::Env;
 use tidemark_wire::receipts::ReceiptKey;
-use tokio::time::Instant;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
 use super::{
     envelope::{self, Envelope},
     ring::Ring,
 };
-use crate::{error::unavailable, heavy::off_thread, staleness::Judged};
+use crate::{
+    error::{overloaded, unavailable},
+    heavy::off_thread,
+    staleness::Judged,
+};
 
 /// A larger answer is made into a receipt off the threads that serve other searches.
 const INLINE_BYTES: usize = 64 << 10;
@@ -21,6 +28,24 @@ const INLINE_BYTES: usize = 64 << 10;
 /// What making a larger receipt is expected to take, with room to spare.
 const FIRST_ALLOWANCE: Duration = Duration::from_millis(20);
 const TIME_PER_BYTE: Duration = Duration::from_nanos(30);
+
+/// Eight of the largest. Each takes about three times its size until its receipt is made.
+const MAX_WAITING_BYTES: usize = 128 << 20;
+
+/// Bounds the answers that wait for their receipts, since fetching hits is faster than making those.
+#[derive(Clone)]
+pub struct Backlog(Arc<Semaphore>);
+
+impl Backlog {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_WAITING_BYTES)))
+    }
+
+    fn join(&self, bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+        let place = self.0.clone().try_acquire_many_owned(bytes.min(MAX_WAITING_BYTES) as u32);
+        place.map_err(|_| overloaded("too many large receipts are being made"))
+    }
+}
 
 /// What a receipt holds, as JSON, so that these types can gain optional keys and still open old receipts.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +65,7 @@ pub struct Issuer {
     max_staleness_ms: Option<u64>,
     deadline: Instant,
     key: ReceiptKey,
+    backlog: Backlog,
 }
 
 impl Issuer {
@@ -52,7 +78,13 @@ impl Issuer {
         let deadline = Instant::now() + crate::ranking::check_timeout(request)?;
         let key = ring.known(deadline).await?[0].clone();
         request.timeout_ms = Some(((deadline - Instant::now()).as_millis() as u64).max(1));
-        Ok(Self { request: sent, max_staleness_ms: request.max_staleness_ms, deadline, key })
+        Ok(Self {
+            request: sent,
+            max_staleness_ms: request.max_staleness_ms,
+            deadline,
+            key,
+            backlog: ring.backlog.clone(),
+        })
     }
 
     pub async fn issue(
@@ -61,7 +93,7 @@ impl Issuer {
         mut answer: SearchResponse,
         era: u64,
     ) -> Result<SearchResponse, ApiError> {
-        let Self { request, max_staleness_ms, deadline, key } = self;
+        let Self { request, max_staleness_ms, deadline, key, backlog } = self;
         let judged = Judged::now(answer.stages, None, max_staleness_ms);
         let hits = to_raw_value(&answer.hits).expect("an answer is plain data");
         let bytes = hits.get().len() + request.get().len();
@@ -72,12 +104,15 @@ impl Issuer {
         if bytes <= INLINE_BYTES {
             return Ok(SearchResponse { receipt: Some(close(answer.stages, env.random_bytes())?), ..answer });
         }
+        let place = Arc::new(backlog.join(bytes)?);
         // The receipt has the answer's own figures, so they must allow for its making. If that takes longer than
         // they allow, it is made again.
         let (close, mut allowed) = (Arc::new(close), FIRST_ALLOWANCE + TIME_PER_BYTE * bytes as u32);
         loop {
-            let (close, nonce) = (close.clone(), env.random_bytes());
+            let (close, nonce, place) = (close.clone(), env.random_bytes(), place.clone());
             let work = move || {
+                // Work whose search has gone keeps its copy of the hits until its turn.
+                let _place = place;
                 let began = judged.elapsed();
                 (began, close(judged.after(began + allowed), nonce))
             };

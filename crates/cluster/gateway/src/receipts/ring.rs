@@ -13,6 +13,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+use super::contents::Backlog;
 use crate::error::unavailable;
 
 /// Opening one may take 16 MiB, twice over.
@@ -25,6 +26,7 @@ pub type Keys = Arc<Vec<ReceiptKey>>;
 pub struct Ring {
     /// Turns to open a receipt.
     pub openings: Semaphore,
+    pub(super) backlog: Backlog,
     env: Env,
     rpc: Rpc,
     keeper: MapClient,
@@ -37,7 +39,15 @@ pub struct Ring {
 impl Ring {
     pub fn new(env: Env, rpc: Rpc, keeper: MapClient) -> Self {
         let openings = Semaphore::new(MAX_OPEN_RECEIPTS);
-        Self { openings, env, rpc, keeper, keys: ArcSwap::default(), fetched: Mutex::default() }
+        Self {
+            openings,
+            backlog: Backlog::new(),
+            env,
+            rpc,
+            keeper,
+            keys: ArcSwap::default(),
+            fetched: Mutex::default(),
+        }
     }
 
     pub async fn known(&self, deadline: Instant) -> Result<Keys, ApiError> {

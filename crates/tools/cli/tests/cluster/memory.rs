@@ -121,3 +121,23 @@ async fn large_searches_that_have_to_wait_are_bounded_in_bytes() {
     }
     panic!("1,200 MiB of searches are open");
 }
+
+#[tokio::test]
+async fn a_rush_for_large_receipts_does_not_fill_the_gateway() {
+    const FIELD_BYTES: usize = 60_000;
+    const HITS: usize = 200;
+    const SEARCHERS: usize = 350;
+    let settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
+    let mut cluster = Cluster::start_with(settings, |_| {}).await;
+    // Text that does not compress makes receipts slow, and too large in the end.
+    let noise = || String::from_iter((0..FIELD_BYTES).map(|_| rand::random_range('a'..='z')));
+    let filing = |rank| Filing { fields: json!({"summary": noise()}), ..Filing::ranked(rank) };
+    let session = cluster.load(&Vec::from_iter((0..HITS).map(filing))).await;
+    let query = |limit| json!({"session": session, "limit": limit, "receipt": true, "timeout_ms": 60_000});
+    for answer in join_all((0..SEARCHERS).map(|_| cluster.try_search(query(HITS)))).await {
+        assert!([413, 429, 503].contains(&answer.map(drop).unwrap_err().status));
+    }
+    assert!(cluster.search(query(10)).await["receipt"].is_string());
+    let peak = cluster.peak_bytes("gateway-1");
+    assert!(peak < SEARCHERS * HITS * FIELD_BYTES / 2, "{peak}");
+}
