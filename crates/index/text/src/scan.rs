@@ -1,12 +1,17 @@
 //! Finds a query's terms in a text, with no index.
 
+use std::ops::Range;
+
 use foldhash::{HashMap, HashMapExt};
 
 use crate::{Mark, Marks, Places, Query, Rules, Term, TermId, Words};
 
+/// Few filings have more words. The offsets of the largest would take 64 MB, on each core that reads it.
+const KEPT_OFFSETS: usize = 1 << 16;
+
 pub(crate) struct Scan<'q> {
-    /// The byte range of each word.
-    pub offsets: Vec<(usize, usize)>,
+    /// The byte ranges of the first words.
+    offsets: Vec<(usize, usize)>,
     exact: HashMap<&'q str, TermId>,
     roots: Vec<(&'q str, TermId)>,
     /// For each first byte, a bit for each length of word that may be a term. It spares most words a look-up.
@@ -64,9 +69,11 @@ impl<'q> Scan<'q> {
         self.offsets.clear();
         self.positions.iter_mut().chain(&mut self.marked).for_each(Vec::clear);
         let mut words = Words::under(rules, text);
-        while let Some((word, marks)) = words.next_with_marks() {
-            let position = self.offsets.len() as u32;
-            self.offsets.push((word.start, word.end));
+        for position in 0.. {
+            let Some((word, marks)) = words.next_with_marks() else { break };
+            if self.offsets.len() < KEPT_OFFSETS {
+                self.offsets.push((word.start, word.end));
+            }
             let (first, bit) = shape(word.text);
             if self.lengths[first] & bit != 0 {
                 let rooted =
@@ -79,6 +86,19 @@ impl<'q> Scan<'q> {
                 marks.iter().for_each(|mark| self.marked[mark as usize].push(position));
             }
         }
+    }
+
+    /// The byte ranges of the words at these positions, as far as `text` goes. It is the text that was last read.
+    pub fn offsets(&self, text: &str, positions: Range<u32>) -> Vec<(usize, usize)> {
+        let (first, end) = (positions.start as usize, positions.end as usize);
+        if end <= KEPT_OFFSETS || self.offsets.len() < KEPT_OFFSETS {
+            return self.offsets[first..end.min(self.offsets.len())].to_vec();
+        }
+        let mut words = Words::under(self.rules, text);
+        std::iter::from_fn(|| words.next_word().map(|word| (word.start, word.end)))
+            .take(end)
+            .skip(first)
+            .collect()
     }
 
     pub fn found_any(&self) -> bool {

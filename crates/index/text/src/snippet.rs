@@ -2,6 +2,8 @@
 //!
 //! A held search must quote what it did before, so any new way of choosing has to leave older holds theirs.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -86,6 +88,15 @@ impl<'q> Snippets<'q> {
     }
 }
 
+/// The positions of every word that a passage around the window may show, and of every match that it may show part of.
+fn nearby_positions(window: Option<Span>, matches: &[Match]) -> Range<u32> {
+    let Span { first, last } = window.unwrap_or(Span { first: 0, last: 0 });
+    let shown = first.saturating_sub(LEAD_WORDS)..(last + 1).max(first + WORDS);
+    let spans = matches.iter().map(|found| found.span);
+    let touching = spans.filter(|span| span.last >= shown.start && span.first < shown.end);
+    touching.fold(shown.clone(), |all, span| all.start.min(span.first)..all.end.max(span.last + 1))
+}
+
 fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, weights: &[u32]) -> Snippet {
     matches.sort_by_key(|found| found.span);
     let mut best = best_window(&matches, weights, WORDS - LEAD_WORDS);
@@ -93,21 +104,24 @@ fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, 
         let stretched = best_window(&matches, weights, STRETCHED_WORDS - LEAD_WORDS);
         best = stretched.filter(|stretched| best.is_some_and(|best| stretched.0 > best.0)).or(best);
     }
+    let nearby = nearby_positions(best.map(|(_, window)| window), &matches);
+    let offsets = scan.offsets(text, nearby.clone());
+    let Some(last_offsets) = offsets.last() else { return Snippet::default() };
+    let offsets_of = |position: u32| *offsets.get((position - nearby.start) as usize).unwrap_or(last_offsets);
     let (first, last) = match best {
         Some((_, window)) => {
             let earliest = window.first.saturating_sub(LEAD_WORDS);
             let starts = scan.marked(Mark::Sentence);
             let sentence = starts[..starts.partition_point(|&start| start <= window.first)].last();
             let mut first = sentence.map_or(earliest, |&start| start.max(earliest));
-            while scan.offsets[window.first as usize].0 - scan.offsets[first as usize].0 > MAX_BYTES / 2 {
+            while offsets_of(window.first).0 - offsets_of(first).0 > MAX_BYTES / 2 {
                 first += 1;
             }
             (first, window.last.max(first + WORDS - 1))
         }
         None => (0, WORDS - 1),
     };
-    let Some(&(mut start, _)) = scan.offsets.get(first as usize) else { return Snippet::default() };
-    let mut end = scan.offsets[(last as usize).min(scan.offsets.len() - 1)].1;
+    let (mut start, mut end) = (offsets_of(first).0, offsets_of(last).1);
     let is_edge = |character: char| !character.is_whitespace() && !character.is_alphanumeric();
     let before = &text[text.ceil_char_boundary(start.saturating_sub(EDGE_BYTES))..start];
     start -= before.len() - before.trim_end_matches(is_edge).len();
@@ -122,8 +136,8 @@ fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, 
     let mut marked = Vec::from_iter(shown.flat_map(|found| interruptions.around_footnotes(found.span)));
     marked.sort();
     for span in marked {
-        let from = code_point(scan.offsets[span.first as usize].0);
-        let to = code_point(scan.offsets[span.last as usize].1);
+        let from = code_point(offsets_of(span.first).0);
+        let to = code_point(offsets_of(span.last).1);
         match highlights.last_mut() {
             Some([_, previous]) if from < *previous => *previous = to.max(*previous),
             _ if from < to => highlights.push([from, to]),

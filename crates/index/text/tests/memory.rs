@@ -1,14 +1,10 @@
 //! A filing in which every phrase is found everywhere must not take memory for each phrase.
 #![cfg(target_os = "linux")]
 
-use tidemark_text::{Query, Syntax, snippet};
+mod peak;
 
-/// The most memory that this process has had, in KiB. No other test shares it.
-fn peak_kib() -> usize {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    line.trim().trim_end_matches(" kB").parse().unwrap()
-}
+use peak::peak_kib;
+use tidemark_text::{Query, Syntax, snippet};
 
 #[test]
 fn phrases_of_zeros_in_a_filing_of_zeros_take_bounded_memory() {

@@ -31,6 +31,17 @@ fn footnotes_inside_a_match_are_not_marked() {
 }
 
 #[test]
+fn a_passage_is_the_same_however_deep_in_a_filing_it_lies() {
+    let passage = "So ordered. ".repeat(20)
+        + "He had qualified immu-\nnity, under §§ 1981-1988. "
+        + &"So ordered. ".repeat(40);
+    let query = "\"qualified immunity\" § 1985";
+    for words in (65_380..65_540).step_by(7).chain([200_000]) {
+        assert_eq!(marked(query, &("of ".repeat(words) + &passage)), marked(query, &passage), "{words}");
+    }
+}
+
+#[test]
 fn only_the_places_that_meet_the_query_are_marked() {
     let text = "A design, a ladder and its defective design.";
     assert_eq!(marked("design /1 defect!", text), "A design, a ladder and its [defective] [design].");
