@@ -29,7 +29,11 @@ The script that showed it now ends with the correction.
 
 ## Cost
 The protocol's number; nothing stored changes. About 20 bytes a put on the way to the leader, and up to about 35 MB on it for each index. Writes that span an election read a
-few commits back. Writers that race with different content at one revision can get 503. So can a held-up batch if the commits to be checked have been trimmed.
+few commits back. Some safe batches get 503:
+
+- Writers that race with different content at one revision: 2% of eight writers' batches, on an overloaded machine.
+- A correction without a session that meets an election just after the put that it corrects, through another gateway: 2 of 5,151 while log nodes were killed in turn.
+- A held-up batch, if the commits to be checked have been trimmed.
 
 Requests that come within 20 ms of each other, and land within 100 ms, are not told apart: healthy ones change places that often.
 

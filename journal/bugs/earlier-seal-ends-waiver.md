@@ -23,4 +23,4 @@ Segments have format version 3. The mark is the top bit of a tombstone's revisio
 A rule with no new mark works only while the delete stays out of the lacking index, and `tidemark seal` sends it to all three.
 
 A filing that the index once held still loses its waiver at any further seal. To do better, a tombstone would need the last revision held, and the tombstones from
-before the waiver would have to be kept. It only overstates, and a new waiver ends it.
+before the waiver would have to be kept. It only overstates, and a new waiver ends it. `seal_ends_waiver_of_once_held.py` shows it.
