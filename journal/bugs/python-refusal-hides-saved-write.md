@@ -20,3 +20,9 @@ None.
 
 ## What failed
 Nothing.
+
+## At one gateway
+
+A later independent test of the clients needed no second gateway. With a partition stalled, `wait="searchable"` got a true 503 after 30 s. So many commits had passed that the client took the batch
+for one that came too late, sent it again, and raised that attempt's 429 or 401. The first fix looked only at other gateways' errors. The earlier 503 is now raised instead, unless the later
+error is a lost session, which is told only once. The test is `test_nor_does_a_refusal_of_a_second_attempt_at_the_same_gateway`.

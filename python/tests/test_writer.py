@@ -90,6 +90,16 @@ def test_throttled_deletes_go_alone_and_without_the_watermark(gateway):
     ]
 
 
+def test_deletes_go_ahead_of_puts_that_a_gateway_cannot_take(gateway):
+    gateway.script = [503]
+    gateway.client.writer("keyword").write([put("a"), Delete("sealed", 1)])
+    assert [(status, ids) for status, ids, _ in gateway.seen] == [
+        (503, ["a", "sealed"]),
+        (200, ["sealed"]),
+        (200, ["a"]),
+    ]
+
+
 def test_a_later_watermark_never_passes_ops_that_failed(gateway):
     writer = gateway.client.writer("keyword", "w", patience=0)
     gateway.script = [503, 400]
@@ -170,6 +180,14 @@ def test_a_refusal_after_an_unknown_outcome_does_not_say_that_nothing_was_saved(
     gateway.script = [503, 400]
     with Client([f"http://127.0.0.1:{gateway.server_port}"] * 2) as client, pytest.raises(ApiError) as raised:
         client.write("keyword", [Delete("a", 1)])
+    assert (raised.value.status, len(gateway.seen)) == (503, 2)
+
+
+def test_nor_does_a_refusal_of_a_second_attempt_at_the_same_gateway(gateway):
+    # So many commits pass that the first attempt seems to have come too late.
+    gateway.script, gateway.commits = [503, 429], count(1, 1000)
+    with pytest.raises(ApiError) as raised:
+        gateway.client.write("keyword", [put("a")])
     assert (raised.value.status, len(gateway.seen)) == (503, 2)
 
 

@@ -221,6 +221,20 @@ class Calls:
 
     def _in_order(self, url: str, index: Index, send: Callable[[Json], Call[T]], seconds: float) -> Call[T]:
         """Sends a change once no earlier attempt can land, whether of this change or of another."""
+        doubts: list[ApiError] = []
+        try:
+            return (yield from self._repeat_if_late(url, index, send, seconds, doubts))
+        except TidemarkError as error:
+            # This one says "not saved", which an earlier attempt may have made untrue.
+            is_lost_session = isinstance(error, ApiError) and error.unknown_session
+            if doubts and not _may_have_acted(error) and not is_lost_session:
+                raise doubts[-1] from error
+            raise
+
+    def _repeat_if_late(
+        self, url: str, index: Index, send: Callable[[Json], Call[T]], seconds: float, doubts: list[ApiError]
+    ) -> Call[T]:
+        """Adds to `doubts` each error after which the change may have been saved."""
         landing, give_up = self._landings[index], time.monotonic() + ANSWER_SECONDS
         while True:
             yield from self._settle(url, index, seconds)
@@ -237,6 +251,7 @@ class Calls:
                 landing.note_unanswered(newest + land_within)
                 if not isinstance(error, ApiError):
                     raise
+                doubts.append(error)
                 # Over a slow link, the change may have arrived after its last commit.
                 yield from self._save(url, index, [], {}, seconds)
                 if landing.newest <= newest + land_within:
