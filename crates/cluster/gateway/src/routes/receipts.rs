@@ -8,7 +8,7 @@ use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
 use tidemark_core::{DocKey, PerIndex, Timestamp};
 use tidemark_wire::{
     seals::PastSeal,
-    shard::{GetStandings, Standing},
+    shard::{Fetch, Fetched, GetStandings, Standing},
 };
 use tokio::time::timeout_at;
 
@@ -18,7 +18,7 @@ use crate::{
     heavy::off_thread,
     receipts::{Contents, read},
     services::Services,
-    view::{READ_TIMEOUT, Wanted},
+    view::{READ_TIMEOUT, Views, Wanted},
 };
 
 impl Gateway {
@@ -43,25 +43,66 @@ impl Gateway {
         let (standings, rules) = try_join(standings, ingest.seal_rules(wanted.deadline)).await?;
 
         let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
-        let sort_out = move || {
-            let request = without_sort_cursor(request);
-            let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
+        let judge = move || {
             let later = rules.past_seals.iter().filter(|seal| stages.keyword.commit_time <= seal.ended);
-            let was_sealed =
+            let covered =
                 PastSeal::cover(later, hits.iter().map(|hit| (hit.revisions.keyword, hit.fields.json())));
-            for (rank, ((hit, standing), was_sealed)) in
-                (1..).zip(hits.into_iter().zip(standings).zip(was_sealed))
-            {
-                let is_filtered = was_sealed || rules.seals(hit.fields.json());
-                match is_filtered || is_withheld(&hit, &stages, &standing, &kept_through) {
-                    true => opened.withheld.push(rank),
-                    false => opened.hits.push(hit),
+            let judged = hits.into_iter().zip(standings).zip(covered).map(|((hit, standing), is_covered)| {
+                if rules.seals(hit.fields.json()) || is_withheld(&hit, &stages, &standing, &kept_through) {
+                    (hit, Verdict::Withheld)
+                } else if is_covered {
+                    (hit, Verdict::WithheldUnlessPublic)
+                } else {
+                    (hit, Verdict::Shown)
                 }
-            }
-            opened
+            });
+            (without_sort_cursor(request), Vec::from_iter(judged))
         };
-        off_thread(self.env(), wanted.deadline, sort_out).await
+        let (request, mut judged) = off_thread(self.env(), wanted.deadline, judge).await?;
+        clear_public_hits(views, &wanted, &mut judged).await?;
+
+        let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
+        for (rank, (hit, verdict)) in (1..).zip(judged) {
+            match verdict {
+                Verdict::Shown => opened.hits.push(hit),
+                Verdict::Withheld | Verdict::WithheldUnlessPublic => opened.withheld.push(rank),
+            }
+        }
+        Ok(opened)
     }
+}
+
+#[derive(PartialEq)]
+enum Verdict {
+    Shown,
+    Withheld,
+    /// Only a past seal covers it. One that was repeated after a loss also covers what was filed after the first.
+    WithheldUnlessPublic,
+}
+
+/// Shows the hits in doubt that any search would show now, in the cited revision and with the cited fields.
+async fn clear_public_hits(
+    views: &Views,
+    wanted: &Wanted,
+    judged: &mut [(Hit, Verdict)],
+) -> Result<(), ApiError> {
+    let in_doubt = Vec::from_iter(judged.iter_mut().filter(|it| it.1 == Verdict::WithheldUnlessPublic));
+    if in_doubt.is_empty() {
+        return Ok(());
+    }
+    let keys = &Vec::from_iter(in_doubt.iter().map(|(hit, _)| DocKey::of(&hit.id)));
+    let public = views.pinned(wanted, |pin| async move {
+        let view = pin.view().await?;
+        pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None }).await
+    });
+    for ((hit, verdict), public) in in_doubt.into_iter().zip(public.await?) {
+        let is_cited =
+            |it: Fetched| it.revisions.keyword == hit.revisions.keyword && it.fields == hit.fields.json();
+        if public.is_some_and(is_cited) {
+            *verdict = Verdict::Shown;
+        }
+    }
+    Ok(())
 }
 
 /// A sorted page's cursor has the key and the sort value of the hit before the page, which may be sealed by now.

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::process::Command;
 
-use crate::harness::*;
+use crate::{harness::*, seals::in_docket};
 
 async fn open(gateway: &Gateway, receipt: &Value) -> Result<Value, Refused> {
     gateway.post("/v1/receipts/open", json!({"receipt": receipt})).await
@@ -166,6 +166,18 @@ async fn after_a_rule_is_lifted_a_receipt_still_withholds_what_matched() {
     assert_reopens(&cluster, &answer, &[1, 2, 3]).await;
     run(&cluster, &["seals", "lift", made["rule"]["id"].as_str().unwrap()]).await.unwrap();
     assert_reopens(&cluster, &answer, &[1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn a_seal_that_is_repeated_withholds_no_hit_that_searches_show() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&[0, 1, 2].map(|rank| in_docket(rank, 1, "26-77"))).await;
+    let answer = cluster.search(json!({"receipt": true, "session": session})).await;
+    let session = cluster.load(&[in_docket(1, 1, "26-78"), in_docket(2, 2, "26-77")]).await;
+    cluster.search(json!({"session": session})).await;
+    let seal = json!({"filter": {"docket": "26-77"}, "through": 1});
+    cluster.post("/v1/receipts/withhold", seal).await.unwrap();
+    assert_reopens(&cluster, &answer, &[2, 3]).await;
 }
 
 #[tokio::test]
