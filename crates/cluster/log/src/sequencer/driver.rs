@@ -101,6 +101,7 @@ impl Driver {
         let started = Instant::now();
         let (mut proposed, mut gap) = (started, SHORTEST_GAP);
         let (mut has_announced_skip, mut held_over) = (false, None);
+        let mut last_stamped = Timestamp::default();
         let mut recent_puts = RecentPuts::default();
         loop {
             sleep_until(proposed + gap).await;
@@ -170,10 +171,13 @@ impl Driver {
             let now_ms = newest.elapsed_ms + since.filter(|_| continues).map_or(0, |(_, ms)| ms);
             let (served, retention_ms) =
                 (self.trim_point.borrow().served[self.index], self.map.borrow().settings.retention_ms);
+            // Commit times tell what came first, so they rise even while the clocks are set back. A tick that this node
+            // has given up on may yet commit.
+            last_stamped = time.max(newest.time.max(last_stamped).plus_millis(1));
             let tick = Tick {
                 rules: Rules::Format3,
                 index: self.index,
-                time,
+                time: last_stamped,
                 since,
                 retention_ms: holdback.get_or_insert_default().retention_ms(now_ms, served, retention_ms),
                 trim,
