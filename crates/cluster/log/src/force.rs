@@ -15,21 +15,21 @@ use crate::LogClient;
 
 const SHARD_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Returns how far the log is known to be whole, unless the cluster has been opened meanwhile.
+/// Returns how far the log is known to be whole by this machine's clock, unless the cluster has been opened meanwhile.
 pub async fn force_recovery(
     env: &Env,
     rpc: &Rpc,
     survivors: &[Address],
     deadline: Instant,
 ) -> Result<Option<WholeThrough>, AdminError> {
-    let terms = async || {
+    let pass = async || {
         let passed = Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await;
-        passed.map(|passed| passed.terms.clone()).map_err(|error| AdminError::NotResumed(error.index))
+        passed.map_err(|error| AdminError::NotResumed(error.index))
     };
     match tidemark_map::force_recovery(env, rpc, survivors, deadline).await {
         Err(healthy @ AdminError::Consensus(Healthy)) => {
             let map = tidemark_map::current_map(rpc, survivors, deadline).await?;
-            let applied = stranded(rpc, &map, &terms().await?).await.ok_or(healthy)?;
+            let applied = stranded(rpc, &map, &pass().await?.terms).await.ok_or(healthy)?;
             let (_sender, map) = watch::channel(Arc::new(map));
             let log = LogClient::new(env.clone(), rpc.clone(), map);
             // The replicas wait for the keyword index, so a call that is cut short leaves them stranded.
@@ -42,7 +42,7 @@ pub async fn force_recovery(
         }
         forced => forced?,
     }
-    Ok(terms().await?.whole_through)
+    Ok(pass().await?.whole_by_clock(env.now()))
 }
 
 /// The lowest commits of the replicas that answer, in the partitions where none of those is past the last recovery.

@@ -26,7 +26,7 @@ pub(crate) use rule::Knowledge;
 pub use rule::Mandate;
 pub(crate) use seen::SeenRoster;
 pub use seen::SeenRosters;
-use tidemark_core::{Allowances, CommitStamp, Commits, PerIndex, ReadTerms, Timestamp};
+use tidemark_core::{Allowances, CommitStamp, Commits, PerIndex, ReadTerms, Timestamp, WholeThrough};
 use tidemark_wire::Address;
 use tokio::time::Instant;
 
@@ -46,4 +46,23 @@ pub struct Passed {
     /// The wall clocks of the voters that answered, read after `started`.
     pub clocks: Vec<Timestamp>,
     pub started: Instant,
+}
+
+/// The longest that an index goes without a commit.
+const IDLE_MS: u64 = 250;
+
+impl Passed {
+    /// How far the log is whole, for people to look up in the audit log and the source. Commit times may be far ahead of
+    /// those, so each time is taken no later than its age allows, by a clock that shows `now`.
+    pub fn whole_by_clock(&self, now: Timestamp) -> Option<WholeThrough> {
+        let stamped = now.minus_millis(self.started.elapsed().as_millis() as u64 + IDLE_MS);
+        let by_clock = |time: Timestamp| {
+            let ages_ms = self.stamps.iter().map(|(index, newest)| {
+                newest.time.millis_since(time).saturating_add(self.allowances[index].lost_since_ms(time))
+            });
+            time.min(stamped.minus_millis(ages_ms.fold(0, u64::max)))
+        };
+        let whole = self.terms.whole_through?;
+        Some(WholeThrough { seals: by_clock(whole.seals), writes: by_clock(whole.writes) })
+    }
 }

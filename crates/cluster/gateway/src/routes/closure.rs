@@ -3,7 +3,7 @@
 //! Only the routes that show content refuse. Writes, rules and seals by filter are how the seals come back.
 
 use tidemark_api::{ApiError, Closed, OpenRequest};
-use tidemark_core::{Closure, ReadTerms};
+use tidemark_core::{Closure, WholeThrough};
 use tokio::time::Instant;
 
 use crate::{
@@ -15,8 +15,8 @@ use crate::{
     view::{READ_TIMEOUT, Views},
 };
 
-fn described(closure: Closure, terms: &ReadTerms) -> Closed {
-    let lost = terms.whole_through.map_or_else(String::new, |whole| {
+fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed {
+    let lost = whole.map_or_else(String::new, |whole| {
         format!(". It may lack the seals after {}, and the writes after {}", whole.seals, whole.writes)
     });
     match closure {
@@ -35,18 +35,15 @@ fn described(closure: Closure, terms: &ReadTerms) -> Closed {
     }
 }
 
-fn closed_by(terms: &ReadTerms) -> Option<Closed> {
-    terms.closure.map(|closure| described(closure, terms))
-}
-
 impl Views {
     /// As of the latest barrier.
     pub(super) fn closed(&self) -> Option<Closed> {
-        closed_by(&self.barriers.latest_terms()?)
+        self.barriers.latest_closure().map(|(closure, whole)| described(closure, whole))
     }
 
     pub(super) fn check_open(&self) -> Result<(), ApiError> {
-        let closed = self.barriers.seen().and_then(|seen| closed_by(&seen.terms));
+        let closed =
+            self.barriers.seen().and_then(|seen| Some(described(seen.terms.closure?, seen.whole_by_clock)));
         closed.map_or(Ok(()), |closed| Err(unavailable(closed.message)))
     }
 }
@@ -93,10 +90,10 @@ impl Gateway {
         let audit = Audit::begin("open the cluster", format!("closed since {since}"));
         let Services { log, views, .. } = self.services()?;
         let open = async {
-            let terms = &views.pass_within(READ_TIMEOUT).await?.terms;
-            match terms.closure {
+            let seen = views.pass_within(READ_TIMEOUT).await?;
+            match seen.terms.closure {
                 None => Ok("it was open"),
-                Some(_) if terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
+                Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
                 Some(Closure::SealsMayBeLost(closed)) if closed <= since => {
                     log.open(closed, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
@@ -104,7 +101,7 @@ impl Gateway {
                     views.pass_within(READ_TIMEOUT).await?;
                     Ok("opened")
                 }
-                Some(closure) => Err(ApiError::invalid(described(closure, terms).message)),
+                Some(closure) => Err(ApiError::invalid(described(closure, seen.whole_by_clock).message)),
             }
         };
         audit.around(open, |outcome| (*outcome).into()).await.map(drop)

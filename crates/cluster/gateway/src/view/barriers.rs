@@ -9,7 +9,9 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver};
+use tidemark_core::{
+    Closure, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
+};
 use tidemark_env::Env;
 use tidemark_wire::Address;
 use tokio::{
@@ -43,6 +45,8 @@ pub struct Seen {
     pub keyword_source_time: Option<Timestamp>,
     pub leaders: PerIndex<Option<Address>>,
     pub terms: ReadTerms,
+    /// See [`Passed::whole_by_clock`].
+    pub whole_by_clock: Option<WholeThrough>,
     pub waivers: PerIndex<Option<Waiver>>,
     ceiling: Commits,
 }
@@ -53,7 +57,7 @@ struct Memory {
     /// For good: commit numbers no longer mean what they did when this gateway started.
     diverged: Option<Diverged>,
     /// What the latest barrier since then has shown. Only the status uses it.
-    terms_after_loss: Option<ReadTerms>,
+    closure_after_loss: Option<(Option<Closure>, Option<WholeThrough>)>,
     /// Why the latest barrier failed, if it did.
     failure: Option<String>,
 }
@@ -116,9 +120,10 @@ impl Barriers {
         let Passed { started, stamps, ceiling, .. } = *passed;
         let Passed { clocks, allowances, .. } = passed;
         let sighting = Sighting { started, newest: stamps, allowances, ceiling, clocks };
+        let whole_by_clock = passed.whole_by_clock(self.env.now());
         let mut memory = self.memory.lock();
         if memory.diverged.is_some() {
-            memory.terms_after_loss = Some(passed.terms.clone());
+            memory.closure_after_loss = Some((passed.terms.closure, whole_by_clock));
             return;
         }
         let known = memory.history.newest();
@@ -145,6 +150,7 @@ impl Barriers {
             newest,
             keyword_source_time: stamps.keyword.source_time.map(|time| time.minus_millis(lead_ms)),
             terms: passed.terms.clone(),
+            whole_by_clock,
             leaders: passed.leaders.clone(),
             waivers: memory.history.waivers(),
             ceiling,
@@ -209,9 +215,11 @@ impl Barriers {
         self.passed.borrow().clone()
     }
 
-    /// Those of the latest barrier, even if this gateway heeds none any more.
-    pub fn latest_terms(&self) -> Option<ReadTerms> {
-        self.memory.lock().terms_after_loss.clone().or_else(|| Some(self.seen()?.terms.clone()))
+    /// That of the latest barrier, with how far the log is whole, even if this gateway heeds no barrier any more.
+    pub fn latest_closure(&self) -> Option<(Closure, Option<WholeThrough>)> {
+        let heeded = || self.seen().map(|seen| (seen.terms.closure, seen.whole_by_clock));
+        let (closure, whole) = self.memory.lock().closure_after_loss.or_else(heeded)?;
+        Some((closure?, whole))
     }
 
     /// The newest commits that a barrier has shown.
