@@ -82,6 +82,10 @@ pub struct WithholdRequest {
     /// The highest keyword revision to withhold.
     #[schema(value_type = u64)]
     pub through: Revision,
+    /// For a seal that is recorded late: when it was made, or its rule lifted. Later receipts are left alone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub ended: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
     /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Filter, HashedFilter, Revision, Timestamp, ValueHash, limits::MAX_REVISION};
+use tidemark_core::{Commit, Filter, HashedFilter, Revision, Timestamp, ValueHash, limits::MAX_REVISION};
 
 use crate::Call;
 
@@ -72,18 +72,55 @@ pub struct RuleBook {
 /// A seal by filter that left no rule, or whose rule was lifted. It could not delete the matching revisions that had
 /// expired, and receipts may still cite those.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredPastSeal", into = "StoredPastSeal")]
 pub struct PastSeal {
     /// That of a rule with its filter.
     pub id: RuleId,
     pub filter: Arc<HashedFilter>,
     pub through: Revision,
-    /// It binds the receipts of keyword commits up to this time.
+    /// A keyword commit time of the cluster that made it.
     pub ended: Timestamp,
     /// Every revision that matches and that the keyword index received before this time is sealed or replaced.
     pub swept_before: Option<Timestamp>,
+    pub reach: Reach,
+}
+
+/// The receipts that came before a past seal, by their keyword commits.
+///
+/// Commit times order only one cluster's commits. The numbers that clients see also rise across every restore and forced
+/// recovery, whatever the clocks say. So a time counts only for a seal that has no number: an imported one, or an old one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reach {
+    commit: Option<Commit>,
+    time: Option<Timestamp>,
+}
+
+impl Reach {
+    pub fn through_commit(commit: Commit) -> Self {
+        Self { commit: Some(commit), time: None }
+    }
+
+    pub fn through_time(time: Timestamp) -> Self {
+        Self { commit: None, time: Some(time) }
+    }
+
+    pub fn includes(self, commit: Commit, time: Timestamp) -> bool {
+        Some(commit) <= self.commit || Some(time) <= self.time
+    }
 }
 
 impl PastSeal {
+    /// The same seal, once a restore has added `offset` to its cluster's commit numbers.
+    pub fn offset_by(&self, offset: u64) -> Self {
+        let commit = self.reach.commit.map(|commit| Commit(commit.0 + offset));
+        Self { reach: Reach { commit, ..self.reach }, ..self.clone() }
+    }
+
+    /// The same seal in a restored cluster, all of whose backups come after it, whatever its clocks say.
+    pub fn inherited(self) -> Self {
+        Self { swept_before: self.swept_before.map(|_| Timestamp(0)), ..self }
+    }
+
     /// For each keyword revision, with its fields as JSON, whether any of the seals would have covered it.
     pub fn cover<'a>(
         seals: impl Iterator<Item = &'a Self>,
@@ -106,11 +143,47 @@ impl PastSeal {
     pub fn join(&mut self, other: &Self) {
         self.ended = self.ended.max(other.ended);
         self.swept_before = self.swept_before.max(other.swept_before);
+        self.reach.commit = self.reach.commit.max(other.reach.commit);
+        self.reach.time = self.reach.time.max(other.reach.time);
     }
 
     /// Whether it records that this rule, of the same filter, was lifted.
     pub fn ends(&self, rule: &Rule) -> bool {
         self.through == Revision(MAX_REVISION) && rule.created <= self.ended
+    }
+}
+
+/// The form that logs and backups hold.
+#[derive(Serialize, Deserialize)]
+struct StoredPastSeal(RuleId, Arc<HashedFilter>, Revision, Timestamp, StoredRest);
+
+/// Format 3 has an optional `swept_before` here, which is encoded as the first two are.
+#[derive(Serialize, Deserialize)]
+enum StoredRest {
+    Unswept,
+    Swept(Timestamp),
+    WithReach(Option<Timestamp>, Reach),
+}
+
+impl From<StoredPastSeal> for PastSeal {
+    fn from(StoredPastSeal(id, filter, through, ended, rest): StoredPastSeal) -> Self {
+        let (swept_before, reach) = match rest {
+            StoredRest::Unswept => (None, Reach::through_time(ended)),
+            StoredRest::Swept(before) => (Some(before), Reach::through_time(ended)),
+            StoredRest::WithReach(swept_before, reach) => (swept_before, reach),
+        };
+        Self { id, filter, through, ended, swept_before, reach }
+    }
+}
+
+impl From<PastSeal> for StoredPastSeal {
+    /// An old seal keeps its size, on which the outcome of an old tick may depend.
+    fn from(PastSeal { id, filter, through, ended, swept_before, reach }: PastSeal) -> Self {
+        let rest = match reach == Reach::through_time(ended) {
+            true => swept_before.map_or(StoredRest::Unswept, StoredRest::Swept),
+            false => StoredRest::WithReach(swept_before, reach),
+        };
+        Self(id, filter, through, ended, rest)
     }
 }
 
@@ -154,4 +227,26 @@ impl Call for GetRules {
     const METHOD: u16 = 340;
     /// `None` if the caller's edition is the newest.
     type Reply = Option<FilterSeals>;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_past_seal_of_format_3_goes_by_its_time_also_when_it_is_made_again() {
+        for swept_before in [None, Some(Timestamp(400))] {
+            let filter = HashedFilter::of(&Filter::default());
+            let stored = (RuleId(7), filter, Revision(5), Timestamp(500), swept_before);
+            let stored = postcard::to_stdvec(&stored).unwrap();
+            let mut seal: PastSeal = postcard::from_bytes(&stored).unwrap();
+            assert_eq!((seal.swept_before, postcard::to_stdvec(&seal).unwrap()), (swept_before, stored));
+
+            seal.join(&PastSeal { reach: Reach::through_commit(Commit(9)), ..seal.clone() });
+            let seal: PastSeal = postcard::from_bytes(&postcard::to_stdvec(&seal).unwrap()).unwrap();
+            let receipts = [(10, 500), (9, 501), (10, 501)];
+            let bound = receipts.map(|(commit, time)| seal.reach.includes(Commit(commit), Timestamp(time)));
+            assert_eq!(bound, [true, true, false]);
+        }
+    }
 }

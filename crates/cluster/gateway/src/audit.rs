@@ -30,6 +30,18 @@ impl Audit {
         Self::announce("delete", subjects)
     }
 
+    /// Takes each seal's name, and the ASCII text by which it can be made again.
+    pub fn of_past_seals(seals: impl Iterator<Item = (String, String)>) -> Self {
+        let mut subjects = Vec::new();
+        for (name, text) in seals {
+            let parts = text.len().div_ceil(EVENT_BYTES);
+            for (number, part) in (1..).zip(text.as_bytes().chunks(EVENT_BYTES)) {
+                subjects.push(format!("{name} part {number}/{parts} {}", String::from_utf8_lossy(part)));
+            }
+        }
+        Self::announce("withhold from receipts", subjects)
+    }
+
     fn announce(action: &'static str, subjects: Vec<String>) -> Self {
         for subject in &subjects {
             tracing::info!(target: "audit", subject = %subject, "about to {action}");

@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// Also covers the encoding of the puts' contents.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// With none of these, the S3 client would spend minutes asking a metadata address that may not exist.
 const CREDENTIAL_SOURCES: [AmazonS3ConfigKey; 5] = [

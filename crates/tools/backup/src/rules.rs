@@ -14,7 +14,7 @@ use tidemark_core::{
 };
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::{
-    seals::{PastSeal, Rule, RuleChange, RuleId},
+    seals::{PastSeal, Reach, Rule, RuleChange, RuleId},
     shard::List,
 };
 
@@ -120,7 +120,12 @@ impl Backup {
             }
         };
         cluster
-            .change_rules(rules.iter().map(add).chain(past.into_iter().map(RuleChange::AddPastSeal)))
+            .change_rules(
+                rules
+                    .iter()
+                    .map(add)
+                    .chain(past.into_iter().map(PastSeal::inherited).map(RuleChange::AddPastSeal)),
+            )
             .await?;
 
         let book = cluster.seal_rules().await?;
@@ -146,7 +151,8 @@ impl Backup {
         past.retain(|seal| Some(self.manifest.at.keyword.time) < seal.swept_before);
         past.extend(standing.iter().filter(|rule| is_chosen(rule)).map(|rule| {
             let ((id, through), filter) = (lift_of(rule), Arc::new(HashedFilter::of(&rule.filter)));
-            PastSeal { id, filter, through, ended: rule.created, swept_before: None }
+            let (ended, reach) = (rule.created, Reach::through_time(rule.created));
+            PastSeal { id, filter, through, ended, swept_before: None, reach }
         }));
         Ok(past)
     }

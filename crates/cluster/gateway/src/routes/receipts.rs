@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join;
 use serde_json::value::{RawValue, to_raw_value};
-use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
+use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stage, Stages};
 use tidemark_core::{DocKey, PerIndex, Timestamp};
 use tidemark_wire::{
     seals::PastSeal,
@@ -44,7 +44,8 @@ impl Gateway {
 
         let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
         let judge = move || {
-            let later = rules.past_seals.iter().filter(|seal| stages.keyword.commit_time <= seal.ended);
+            let Stage { commit, commit_time, .. } = stages.keyword;
+            let later = rules.past_seals.iter().filter(|seal| seal.reach.includes(commit, commit_time));
             let covered =
                 PastSeal::cover(later, hits.iter().map(|hit| (hit.revisions.keyword, hit.fields.json())));
             let judged = hits.into_iter().zip(standings).zip(covered).map(|((hit, standing), is_covered)| {

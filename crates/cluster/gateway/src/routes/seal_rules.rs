@@ -18,10 +18,11 @@ use tidemark_core::{
 use tidemark_log::{LogClient, LogError, Screen, Submission};
 use tidemark_wire::{
     log::Rejection,
-    seals::{PastSeal, Rule, RuleChange, RuleId},
+    seals::{PastSeal, Reach, Rule, RuleChange, RuleId},
 };
 use tokio::time::Instant;
 
+use super::seal_transfer::audit_of;
 use crate::{
     audit::{Audit, DeleteList},
     error::{from_log, not_found, unavailable},
@@ -170,7 +171,7 @@ impl Gateway {
             if rule.swept {
                 let seal = past_seal(log, &rule.filter, Revision(MAX_REVISION)).await?;
                 let stood_until = self.may_have_been_lifted_at(rule).await?.unwrap_or(seal.ended);
-                add_past_seal(log, PastSeal { swept_before: Some(stood_until), ..seal }).await?;
+                self.add_own_past_seal(log, PastSeal { swept_before: Some(stood_until), ..seal }).await?;
             }
             change_rules(log, RuleChange::Lift(id)).await?;
             Ok(described(&book, id))
@@ -190,13 +191,14 @@ impl Gateway {
         if !(1..=MAX_REVISION).contains(&through.0) {
             return Err(ApiError::invalid("`through` must be from 1 to 2^53-1"));
         }
-        // An erasure leaves the audit log alone, so the filter's values stay out of it.
-        let audit =
-            Audit::begin("withhold from receipts", format!("{} through {through}", RuleId::of(&filter)));
         let log = &self.log_for_change()?;
+        let mut seal = past_seal(log, &filter, through).await?;
+        if let Some(ended) = request.ended.filter(|&ended| ended < seal.ended) {
+            (seal.ended, seal.reach) = (ended, Reach::through_time(ended));
+        }
+        let audit = audit_of(std::slice::from_ref(&seal));
         let withhold = async {
-            let seal = past_seal(log, &filter, through).await?;
-            add_past_seal(log, seal.clone()).await?;
+            self.add_own_past_seal(log, seal.clone()).await?;
             let unfinished = |error: ApiError| {
                 unavailable(format!(
                     "receipts withhold it, but backups may not; send it again: {}",
@@ -204,13 +206,25 @@ impl Gateway {
                 ))
             };
             if !self.shows_a_match(&filter, through).await.map_err(unfinished)? {
-                add_past_seal(log, PastSeal { swept_before: Some(seal.ended), ..seal })
+                self.add_own_past_seal(log, PastSeal { swept_before: Some(seal.ended), ..seal })
                     .await
                     .map_err(unfinished)?;
             }
             Ok(())
         };
         audit.around(withhold, |()| "done".into()).await
+    }
+
+    /// Gives the seal its commit as clients see it. A restore that begins meanwhile changes that number.
+    async fn add_own_past_seal(&self, log: &LogClient, seal: PastSeal) -> Result<(), ApiError> {
+        let views = &self.services()?.views;
+        loop {
+            let offset = views.numbering().offset;
+            add_past_seal(log, seal.offset_by(offset)).await?;
+            if views.pass_within(SUBMIT_TIMEOUT).await?.terms.commit_offset == offset {
+                return Ok(());
+            }
+        }
     }
 
     /// Whether a filing's current revision matches, is unsealed, and is no higher than `through`.
@@ -231,8 +245,9 @@ impl Gateway {
 /// One that binds every receipt so far.
 async fn past_seal(log: &LogClient, filter: &Filter, through: Revision) -> Result<PastSeal, ApiError> {
     let now = log.submit(Index::Keyword, Submission::default(), Instant::now() + SUBMIT_TIMEOUT).await;
-    let (id, ended) = (RuleId::of(filter), now.map_err(from_log)?.time);
-    Ok(PastSeal { id, filter: Arc::new(HashedFilter::of(filter)), through, ended, swept_before: None })
+    let (id, now) = (RuleId::of(filter), now.map_err(from_log)?);
+    let (filter, reach) = (Arc::new(HashedFilter::of(filter)), Reach::through_commit(now.commit));
+    Ok(PastSeal { id, filter, through, ended: now.time, swept_before: None, reach })
 }
 
 pub(super) async fn add_past_seal(log: &LogClient, seal: PastSeal) -> Result<(), ApiError> {

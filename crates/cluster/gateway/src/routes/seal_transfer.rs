@@ -7,7 +7,7 @@ use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
 use tidemark_core::{Commits, DocKey, Index, PerIndex, limits::MAX_BATCH_OPS};
 use tidemark_log::Submission;
 use tidemark_wire::{
-    seals::PastSeal,
+    seals::{PastSeal, Reach},
     shard::{Inventory, Stocked},
 };
 use tokio::time::Instant;
@@ -41,7 +41,7 @@ struct Place {
     past_seals_listed: usize,
 }
 
-/// Part of the format of exported files. What the old cluster had swept says nothing of the new one, and is left out.
+/// Part of the format of exported files. The old cluster's commit numbers and sweeps say nothing of the new one, and are left out.
 fn exported(seal: &PastSeal) -> String {
     let parts = (seal.id, &seal.filter, seal.through, seal.ended);
     BASE64.encode(postcard::to_stdvec(&parts).expect("a past seal is plain data"))
@@ -49,7 +49,13 @@ fn exported(seal: &PastSeal) -> String {
 
 fn imported(text: &str) -> Option<PastSeal> {
     let (id, filter, through, ended) = postcard::from_bytes(&BASE64.decode(text).ok()?).ok()?;
-    Some(PastSeal { id, filter, through, ended, swept_before: None })
+    Some(PastSeal { id, filter, through, ended, swept_before: None, reach: Reach::through_time(ended) })
+}
+
+/// An erasure leaves the audit log alone, so it gets the seals as an export has them, with the filters' values hashed.
+pub(super) fn audit_of(seals: &[PastSeal]) -> Audit {
+    let entry = |seal: &PastSeal| (format!("{} through {}", seal.id, seal.through), exported(seal));
+    Audit::of_past_seals(seals.iter().map(entry))
 }
 
 impl Gateway {
@@ -120,8 +126,7 @@ impl Gateway {
             if past_seals.is_empty() {
                 return Ok(());
             }
-            let audit =
-                Audit::begin("withhold from receipts", format!("{} imported seals", past_seals.len()));
+            let audit = audit_of(&past_seals);
             let adds = stream::iter(past_seals).map(|seal| add_past_seal(log, seal));
             audit.around(adds.buffer_unordered(PAST_SEALS_AT_ONCE).try_collect(), |()| "done".into()).await
         };

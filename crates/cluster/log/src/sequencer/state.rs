@@ -287,6 +287,7 @@ impl State {
             Action::OffsetCommits(offset) => {
                 if self.commit_offset == 0 {
                     self.commit_offset = *offset;
+                    self.seal_rules.offset_past_seals(&mut self.past_seals, *offset, record.previous_hash);
                 }
                 Ok(())
             }

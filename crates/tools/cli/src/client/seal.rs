@@ -11,8 +11,8 @@ use serde::Serialize;
 use tidemark_client::{
     Client, ClientOptions, Error,
     api::{
-        HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, SealRule, SealRuleRequest, SearchFilter,
-        Sweep, WithholdRequest, WriteRequest,
+        HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, Seal, SealImport, SealRule,
+        SealRuleRequest, SearchFilter, Sweep, WithholdRequest, WriteRequest,
     },
 };
 use tidemark_core::{
@@ -40,7 +40,7 @@ const FOREVER: Revision = Revision(MAX_REVISION);
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("extent").required(true)))]
 pub struct Args {
-    /// The filings. Or give --where or --filter, for all that have those fields in any revision that can be read
+    /// The filings, by id or by the audit log's `key:…`. Or give --where or --filter, for all that have those fields in any revision that can be read
     #[arg(value_name = "ID", conflicts_with_all = ["conditions", "filter"])]
     #[arg(required_unless_present_any = ["conditions", "filter"])]
     ids: Vec<String>,
@@ -92,6 +92,12 @@ struct Document {
     /// It matches now, but a later revision may yet be delivered, so it is not sealed for ever.
     #[serde(skip)]
     is_cut_short: bool,
+}
+
+/// The audit log names an imported seal by its key, since a cluster does not know its id.
+fn as_key(id: &str, index: Index, revision: Revision) -> Option<Seal> {
+    let seal = Seal { index, key: id.strip_prefix("key:")?.into(), revision };
+    seal.delete().is_ok().then_some(seal)
 }
 
 impl Document {
@@ -156,6 +162,9 @@ pub async fn run(args: Args) -> Result<()> {
             withhold(&client, &args.filter, through).await?;
         }
         report.seal(&client).await?;
+        if !by_filter {
+            report.seal_keys(&client).await?;
+        }
         // Now that none is left, this also binds the revisions that only a backup has.
         if by_filter && !report.leaves_rule {
             withhold(&client, &args.filter, through).await?;
@@ -176,7 +185,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn withhold(client: &Client, filter: &FilterArgs, through: Revision) -> Result<()> {
-    let request = WithholdRequest { filter: filter.filter(), through, session: None, land_within: None };
+    let request =
+        WithholdRequest { filter: filter.filter(), through, ended: None, session: None, land_within: None };
     patiently(async || client.withhold(&request).await).await.context(UNFINISHED)?;
     Ok(())
 }
@@ -308,6 +318,18 @@ impl Report {
         Ok(())
     }
 
+    /// A name that looks like a key may be an id too, so it is sealed as both.
+    async fn seal_keys(&self, client: &Client) -> Result<()> {
+        let in_each_index = |it: &Document| Index::ALL.map(|index| as_key(&it.id, index, it.through));
+        let seals = Vec::from_iter(self.documents.iter().flat_map(in_each_index).flatten());
+        for seals in seals.chunks(MAX_BATCH_OPS) {
+            let request = SealImport { seals: seals.to_vec(), ..SealImport::default() };
+            let saved = patiently(async || client.import_seals(&request).await).await;
+            saved.context("the ids are sealed, but the filings that `key:` names may not be")?;
+        }
+        Ok(())
+    }
+
     /// Finds what was held just before the seal, so that a mistyped id or revision does not pass unnoticed.
     async fn look_up(&mut self, client: &Client) -> Option<()> {
         let saved = self.commits.keyword;
@@ -321,8 +343,8 @@ impl Report {
             document.revision = before.revision;
             document.still_shown = after.revision.filter(|&revision| revision > document.through);
         }
-        let unknown =
-            before.iter().filter(|it| it.revision.is_none() && it.deleted_revision.is_none()).count();
+        let ids = before.iter().filter(|it| as_key(&it.id, Index::Keyword, self.through).is_none());
+        let unknown = ids.filter(|it| it.revision.is_none() && it.deleted_revision.is_none()).count();
         if unknown > 0 {
             self.warnings.push(format!(
                 "the keyword index has never held {} given here. Check the spelling; a seal also binds a filing that \

@@ -3,6 +3,8 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
+use tidemark_client::api::Seal;
+use tidemark_core::{DocKey, Index, Revision, record::Delete};
 use tidemark_wire::map::Settings;
 use tokio::process::Command;
 
@@ -178,6 +180,47 @@ async fn a_seal_that_is_repeated_withholds_no_hit_that_searches_show() {
     let seal = json!({"filter": {"docket": "26-77"}, "through": 1});
     cluster.post("/v1/receipts/withhold", seal).await.unwrap();
     assert_reopens(&cluster, &answer, &[2, 3]).await;
+}
+
+#[tokio::test]
+async fn a_seal_that_is_recorded_late_leaves_the_receipts_from_after_its_time() {
+    let cluster = Cluster::start().await;
+    let cite = async |revision| {
+        let session = cluster.load(&[in_docket(0, revision, "26-77")]).await;
+        cluster.search(json!({"receipt": true, "session": session})).await
+    };
+    let (before, after) = (cite(1).await, cite(2).await);
+    cite(3).await;
+    let ended = &before["stages"]["keyword"]["commit_time"];
+    let seal = json!({"filter": {"docket": "26-77"}, "through": 9, "ended": ended});
+    cluster.post("/v1/receipts/withhold", seal).await.unwrap();
+    assert_reopens(&cluster, &before, &[1]).await;
+    assert_reopens(&cluster, &after, &[]).await;
+}
+
+#[tokio::test]
+async fn the_audit_log_is_enough_to_repeat_an_imported_seal_and_one_by_filter() {
+    let (old, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let session = old.load(&[in_docket(0, 1, "a"), in_docket(1, 1, "quixotic"), in_docket(2, 1, "a")]).await;
+    let answer = old.search(json!({"receipt": true, "session": session})).await;
+    old.search(json!({"session": old.load(&[in_docket(1, 2, "moved")]).await})).await;
+    on_backup(&old, &["backup", "create"], folder.path()).await;
+    let seal = Seal::new(Index::Dense, Delete { key: DocKey::of(&name(0)), revision: Revision(1) });
+    old.post("/v1/seals", json!({"seals": [seal]})).await.unwrap();
+    let dockets = Vec::from_iter((0..900).map(|number| format!("26-{number}")).chain(["quixotic".into()]));
+    old.post("/v1/receipts/withhold", json!({"filter": {"docket": dockets}, "through": 1})).await.unwrap();
+
+    let new = restored(folder.path(), 1, "--accept-missing-seals").await;
+    assert_reopens(&new, &answer, &[]).await;
+    let log = crate::seals::audit_log(&old);
+    assert!(!log.contains("quixotic"));
+    let key = log.split([' ', '@']).find(|word| word.starts_with("key:")).unwrap();
+    assert!(!run(&new, &["seal", key, "--through", "1"]).await.unwrap().contains("Warning"));
+    let events = log.lines().filter(|line| line.contains("about to withhold"));
+    let parts = Vec::from_iter(events.filter_map(|line| line.split_once(" part ")?.1.split(' ').nth(1)));
+    assert!(parts.len() > 1);
+    new.post("/v1/seals", json!({"seals": [], "past_seals": [parts.concat()]})).await.unwrap();
+    assert_reopens(&new, &answer, &[1, 2]).await;
 }
 
 #[tokio::test]

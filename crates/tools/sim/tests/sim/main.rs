@@ -2,6 +2,7 @@
 
 mod bad_disks;
 mod beyond_the_copies;
+mod commit_times;
 mod crowds;
 mod cut_links;
 mod drains;

@@ -11,7 +11,7 @@ use tidemark_wire::{
 
 use super::seal_rules::encoded_size;
 
-/// They travel with the rules, and are in every snapshot. This is room for 700,000 seals of one docket each.
+/// They travel with the rules, and are in every snapshot. This is room for 600,000 seals of one docket each.
 const MAX_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +32,16 @@ impl PastSeals {
             self.bytes = bytes;
         }
         Ok(())
+    }
+
+    /// Returns whether any has changed.
+    pub fn offset_by(&mut self, offset: u64) -> bool {
+        let mut has_changed = false;
+        for seal in self.seals.values_mut() {
+            let before = std::mem::replace(seal, seal.offset_by(offset));
+            has_changed |= before != *seal;
+        }
+        has_changed
     }
 
     pub fn list(&self) -> Vec<PastSeal> {

@@ -32,6 +32,11 @@ pub fn encoded_size(filter: &impl Serialize) -> usize {
         .expect("a filter is plain data")
 }
 
+/// Not a count, which two histories could share after a forced recovery.
+fn edition_after(previous_hash: u64) -> u64 {
+    previous_hash.max(1)
+}
+
 impl SealRules {
     pub fn book(&self) -> &RuleBook {
         &self.book
@@ -45,6 +50,13 @@ impl SealRules {
         if is_current { Ok(()) } else { Err(Rejection::RulesChanged) }
     }
 
+    /// A seal that was made before a restore began must bind the receipts that it brings.
+    pub fn offset_past_seals(&mut self, past: &mut PastSeals, offset: u64, previous_hash: u64) {
+        if past.offset_by(offset) {
+            self.book.edition = edition_after(previous_hash);
+        }
+    }
+
     /// `stamp` is the commit that is being made, and `previous_hash` that of the one before.
     pub fn change(
         &mut self,
@@ -54,8 +66,7 @@ impl SealRules {
         stamp: &CommitStamp,
         previous_hash: u64,
     ) -> Result<(), Rejection> {
-        // Not a count, which two histories could share after a forced recovery.
-        let (book, edition) = (&mut self.book, previous_hash.max(1));
+        let (book, edition) = (&mut self.book, edition_after(previous_hash));
         match change {
             RuleChange::Add { filter, created } | RuleChange::Import { filter, created } => {
                 let (id, bytes) = (RuleId::of(filter), self.bytes + encoded_size(filter));
