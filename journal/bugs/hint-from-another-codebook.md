@@ -22,3 +22,6 @@ Eight bytes a hint. A partition that has missed an `Install` or the last `Move` 
 
 ## What failed
 Nothing else was tried.
+
+A simulated recovery later left one of two partitions, of 17,500 rows each, without the other's first codebook. Its replicas gave the same bits, and 30 searches
+found all of their exact top 10. It scanned every row, so the cost is speed alone there.
