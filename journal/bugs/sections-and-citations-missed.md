@@ -40,3 +40,6 @@ they score nothing. Quoting it requires it.
 A third test found that a footnote's mark after a section, as in `§ 1964,[7]`, passed for a list's member in 43 of 2,000 opinions. Brackets now count only straight after a lead.
 `42 U.S. Code 1983` and wide digits got no mark. The fifth rules give them one. In the opinions that adds one section, in `Ala. Code 15-9-81`, and three years, as in `Miss. Code 1942`,
 which has the shape of `Penal Code 1203`. A query could have looked for `Code` itself, but not for a list after it, nor for wide digits, which fold to the same word.
+
+A bare section still misses its number after a code's name that no rule knows, as in `ORS 163.115`, or after a sign that was decoded wrongly. `open_bugs.rs` has the case.
+Finding any long number with two parts wherever it stands was tried on the opinions' 527 such sections. It added 119 matches, and 43 of the 47 that were read were pages or dockets, as in `206 U.S. 158, 178`.
