@@ -29,3 +29,9 @@ have let waiting searches crowd out admins' calls, which share that budget.
 An independent test of the limits sent 600 searches at once for a receipt of 12 MB each, and stopped the gateway at 6 GB. A page's turn ended with its fetch, and the room for answers was
 taken only after the receipt was made, which is slower. Answers in between are now bounded at 128 MiB, past which they get 429. Holding the page's turn for the whole search was rejected: four
 searches that wait for a session would have stopped every receipt. The test is `a_rush_for_large_receipts_does_not_fill_the_gateway`.
+
+## Still open: extreme content
+
+The same test took a shard to 2.5 GB with one legal batch of 61 MiB that had 6 million field names, and to 1.8 GB with as many distinct words. A commit is built whole, at 30-40 bytes
+for each byte of such content, so a bound needs a commit that is built in parts. That was not tried. 400 searches that sorted by values of 60 KB took it to 3.9 GB, once.
+`extreme_batch_fills_memory.py` is expected to fail.
