@@ -1,6 +1,4 @@
-# `seals import` is quadratic in the number of rules
-
-Still open. It costs time, and no answer is wrong.
+# `seals import` was quadratic in the number of rules
 
 ## Found by
 A measurement during work on imported rules.
@@ -12,8 +10,14 @@ In a debug build, 300 large rules took 8 s and 1,200 (1 MB) took 52 s. The limit
 Making a rule and marking it swept each change the book's edition, and a gateway whose edition is old fetches and indexes the whole book.
 
 ## Fix
-None. The leader would have to keep the recent changes by edition, which is a hash and has no order, or take many rules in one call.
-Making more rules at once would only shrink the constant.
+Making and sweeping a rule need only that rule and the book's version, so they ask the leader for no more, with `GetRule`.
+FIGURES
 
 ## Test
-The log's `known_issues::a_gateway_fetches_only_the_rules_that_have_changed`, which is expected to fail.
+The log's `rules::one_rule_is_fetched_without_the_others`.
+
+## Cost
+A new call in protocol 4. A gateway that takes keyword puts during the import still fetches the whole book when it has changed.
+
+## What failed
+Sending a gateway only the changes was the first plan. Editions are hashes and have no order, and the gateway would still have copied its index of the rules for each change.

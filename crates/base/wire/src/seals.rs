@@ -229,6 +229,15 @@ impl Call for GetRules {
     type Reply = Option<FilterSeals>;
 }
 
+/// As [`GetRules`], for what concerns one filter. The book's version is that of all the rules.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRule(pub RuleId);
+
+impl Call for GetRule {
+    const METHOD: u16 = 341;
+    type Reply = FilterSeals;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -17,7 +17,7 @@ use tidemark_wire::{
     map::{ClusterMap, Report},
     overtaking::SubmitPuts,
     recovery::GetRecoveries,
-    seals::GetRules,
+    seals::{GetRule, GetRules},
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -258,6 +258,7 @@ impl LeaderRoutes<'_> {
         self.add(|it, call: Submit| async move { it.submit(call).await });
         self.add(|it, call: SubmitPuts| async move { it.submit_puts(call).await });
         self.add(|it, call: GetRules| async move { it.seal_rules(call.known_edition).await });
+        self.add(|it, GetRule(id)| async move { it.seal_rule(id).await });
         self.add(|it, call: GetRecoveries| async move { it.recoveries(call.partition).await });
         self.add(|it, _: GetErasures| async move { it.erasures().await });
         self.add(move |it, _: GetSequencer| std::future::ready(it.status(*archive_room.borrow())));

@@ -25,7 +25,7 @@ use tidemark_wire::{
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
     overtaking::{LeaderTime, SubmitPuts, Verdict},
     recovery::Recoveries,
-    seals::{FilterSeals, RuleChange},
+    seals::{FilterSeals, RuleChange, RuleId},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -238,6 +238,13 @@ impl Sequencer {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(|state| (state.seal_rules().edition != known).then(|| state.filter_seals())))
+    }
+
+    /// Reflects every order that has been acknowledged.
+    pub async fn seal_rule(&self, id: RuleId) -> Result<FilterSeals, Refusal> {
+        self.check_leading()?;
+        self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
+        Ok(self.group.read(|state| state.seals_of_filter(id)))
     }
 
     /// Reflects every order that has been acknowledged.

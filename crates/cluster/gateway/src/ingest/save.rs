@@ -7,7 +7,11 @@ use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{CommitStamp, Commits, Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_log::{LogClient, Screen, Submission};
-use tidemark_wire::map::{ClusterMap, NodeState};
+use tidemark_wire::{
+    Refusal,
+    map::{ClusterMap, NodeState},
+    seals::RuleId,
+};
 use tokio::{sync::watch, time::Instant};
 
 use super::{
@@ -113,10 +117,15 @@ impl Ingest {
 
     /// The rules, with every change that has been acknowledged.
     pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<Screen>, ApiError> {
-        self.log.seal_rules(deadline).await.map_err(|refusal| {
-            unavailable(format!(
-                "the log could not give the seal rules ({refusal}); try again, and see /v1/status"
-            ))
-        })
+        self.log.seal_rules(deadline).await.map_err(no_rules)
     }
+
+    /// The same for one filter alone.
+    pub async fn seal_rule(&self, id: RuleId, deadline: Instant) -> Result<Screen, ApiError> {
+        self.log.seal_rule(id, deadline).await.map_err(no_rules)
+    }
+}
+
+fn no_rules(refusal: Refusal) -> ApiError {
+    unavailable(format!("the log could not give the seal rules ({refusal}); try again, and see /v1/status"))
 }

@@ -110,7 +110,7 @@ impl Ingest {
     ) -> Result<(), ApiError> {
         let deadline = Instant::now() + SUBMIT_TIMEOUT;
         loop {
-            let book = self.seal_rules(deadline).await?;
+            let book = self.seal_rule(id, deadline).await?;
             book.rules.get(&id).filter(|rule| rule.created == created).ok_or_else(lifted_meanwhile)?;
             let submission = Submission {
                 deletes: deletes.clone(),

@@ -75,7 +75,7 @@ impl Gateway {
             Some(created) => ingest.save_under_rule(id, created, Vec::new(), DeleteList::default()).await?,
             None => self.make_rule(filter, request.imported).await?,
         }
-        let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
+        let book = ingest.seal_rule(id, Instant::now() + SUBMIT_TIMEOUT).await?;
         let is_meant = |rule: &&Rule| request.created.is_none_or(|created| created == rule.created);
         book.rules.get(&id).filter(is_meant).ok_or_else(lifted_meanwhile)?;
         let rule = described(&book, id);
@@ -104,10 +104,10 @@ impl Gateway {
 
     /// An imported record has swept nothing, so it does not count as a lift here.
     async fn check_not_lifted(&self, filter: &Filter, created: Timestamp) -> Result<(), ApiError> {
-        let book = self.services()?.ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
-        let (id, rule) =
-            (RuleId::of(filter), Rule { filter: Arc::new(filter.clone()), created, swept: true });
-        let is_its_lift = |seal: &PastSeal| seal.id == id && seal.swept_before.is_some() && seal.ends(&rule);
+        let id = RuleId::of(filter);
+        let book = self.services()?.ingest.seal_rule(id, Instant::now() + SUBMIT_TIMEOUT).await?;
+        let rule = Rule { filter: Arc::new(filter.clone()), created, swept: true };
+        let is_its_lift = |seal: &PastSeal| seal.swept_before.is_some() && seal.ends(&rule);
         if !book.rules.contains_key(&id) && book.past_seals.iter().any(is_its_lift) {
             return Err(not_found(
                 "the rule has been lifted here since `first_created`, so it was not made again",
@@ -119,7 +119,7 @@ impl Gateway {
     async fn make_rule(&self, filter: Filter, is_imported: bool) -> Result<(), ApiError> {
         let (log, ingest) = (&self.log_for_change()?, &self.services()?.ingest);
         let id = RuleId::of(&filter);
-        let exists = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?.rules.contains_key(&id);
+        let exists = ingest.seal_rule(id, Instant::now() + SUBMIT_TIMEOUT).await?.rules.contains_key(&id);
         let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
         let (filter, created) = (Arc::new(filter), None);
         let add = match is_imported {

@@ -6,7 +6,7 @@ use tidemark_core::{CommitStamp, Index};
 use tidemark_wire::{
     Refusal,
     log::Action,
-    seals::{GetRules, RuleChange},
+    seals::{GetRule, GetRules, RuleChange, RuleId},
 };
 use tokio::time::Instant;
 
@@ -23,6 +23,11 @@ impl LogClient {
         let newer = Arc::new(Screen::new(seals));
         *self.rule_book.lock() = newer.clone();
         Ok(newer)
+    }
+
+    /// The same for one filter alone. Its cost does not grow with the number of rules, however often they change.
+    pub async fn seal_rule(&self, id: RuleId, deadline: Instant) -> Result<Screen, Refusal> {
+        self.ask_leader(Index::Keyword, &GetRule(id), deadline).await.reply.map(Screen::new)
     }
 
     /// The rules as this client last read them, which may be out of date.

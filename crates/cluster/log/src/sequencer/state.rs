@@ -409,6 +409,13 @@ impl State {
         FilterSeals { book, past: self.past_seals.list(), imported }
     }
 
+    pub fn seals_of_filter(&self, id: RuleId) -> FilterSeals {
+        let book = self.seal_rules();
+        let rules = book.rules.get(&id).map(|rule| (id, rule.clone())).into_iter().collect();
+        let imported = self.imported_rules.get(&id).copied().into_iter().collect();
+        FilterSeals { book: RuleBook { rules, ..*book }, past: self.past_seals.of_filter(id), imported }
+    }
+
     pub fn erasures(&self) -> &Erasures {
         &self.erasures
     }

@@ -3,9 +3,9 @@
 mod archive;
 mod faults;
 mod harness;
-mod known_issues;
 mod overtaking;
 mod readiness;
 mod reserve;
+mod rules;
 mod storage;
 mod writes;

@@ -44,6 +44,10 @@ impl PastSeals {
         has_changed
     }
 
+    pub fn of_filter(&self, id: RuleId) -> Vec<PastSeal> {
+        self.seals.range((id, Revision(0))..=(id, Revision(u64::MAX))).map(|(_, seal)| seal.clone()).collect()
+    }
+
     pub fn list(&self) -> Vec<PastSeal> {
         self.seals.values().cloned().collect()
     }
