@@ -144,7 +144,9 @@ impl Ingest {
         }
         let mut standings = self.standings(matching.iter().map(|it| it.put.key).collect()).await?;
         // The audit log is replayed after a loss, so it should name no delete by a rule that has been lifted.
-        if self.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?.version != book.version {
+        // The same rules may also have been made again, or imported.
+        let (version, book) = (book.version, self.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?);
+        if book.version != version {
             return Err(Unsaved::RulesChanged);
         }
         for Delete { key, revision } in &submission.deletes {

@@ -148,3 +148,14 @@ async fn an_imported_rule_can_be_made_again_though_a_new_filter_may_not_have_its
     let again = cluster.post("/v1/seal-rules", json!({"filter": filter})).await.unwrap();
     assert_eq!((&again["rule"]["swept"], &again["rule"]["imported"]), (&json!(true), &Value::Null));
 }
+
+#[tokio::test]
+async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let make = |imported| json!({"filter": {"docket": "sealed"}, "imported": imported});
+    cluster.post("/v1/seal-rules", make(true)).await.unwrap();
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();
+    cluster.load(&[in_docket(1, 1, "sealed")]).await;
+    assert_eq!([deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await], [1, FOREVER]);
+}
