@@ -17,7 +17,8 @@ At 0.9 that test has a recall of 0.91, but no audit sets over 0.09, and there it
 | 8 | 60,000 | 100,000 | 0.990 | 0.974, 20 |
 | 8 | 420,000 | 4,096 | 1.000 | 0.993, 30 |
 
-With eight partitions it is low from about 80 to 300 of the cluster's best. The same seals before the pinned commits leave 0.98 or more, so it takes a hold, a cursor or an `at`. These figures are from the model of one partition in the vector tests.
+With eight partitions it is low from about 80 to 300 of the cluster's best. The same seals before the pinned commits leave 0.98 or more, so it takes a hold, a cursor or an `at`. Smaller topics bring two partitions to 0.93 as well. These figures are from the model of one partition in the vector tests.
+On a real cluster of eight partitions and 240,000 filings, a held search had 0.999, and 0.78 once its best 180 were sealed.
 
 ## Cause
 
@@ -26,13 +27,24 @@ Where the best are one small topic, the search stops early, and misses many of t
 
 ## Fix
 
-None yet. A partition would have to learn the cluster's hundredth score before the seals, and search again below it. That is one more round between gateway and shards, and changes what held searches fill their lists with.
+Under codebooks of version 5, a partition searches for 16 rows more than each band has, at least. Earlier codebooks keep their rule, so their holds answer as before, with this fault.
 
 ## Test
 
-`later_seals_of_200_of_the_best_leave_a_good_list_in_eight_partitions` is expected to fail. The loosened test now judges each of its four kinds of search alone, and another checks two partitions at an audited tolerance.
+`later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits` had 0.93 with two partitions, and 0.79 with eight. The loosened test now judges each of its four kinds of search alone.
+
+## Cost
+
+A version of the codebook. In the model, on a busy machine, the dense stage of every search took 1.8 to 3.1 times as long with eight partitions. With two it took 1.9 to 3.7 times, in a trial that sought a quarter more rows than the fix does.
+To spare searches that meet no later seal, a partition would have to learn the cluster's
+hundredth score before the seals, and search again only below it. That is one more round between gateway and shards, and has not been tried.
 
 ## What failed
 
+Widening only the searches that meet later seals was rejected. The wider search finds neighbours that the first missed, and they would displace hits that are still unsealed.
+
 Audits were made to measure the band's last rows too. The tolerance fell to 0.004 or 0 on ordinary data, where searches then read nearly every cell, and yet recall stayed at 0.949 with eight partitions and 0.909 with 32.
 Sketches hide 2.5% of those rows even at a tolerance of 0.
+
+Searching for a fixed multiple of the candidates did not do either: twice as many left eight partitions at 0.88, and four times left 32 at 0.94.
+Growing the later bands from the deeper first search moved their ends, and failed the loosened test.

@@ -49,10 +49,12 @@ pub enum CodebookVersion {
     Yield = 3,
     /// Rows that are longer than those that trained their cell are strays too, and fewer strays are skipped.
     Lengths = 4,
+    /// A partition searches for more rows than it puts forward.
+    Deep = 5,
 }
 
 impl CodebookVersion {
-    pub const NEWEST: Self = Self::Lengths;
+    pub const NEWEST: Self = Self::Deep;
 }
 
 pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
@@ -66,7 +68,7 @@ struct Header {
     fit: F32,
 }
 
-/// The numbers of a codebook of version 3 or 4.
+/// The numbers of a codebook of version 3 or later.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Rules {
     /// See [`super::stopping`].
@@ -78,6 +80,8 @@ pub(crate) struct Rules {
     /// A row that is over this many times as long as its cell's centre is a stray however well it fits, and never settles.
     /// Version 3 has no such limit.
     pub most_stretch: Option<f32>,
+    /// From version 5 on.
+    pub is_deep: bool,
     /// The rest were added.
     pub trained_cells: usize,
 }
@@ -92,10 +96,14 @@ struct StoredRules {
 
 impl Rules {
     fn version(&self) -> CodebookVersion {
-        if self.most_stretch.is_some() { CodebookVersion::Lengths } else { CodebookVersion::Yield }
+        match (self.is_deep, self.most_stretch) {
+            (true, _) => CodebookVersion::Deep,
+            (false, Some(_)) => CodebookVersion::Lengths,
+            (false, None) => CodebookVersion::Yield,
+        }
     }
 
-    fn read(sections: &Sections) -> Result<Self, Damaged> {
+    fn read(sections: &Sections, version: u32) -> Result<Self, Damaged> {
         let stored =
             StoredRules::read_from_bytes(&sections.get(RULES)?).map_err(|_| Damaged::Malformed(RULES))?;
         let optional = |name| {
@@ -105,6 +113,7 @@ impl Rules {
         Ok(Self {
             second_below: optional(SECOND_BELOW)?.unwrap_or(f32::NEG_INFINITY),
             most_stretch: optional(MOST_STRETCH)?,
+            is_deep: version >= CodebookVersion::Deep as u32,
             tolerance: stored.tolerance.get(),
             least_fit: stored.least_fit.get(),
             trained_cells: stored.trained_cells.get() as usize,
@@ -198,7 +207,7 @@ impl Codebook {
             return Err(Damaged::Malformed(CENTROIDS));
         }
         let has_rules = header.version.get() >= CodebookVersion::Yield as u32;
-        let rules = has_rules.then(|| Rules::read(&sections)).transpose()?;
+        let rules = has_rules.then(|| Rules::read(&sections, header.version.get())).transpose()?;
         let centroids = Centroids::new(&rows, row_width(dims));
         let longest = lengths.iter().fold(f32::MIN_POSITIVE, |longest, length| longest.max(length.abs()));
         let probe_scales = lengths

@@ -10,6 +10,8 @@ pub(super) const PROMISED_CANDIDATES: usize = 100;
 const LEAST_K: usize = 8;
 /// A partition seldom has more of the cluster's best than its share and this many standard deviations.
 const SHARE_MARGIN: f64 = 2.0;
+/// It searches for this many more rows than it puts forward.
+const SPARE_ROWS: usize = 16;
 
 /// Where a search has got to.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -48,6 +50,12 @@ fn share_of(best: usize, slots: SlotRange) -> usize {
 pub(super) fn trusted_rows(best: usize, slots: SlotRange) -> usize {
     let (part, share) = (part_of_all(slots), best as f64 * part_of_all(slots));
     (1.1 * share + 2.0 * SHARE_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize + LEAST_K
+}
+
+/// How many of the cluster's best to search for, so that a partition finds even the last of the rows that it puts forward.
+/// Later seals may leave only those, and a search misses most among its last rows.
+pub(super) fn best_to_find(trusted: usize, slots: SlotRange) -> usize {
+    ((trusted + SPARE_ROWS) as f64 / part_of_all(slots)).ceil() as usize
 }
 
 impl Leaders {

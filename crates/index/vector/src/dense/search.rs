@@ -23,11 +23,11 @@ use tidemark_segment::{Collector, Scored, Stopped};
 use super::{
     DenseSegment, Hopeful, Matching,
     layer::Layer,
-    leaders::{Leaders, PROMISED_CANDIDATES, trusted_rows},
+    leaders::{Leaders, PROMISED_CANDIDATES, best_to_find, trusted_rows},
     rounds::Rounds,
     scan::{ALL_SCORES, Scan},
 };
-use crate::{Assignment, Codebooks, Probes, Vectors};
+use crate::{Assignment, CodebookVersion, Codebooks, Probes, Vectors};
 
 /// A filtered search scans about one row in this many, so a listing that costs less is made at once.
 const USUAL_SCAN: usize = 24;
@@ -137,7 +137,7 @@ impl DenseSearch<'_> {
         };
 
         // Nearly always, one pass shows that all that is wanted lies in the first band.
-        self.pass(rounds, self.leaders(best, candidates), ALL_SCORES)?;
+        self.pass(rounds, self.leaders(best, trusted, candidates), ALL_SCORES)?;
         let sealed = rounds.scan.collector.sealed_since();
         let has_enough = rounds.is_full() || sealed == 0 && depth <= candidates;
         if rounds.scan.leaders.lacking() > 0 || has_enough && depth + sealed <= trusted {
@@ -151,7 +151,7 @@ impl DenseSearch<'_> {
                 rounds.scan_all(f32::NEG_INFINITY..above)?;
                 break;
             }
-            let leaders = || self.leaders(best, least_rows);
+            let leaders = || self.leaders(best, trusted, least_rows);
             self.pass(rounds, leaders().tracking(trusted), f32::INFINITY..f32::INFINITY)?;
             let found = &rounds.scan.leaders;
             let lowest =
@@ -174,7 +174,11 @@ impl DenseSearch<'_> {
         self.assignment.in_use().any(|used| has_rules(used.generation))
     }
 
-    fn leaders(&self, best: usize, least_rows: usize) -> Leaders {
+    /// For a search for the cluster's `best`, whose band ends at the rank `trusted`.
+    fn leaders(&self, best: usize, trusted: usize, least_rows: usize) -> Leaders {
+        let newest = self.codebooks.get(&self.assignment.newest());
+        let is_deep = newest.is_some_and(|it| it.version() >= CodebookVersion::Deep);
+        let best = if is_deep { best.max(best_to_find(trusted, self.slots)) } else { best };
         let new = if self.stops_by_yield() { Leaders::for_yield } else { Leaders::new };
         new(best, least_rows, self.slots)
     }

@@ -394,6 +394,7 @@ fn install(
         least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
         second_below: quantile(&mut fits, SECOND_SHARE),
         most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
+        is_deep: true,
         trained_cells: cells,
     };
     let codebook = Codebook::new(generation, training.dims, (&rows, &lengths), fit, rules);

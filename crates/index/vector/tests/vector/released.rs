@@ -123,6 +123,11 @@ fn long_strays_give_their_recorded_answers() {
 }
 
 #[test]
+fn deep_searches_give_their_recorded_answers() {
+    assert_eq!(answers(DIMS, [4, 5]), (18, 5_587_939_969_094_042_619));
+}
+
+#[test]
 fn wide_sketches_give_their_recorded_answers() {
     assert_eq!(answers(WIDE, [2, 2]), (54, 3_360_085_794_345_231_911));
 }

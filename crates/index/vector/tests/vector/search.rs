@@ -276,12 +276,16 @@ fn recall_holds_however_many_of_the_best_are_sealed_later() {
 }
 
 /// Mean recall at the tolerance that an audit fits, with so many of a partition's best rows sealed after the pinned commits.
-/// A topic has 15 rows, so a search finds its best at once, and the next only far off.
-fn recall_after_later_seals<const N: usize>(partitions: u16, sealed_rows: [usize; N]) -> [f64; N] {
+/// A topic has few rows, so a search finds its best at once, and the next only far off.
+fn recall_after_later_seals<const N: usize>(
+    partitions: u16,
+    topics: usize,
+    sealed_rows: [usize; N],
+) -> [f64; N] {
     let random = &mut StdRng::seed_from_u64(7);
-    let (topics, mut partition) = (Topics::new(random, 64, 4096), Partition::new(64));
+    let (topics, mut partition) = (Topics::new(random, 64, topics), Partition::new(64));
     partition.partitions = partitions;
-    partition.add(&topics.vectors(random, 60_000, 0.8), true);
+    partition.add(&topics.vectors(random, 30_000, 0.8), true);
     partition.settle(&mut Trainer::new(64, 1), 0);
     partition.merge(&[1.0]);
     let queries = topics.queries(random, 50);
@@ -296,18 +300,19 @@ fn recall_after_later_seals<const N: usize>(partitions: u16, sealed_rows: [usize
     })
 }
 
-#[test]
-fn later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits() {
-    let recalls = recall_after_later_seals(2, [30, 150, 1000]);
-    assert!(recalls.iter().all(|&recall| recall >= 0.95), "{recalls:?}");
-}
-
 /// What the first search missed stays missed, and it misses most among the last rows of its band.
 #[test]
-#[should_panic(expected = "a known bug: recall is low")]
-fn later_seals_of_200_of_the_best_leave_a_good_list_in_eight_partitions() {
-    let [recall] = recall_after_later_seals(8, [25]);
-    assert!(recall >= 0.95, "a known bug: recall is low: {recall}");
+fn later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits() {
+    for (partitions, topics, sealed) in [
+        (1, 350, [50, 75, 150]),
+        (2, 1200, [30, 50, 1000]),
+        (4, 2000, [20, 30, 50]),
+        (8, 2000, [20, 25, 30]),
+        (32, 2000, [15, 20, 25]),
+    ] {
+        let recalls = recall_after_later_seals(partitions, topics, sealed);
+        assert!(recalls.iter().all(|&recall| recall >= 0.95), "{partitions} partitions: {recalls:?}");
+    }
 }
 
 /// After a forced recovery, two partitions may have different codebooks under one number.
