@@ -7,8 +7,9 @@ use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
-    Assignment, Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Matching,
-    Moved, Part, Probes, Sample, Settler, Subset, Trainer, Vectors, encode_dense,
+    Assignment, Codebook, CodebookVersion, Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment,
+    Directive, Effect, Matching, Moved, Part, Probes, Sample, Settler, Subset, Trainer, Vectors,
+    encode_dense,
 };
 
 pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
@@ -174,6 +175,21 @@ impl Partition {
     pub fn settle(&mut self, trainer: &mut Trainer, second: u64) -> Vec<Directive> {
         let (mut settler, now) = (Settler::new(self.dims, second), std::time::Duration::from_secs(second));
         self.follow(|own| settler.step(own, &|| false).or_else(|| trainer.step(own, now, &|| false)))
+    }
+
+    /// Versions 4 and 5 are trained and laid out alike, and differ only in how they are searched.
+    pub fn relabel_codebooks(&mut self, version: CodebookVersion) {
+        for codebook in self.codebooks.values_mut() {
+            let (sections, mut bytes) = (Sections::open(codebook.bytes().clone()).unwrap(), Vec::new());
+            let mut out = SectionWriter::new(&mut bytes);
+            let header = [&(version as u32).to_le_bytes(), &sections.get("c.header").unwrap()[4..]].concat();
+            out.section("c.header", &header).unwrap();
+            for name in ["c.cells", "c.length", "c.rules", "c.second", "c.long"] {
+                out.section(name, &sections.get(name).unwrap()).unwrap();
+            }
+            out.finish().unwrap();
+            *codebook = Codebook::open(bytes.into()).unwrap().into();
+        }
     }
 
     pub fn settle_strays(&mut self) -> Vec<Directive> {

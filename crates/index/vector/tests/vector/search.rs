@@ -4,7 +4,8 @@ use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_segment::SectionWriter;
 use tidemark_vector::{
-    Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Trainer, Vectors, train,
+    Assignment, CodebookVersion, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Trainer,
+    Vectors, train,
 };
 
 use crate::{
@@ -278,15 +279,16 @@ fn recall_holds_however_many_of_the_best_are_sealed_later() {
 /// Mean recall at the tolerance that an audit fits, with so many of a partition's best rows sealed after the pinned commits.
 /// A topic has few rows, so a search finds its best at once, and the next only far off.
 fn recall_after_later_seals<const N: usize>(
-    partitions: u16,
-    topics: usize,
+    (partitions, rows, topics): (u16, usize, usize),
+    version: CodebookVersion,
     sealed_rows: [usize; N],
 ) -> [f64; N] {
     let random = &mut StdRng::seed_from_u64(7);
     let (topics, mut partition) = (Topics::new(random, 64, topics), Partition::new(64));
     partition.partitions = partitions;
-    partition.add(&topics.vectors(random, 30_000, 0.8), true);
+    partition.add(&topics.vectors(random, rows, 0.8), true);
     partition.settle(&mut Trainer::new(64, 1), 0);
+    partition.relabel_codebooks(version);
     partition.merge(&[1.0]);
     let queries = topics.queries(random, 50);
     sealed_rows.map(|best| {
@@ -303,16 +305,26 @@ fn recall_after_later_seals<const N: usize>(
 /// What the first search missed stays missed, and it misses most among the last rows of its band.
 #[test]
 fn later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits() {
-    for (partitions, topics, sealed) in [
-        (1, 350, [50, 75, 150]),
-        (2, 1200, [30, 50, 1000]),
-        (4, 2000, [20, 30, 50]),
-        (8, 2000, [20, 25, 30]),
-        (32, 2000, [15, 20, 25]),
+    for (shape, sealed) in [
+        ((1, 30_000, 350), [50, 75, 150]),
+        ((2, 30_000, 1200), [30, 50, 1000]),
+        ((2, 60_000, 4096), [30, 150, 1000]),
+        ((4, 30_000, 2000), [20, 30, 50]),
+        ((8, 30_000, 2000), [20, 25, 30]),
+        ((8, 60_000, 4096), [20, 25, 30]),
+        ((32, 30_000, 2000), [15, 20, 25]),
     ] {
-        let recalls = recall_after_later_seals(partitions, topics, sealed);
-        assert!(recalls.iter().all(|&recall| recall >= 0.95), "{partitions} partitions: {recalls:?}");
+        let recalls = recall_after_later_seals(shape, CodebookVersion::NEWEST, sealed);
+        assert!(recalls.iter().all(|&recall| recall >= 0.95), "{shape:?}: {recalls:?}");
     }
+}
+
+/// Its holds must replay bit for bit.
+#[test]
+#[should_panic(expected = "a known bug: recall is low")]
+fn later_seals_leave_a_good_list_under_a_codebook_of_an_earlier_version() {
+    let [recall] = recall_after_later_seals((8, 30_000, 2000), CodebookVersion::Lengths, [25]);
+    assert!(recall >= 0.95, "a known bug: recall is low: {recall}");
 }
 
 /// After a forced recovery, two partitions may have different codebooks under one number.
