@@ -44,3 +44,9 @@ It erred both ways. It missed a copy whose cell had since filled evenly. It ende
 - Looking only at a cell's own rows doubted 5 to 10 true means of 624, since the rows that made them had been filed elsewhere.
 - The k-means test first made every tenth row real, and passed without the fix: the eight rows of a mean lie at even steps, so they were all real or all blank.
 - "Has anything been sealed" first looked only at the table, which frees a deleted document once its tombstone is in a file.
+
+## A partition with no seal of its own
+
+An independent test of that fix found a shard of partition 1 `erased` while its codebook had a vector that partition 0 had sealed. With partition 0 down, `erase --status --wait` exited 0.
+Each store asked only whether it had a seal itself. All but partition 0 now assume one, so a cluster of several partitions is in doubt even with nothing sealed.
+The test is `a_partition_with_no_seal_owns_up_to_an_old_codebook_that_anothers_rows_trained`.

@@ -55,8 +55,10 @@ impl Store {
     pub fn old_codebooks(&self) -> Option<Vec<Range<Commit>>> {
         let has_seals = self.documents.table.unusual.deleted.members().next().is_some()
             || !self.documents.tombstones.is_empty();
+        // Only the first partition's rows train codebooks, and the others don't know its seals.
+        let may_be_sealed = has_seals || self.config.shape.slots.start > 0;
         let used = self.dense.snapshot().assignments.under_old_codebooks();
-        (has_seals && (!used.is_empty() || self.dense.has_saved_old_codebook())).then_some(used)
+        (may_be_sealed && (!used.is_empty() || self.dense.has_saved_old_codebook())).then_some(used)
     }
 
     /// `deleted` has the ordinals of the documents with tombstones.

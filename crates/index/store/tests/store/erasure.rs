@@ -1,10 +1,12 @@
 //! What an erasure leaves in the files, and when it may begin.
 
-use tidemark_core::{Commit, Commits, Index};
+use std::sync::Arc;
+
+use tidemark_core::{Commit, Commits, Index, SlotRange};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::FindSealed;
 use tidemark_segment::SectionWriter;
-use tidemark_store::{Erasing, Store, Tier};
+use tidemark_store::{Erasing, Store, StoreConfig, Tier};
 use tidemark_vector::{Directive, Generation, Reach};
 
 use crate::{
@@ -112,6 +114,16 @@ fn train(history: &mut History, generation: u32, version: u32, centroid: [u8; DE
     let moved = Directive::Move { generation: Generation(generation), below: 256 };
     history.directives = vec![install.encode(), moved.encode()];
     history.commit_to_all([]);
+}
+
+#[test]
+fn a_partition_with_no_seal_owns_up_to_an_old_codebook_that_anothers_rows_trained() {
+    let config = StoreConfig::new(SlotRange::of_partition(1, 2), DENSE_DIMS, TOKEN_DIMS);
+    let (store, mut history) = (Store::open(Arc::new(MemoryDisk::new(0)), config).unwrap(), History::new());
+    assert_eq!(store.old_codebooks(), None);
+    train(&mut history, 1, 1, LONE);
+    history.feed(&store);
+    assert!(store.old_codebooks().is_some());
 }
 
 /// 0.1.0's trainer could make a centroid of one row. Whether that row was sealed or replaced leaves no trace.
