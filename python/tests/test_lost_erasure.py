@@ -4,9 +4,14 @@ from tidemark import TidemarkError
 from tidemark._calls import Calls
 
 
+def erasure(number, began, phase, state="erased", doubted_holds=()):
+    nodes, holds = [{"state": state}], [{"id": id} for id in doubted_holds]
+    return {"number": number, "began": began, "phase": phase, "nodes": nodes, "doubted_holds": holds}
+
+
 def wait_through(*answers):
-    """Waits for an erasure while the cluster gives these (number, began, phase) in turn."""
-    remaining = [dict(zip(("number", "began", "phase"), answer, strict=True)) for answer in answers]
+    """Waits for an erasure while the cluster gives the erasures with these arguments in turn."""
+    remaining = [erasure(*answer) for answer in answers]
 
     class Scripted(Calls):
         def send(self, *_):
@@ -28,3 +33,12 @@ def test_a_wait_ends_with_its_own_erasure_or_a_later_one():
 def test_a_wait_fails_if_a_forced_recovery_has_lost_its_erasure(other):
     with pytest.raises(TidemarkError, match="lost erasure 2"):
         wait_through((2, "noon", "deleting"), other)
+
+
+def test_a_wait_goes_on_until_each_node_is_clean_or_away():
+    wait_through((2, "noon", "finished", "rewriting"), (2, "noon", "finished", "away"))
+
+
+def test_a_wait_fails_and_names_the_holds_that_keep_an_old_codebook():
+    with pytest.raises(TidemarkError, match="a-matter"):
+        wait_through((2, "noon", "finished", "waiting", ["a-matter"]))
