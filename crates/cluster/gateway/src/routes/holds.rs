@@ -100,15 +100,19 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
         return Err(ApiError::invalid(format!("`ttl_seconds` must be from 1 to {MAX_TTL_SECONDS}")));
     }
     let first = Commits::from_fn(|_| Commit(1));
+    let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
     let at = match request.at {
-        Some(at) if at.reaches(&first) => at,
+        Some(at) if at.reaches(&first) => {
+            seen.check_after_restore(at.keyword)?;
+            at
+        }
         Some(_) => return Err(ApiError::invalid("`at` names commit 0, but the first is 1")),
         None => {
             let readable = views.readable(first, Instant::now() + TIMEOUT).await.ok_or_else(|| {
                 unavailable("some partition has no replica that answers; name `at`, or see /v1/status")
             })?;
             // A saved commit can be held before it is readable.
-            readable.merge(request.session.unwrap_or_default().0)
+            readable.merge(request.session.unwrap_or_default().0).merge(seen.terms.restored_at)
         }
     };
     let owner = Owner::Key(key.name.clone());

@@ -7,10 +7,10 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_api::ApiError;
+use tidemark_api::{ApiError, ErrorCode};
 use tidemark_consensus::{Barrier, Passed};
 use tidemark_core::{
-    Closure, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
+    Closure, Commit, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
 };
 use tidemark_env::Env;
 use tidemark_wire::Address;
@@ -74,7 +74,18 @@ impl Seen {
                 return Err(lost_view(index, at));
             }
         }
+        wanted.at.keyword.map_or(Ok(()), |at| self.check_after_restore(at))?;
         self.check_session_kept(wanted.session)
+    }
+
+    /// A restore may have replaced a revision that a seal covers, which earlier keyword commits still have.
+    pub fn check_after_restore(&self, at: Commit) -> Result<(), ApiError> {
+        if at >= self.terms.restored_at.keyword {
+            return Ok(());
+        }
+        let message =
+            "that keyword commit is from before the end of the restore; ask again without `at` or `cursor`";
+        Err(ApiError::new(ErrorCode::ViewExpired, message))
     }
 
     pub fn check_session_kept(&self, session: Commits) -> Result<(), ApiError> {

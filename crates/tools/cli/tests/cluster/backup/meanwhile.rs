@@ -150,3 +150,27 @@ async fn a_forced_recovery_of_the_old_cluster_meanwhile_leaves_the_new_one_close
     job.finish(restore).await;
     job.target.try_search(json!({})).await.unwrap_err().assert(503, "unavailable", "`tidemark open`");
 }
+
+#[tokio::test]
+async fn a_revision_that_the_restore_took_back_cannot_be_read_or_held_at_its_commit() {
+    let job = Move::of(&corrections::in_old_docket()).await;
+    corrections::correct_and_expire(&job.source).await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    let at = eventually("the text is restored", async || {
+        let listed = job.target.post("/v1/indexes/keyword/list", json!({"filter": {"docket": "old"}})).await;
+        listed.ok()?["documents"].get(0)?;
+        Some(job.target.try_write("keyword", json!({"ops": []})).await.ok()?["commit"].clone())
+    })
+    .await;
+    Desk::new().run(&job.source, "seal --where docket=old --forever").await.unwrap();
+    job.finish(restore).await;
+
+    let read = job.target.post("/v1/indexes/keyword/read", json!({"ids": names(0..3), "at": at})).await;
+    read.unwrap_err().assert(410, "view_expired", "end of the restore");
+    let mut held = job.target.post("/v1/holds", json!({"ttl_seconds": 60})).await.unwrap()["at"].take();
+    job.target.search(json!({"at": held})).await;
+    held["keyword"] = at;
+    job.target.try_search(json!({"at": held})).await.unwrap_err().assert(410, "view_expired", "restore");
+    let hold = job.target.post("/v1/holds", json!({"ttl_seconds": 60, "at": held})).await;
+    hold.unwrap_err().assert(410, "view_expired", "end of the restore");
+}
