@@ -67,21 +67,21 @@ impl Backup {
                 past.entry((seal.id, seal.through)).or_insert_with(|| seal.clone()).join(seal);
             }
             let is_lifted = |rule: &Rule| past.get(&lift_of(rule)).is_some_and(|seal| seal.ends(rule));
-            // A rule that is gone after a forced recovery may never have been lifted. It stays until it is made again.
-            lost.retain(|rule| {
-                let id = id_of(rule);
-                !book.rules.contains_key(&id)
-                    && !is_lifted(rule)
-                    && (is_recovered || self.seals.lost_rules.contains(&id))
-            });
-            let lost_ids = BTreeSet::from_iter(lost.iter().map(id_of));
-            imported = &(&imported & &lost_ids) | &book.imported;
             // The recovery may have revived a rule whose lifting the backup saw. It stays out unless an admin confirms it.
             let is_revived = |rule: &Rule| {
                 terms.rules_in_doubt.is_some()
                     && is_lifted(rule)
                     && !book.past_seals.iter().any(|seal| seal.id == id_of(rule) && seal.ends(rule))
             };
+            // A rule that is gone after a forced recovery may never have been lifted. It stays until it is made again.
+            lost.retain(|rule| {
+                let id = id_of(rule);
+                book.rules.get(&id).is_none_or(is_revived)
+                    && !is_lifted(rule)
+                    && (is_recovered || self.seals.lost_rules.contains(&id))
+            });
+            let lost_ids = BTreeSet::from_iter(lost.iter().map(id_of));
+            imported = &(&imported & &lost_ids) | &book.imported;
             let standing =
                 book.rules.values().filter(|rule| !is_revived(rule)).chain(&lost).cloned().collect();
             let rules = Rules { standing, past: past.into_values().collect(), imported };

@@ -196,21 +196,20 @@ impl Gateway {
         if let Some(ended) = request.ended.filter(|&ended| ended < seal.ended) {
             (seal.ended, seal.reach) = (ended, Reach::through_time(ended));
         }
+        // This comes first so that the audit log has its outcome, without which a repeat would bind no backup.
+        let is_shown = self.shows_a_match(&filter, through).await;
+        if matches!(is_shown, Ok(false)) {
+            seal.swept_before = Some(seal.ended);
+        }
         let audit = audit_of(std::slice::from_ref(&seal));
         let withhold = async {
-            self.add_own_past_seal(log, seal.clone()).await?;
-            let unfinished = |error: ApiError| {
+            self.add_own_past_seal(log, seal).await?;
+            is_shown.map(drop).map_err(|error| {
                 unavailable(format!(
                     "receipts withhold it, but backups may not; send it again: {}",
                     error.message
                 ))
-            };
-            if !self.shows_a_match(&filter, through).await.map_err(unfinished)? {
-                self.add_own_past_seal(log, PastSeal { swept_before: Some(seal.ended), ..seal })
-                    .await
-                    .map_err(unfinished)?;
-            }
-            Ok(())
+            })
         };
         audit.around(withhold, |()| "done".into()).await
     }

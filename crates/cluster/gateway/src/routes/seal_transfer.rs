@@ -43,18 +43,31 @@ struct Place {
 
 /// Part of the format of exported files. The old cluster's commit numbers and sweeps say nothing of the new one, and are left out.
 fn exported(seal: &PastSeal) -> String {
-    let parts = (seal.id, &seal.filter, seal.through, seal.ended);
-    BASE64.encode(postcard::to_stdvec(&parts).expect("a past seal is plain data"))
+    as_text(&(seal.id, &seal.filter, seal.through, seal.ended))
+}
+
+/// As [`exported`], and then its sweep if it had one. That holds again once the audit log's deletes have been repeated.
+fn audited(seal: &PastSeal) -> String {
+    match seal.swept_before {
+        Some(swept_before) => as_text(&(seal.id, &seal.filter, seal.through, seal.ended, swept_before)),
+        None => exported(seal),
+    }
+}
+
+fn as_text(parts: &impl Serialize) -> String {
+    BASE64.encode(postcard::to_stdvec(parts).expect("a past seal is plain data"))
 }
 
 fn imported(text: &str) -> Option<PastSeal> {
-    let (id, filter, through, ended) = postcard::from_bytes(&BASE64.decode(text).ok()?).ok()?;
-    Some(PastSeal { id, filter, through, ended, swept_before: None, reach: Reach::through_time(ended) })
+    let bytes = BASE64.decode(text).ok()?;
+    let ((id, filter, through, ended), rest) = postcard::take_from_bytes(&bytes).ok()?;
+    let swept_before = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
+    Some(PastSeal { id, filter, through, ended, swept_before, reach: Reach::through_time(ended) })
 }
 
 /// An erasure leaves the audit log alone, so it gets the seals as an export has them, with the filters' values hashed.
 pub(super) fn audit_of(seals: &[PastSeal]) -> Audit {
-    let entry = |seal: &PastSeal| (format!("{} through {}", seal.id, seal.through), exported(seal));
+    let entry = |seal: &PastSeal| (format!("{} through {}", seal.id, seal.through), audited(seal));
     Audit::of_past_seals(seals.iter().map(entry))
 }
 

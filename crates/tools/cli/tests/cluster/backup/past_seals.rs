@@ -91,16 +91,15 @@ async fn a_restore_does_not_seal_a_filing_that_was_corrected_under_the_same_revi
     assert_eq!(shown(&target).await, names([0, 1]));
 }
 
-/// Backs up a filing that followed the lifting of its docket's rule, and then loses the lifting. Returns the command that lifts.
-async fn lose_a_lift(source: &mut Cluster, desk: &Desk, place: &Place) -> String {
-    let made = desk.json(source, "seal --where docket=reopened --forever").await;
-    let lift = format!("seals lift {}", made["rule"]["id"].as_str().unwrap());
-    // Without log-2, a commit shows that log-3 has the rule.
-    let takes_writes = async |cluster: &Cluster| {
-        for index in INDEXES {
-            eventually("it commits", async || cluster.try_write(index, json!({"ops": []})).await.ok()).await;
-        }
-    };
+async fn takes_writes(cluster: &Cluster) {
+    for index in INDEXES {
+        eventually("it commits", async || cluster.try_write(index, json!({"ops": []})).await.ok()).await;
+    }
+}
+
+/// Stops log-3, which then misses what follows.
+async fn strand_a_log(source: &mut Cluster) {
+    // Without log-2, a commit shows that log-3 has all so far.
     source.node("log-2").kill().await;
     takes_writes(source).await;
     let is_down = |node: &Value| node["role"] == "log" && node["state"] == "down";
@@ -111,10 +110,9 @@ async fn lose_a_lift(source: &mut Cluster, desk: &Desk, place: &Place) -> String
     source.start_stopped().await;
     source.node("log-3").kill().await;
     takes_writes(source).await;
-    desk.run(source, &lift).await.unwrap();
-    source.load(&[in_docket(0, 1, "reopened")]).await;
-    place.run("backup create", Some(source)).await.unwrap();
+}
 
+async fn recover_from_the_stranded_log(source: &mut Cluster) {
     for name in ["log-1", "log-2"] {
         source.node(name).kill().await;
     }
@@ -123,6 +121,18 @@ async fn lose_a_lift(source: &mut Cluster, desk: &Desk, place: &Place) -> String
     let recover = ["admin", "force-recovery", "--accept-data-loss", "--join", &survivor];
     eventually("the recovery is accepted", async || crate::commands::tidemark(&recover).await.ok()).await;
     takes_writes(source).await;
+}
+
+/// Backs up a filing that followed the lifting of its docket's rule, and then loses the lifting. Returns the command that lifts.
+async fn lose_a_lift(source: &mut Cluster, desk: &Desk, place: &Place) -> String {
+    let made = desk.json(source, "seal --where docket=reopened --forever").await;
+    let lift = format!("seals lift {}", made["rule"]["id"].as_str().unwrap());
+    strand_a_log(source).await;
+    desk.run(source, &lift).await.unwrap();
+    source.load(&[in_docket(0, 1, "reopened")]).await;
+    place.run("backup create", Some(source)).await.unwrap();
+
+    recover_from_the_stranded_log(source).await;
     lift
 }
 
@@ -162,4 +172,50 @@ async fn the_audit_log_names_no_delete_by_a_rule_that_was_lifted() {
     let names_delete = |rank| crate::seals::audit_log(&cluster).contains(&format!("{:?}@", name(rank)));
     eventually("the last delete is logged", async || names_delete(1).then_some(())).await;
     assert!(!names_delete(0));
+}
+
+#[tokio::test]
+async fn a_seal_by_filter_that_is_repeated_from_the_audit_log_binds_backups() {
+    let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    source.load(&[in_docket(0, 1, "through"), in_docket(1, 1, "through"), in_docket(2, 1, "withheld")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    move_out(&source, &[0]).await;
+    strand_a_log(&mut source).await;
+    desk.run(&source, "seal --where docket=through --through 1").await.unwrap();
+    // This alone seals nothing.
+    source
+        .post("/v1/receipts/withhold", json!({"filter": {"docket": "withheld"}, "through": 1}))
+        .await
+        .unwrap();
+    recover_from_the_stranded_log(&mut source).await;
+
+    source.write("keyword", deletes([1], 1)).await;
+    let log = crate::seals::audit_log(&source);
+    let texts = Vec::from_iter(log.split(" part 1/1 ").skip(1).filter_map(|it| it.split_whitespace().next()));
+    source.post("/v1/seals", json!({"seals": [], "past_seals": texts})).await.unwrap();
+    crate::closure::open(&source).await;
+    let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([2]));
+}
+
+#[tokio::test]
+async fn a_rule_that_was_made_again_stays_in_the_backup_when_a_recovery_revives_the_first() {
+    let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    let seal = "seal --where docket=sealed --forever";
+    let first = desk.json(&source, seal).await["rule"].take();
+    strand_a_log(&mut source).await;
+    desk.run(&source, &format!("seals lift {}", first["id"].as_str().unwrap())).await.unwrap();
+    let second = desk.json(&source, seal).await["rule"].take();
+    place.run("backup create", Some(&source)).await.unwrap();
+    recover_from_the_stranded_log(&mut source).await;
+
+    let target = restore(&place, &source).await;
+    assert_eq!(desk.json(&target, "seals rules").await["rules"], json!([second]));
+    desk.run(&source, "seals confirm").await.unwrap();
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);
 }
