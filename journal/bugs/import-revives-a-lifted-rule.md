@@ -11,7 +11,7 @@ and sealed the docket's public filings.
 The import made every rule of the file, which did not say how old each was.
 
 ## Fix
-Version 3 of the file dates its rules. The gateway refuses one that it has lifted since, and the import warns of it. A rule of an older file is refused after any lift.
+Version 3 of the file dates its rules. The gateway refuses one that it has lifted since, and the import fails, naming it. A rule of an older file is refused after any lift.
 
 ## Test
 `seal_rules::an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer`.

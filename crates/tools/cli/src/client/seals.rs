@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::Either, stream};
 use serde::Serialize;
 use tidemark_client::{
@@ -77,9 +77,10 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
                 .await
                 .context("the import did not finish; run it again")?;
             totals.rules -= lifted.len() as u64;
-            format.print(&totals, |totals| {
-                did("Imported")(totals) + note_imported(&own) + &warn_of(&others) + &warn_of_lifted(&lifted)
-            })
+            format.print(&Report { totals, rules_left_out: &lifted }, |report| {
+                did("Imported")(&report.totals) + note_imported(&own) + &warn_of(&others)
+            })?;
+            refuse_lifted(&lifted)
         }
     }
 }
@@ -98,6 +99,14 @@ async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> 
             return file.finish();
         }
     }
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    totals: Totals,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    rules_left_out: &'a [SearchFilter],
 }
 
 /// The rules, after an import.
@@ -190,14 +199,16 @@ fn warn_of(others: &[SealRule]) -> String {
     format!("\nWarning: the file lacks these rules, which go on sealing here. {advice}\n{}", describe(others))
 }
 
-fn warn_of_lifted(filters: &[SearchFilter]) -> String {
-    let warning = |filter| {
-        format!(
-            "\nWarning: the rule {} was left out, since it has been lifted here. To make it again, use `tidemark seal`.",
-            json(filter)
-        )
-    };
-    filters.iter().map(warning).collect()
+/// Nothing here shows whether the old cluster has lifted such a rule too, and either guess would do lasting harm.
+fn refuse_lifted(filters: &[SearchFilter]) -> Result<()> {
+    ensure!(
+        filters.is_empty(),
+        "all else was imported, but each of these rules has been lifted here, and was left out:\n{}\n\
+         If `tidemark seals rules` lists one on the old cluster, its filings are NOT sealed here: make it with \
+         `tidemark seal --filter FILTER --forever`. A new export will lack the others",
+        Vec::from_iter(filters.iter().map(json)).join("\n")
+    );
+    Ok(())
 }
 
 fn json(value: &impl Serialize) -> String {

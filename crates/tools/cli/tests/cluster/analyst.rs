@@ -30,7 +30,7 @@ impl Desk {
     }
 
     /// `line` is split at its spaces.
-    fn command(&self, gateway: &Gateway, line: &str) -> Command {
+    pub fn command(&self, gateway: &Gateway, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(line.split(' ')).current_dir(&self.0).stdin(Stdio::null()).kill_on_drop(true);
         command.env("TIDEMARK_URL", &gateway.url).env("TIDEMARK_CACHE", self.0.path());

@@ -125,9 +125,12 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
     desk.run(&target, "seals import first").await.unwrap();
     tokio::join!(lift_the_first_rule(&source), lift_the_first_rule(&target));
     target.load(&[in_docket(0, 1, "sealed")]).await;
-    let said = desk.run(&target, "seals import first --caught-up").await.unwrap();
+    let output = desk.command(&target, "seals import first --caught-up --json").output().await.unwrap();
     assert_eq!(shown(&target).await, names([0]));
-    assert_says(&said, &["0 rules", "has been lifted here"]);
+    assert!(!output.status.success());
+    assert_says(&String::from_utf8(output.stderr).unwrap(), &["has been lifted here", "docket"]);
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["rules"], report["rules_left_out"].as_array().unwrap().len()), (&json!(0), 1));
 
     seal_and_export("second").await;
     desk.run(&target, "seals import second").await.unwrap();
