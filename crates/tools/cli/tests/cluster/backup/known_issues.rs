@@ -70,12 +70,21 @@ async fn an_imported_seal_by_filter_binds_the_history_that_writers_deliver() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replay has sealed the corrected filings")]
-async fn a_replay_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
+#[should_panic(expected = "the replay has sealed the correction")]
+async fn a_replay_under_a_rule_seals_no_correction_under_the_same_revision() {
     let cluster = cluster_with_imported_rule(&Desk::new()).await;
-    cluster.load(&[in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]).await;
-    cluster.load_into(&["keyword"], &[in_docket(0, 1, "open"), in_docket(1, 2, "open")]).await;
-    assert_eq!(shown(&cluster).await, names(0..2), "the replay has sealed the corrected filings");
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    cluster.load_into(&["keyword"], &[in_docket(0, 1, "open")]).await;
+    assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the correction");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay has sealed the vectors")]
+async fn a_replay_under_a_rule_seals_no_vectors_that_a_corrected_filing_uses() {
+    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    cluster.load_into(&["keyword"], &[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the vectors");
 }
 
 #[tokio::test]
@@ -88,4 +97,24 @@ async fn a_replay_under_a_rule_leaves_a_cited_revision_from_before_the_filing_ma
     cluster.load(&[in_docket(0, 3, "open")]).await;
     let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([0]), "the replay has sealed the first revision");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lift withholds a public hit from a later receipt")]
+async fn a_lift_on_a_restored_cluster_leaves_the_old_clusters_later_receipts() {
+    let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
+    let (place, desk) = (Place::folder(folder.path()), Desk::new());
+    let rule = desk.json(&source, "seal --where docket=reopened --forever").await["rule"]["id"].take();
+    place.run("backup create", Some(&source)).await.unwrap();
+    let target = restore(&place, &source).await;
+    for cluster in [&source, &target] {
+        desk.run(cluster, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    }
+    let session = source.load(&[in_docket(0, 1, "reopened")]).await;
+    let cited = source.search(json!({"receipt": true, "session": session})).await;
+    assert_eq!(ids(&cited), names([0]));
+    target.load(&[in_docket(0, 1, "reopened")]).await;
+    target.search(json!({"session": target.load(&[in_docket(0, 2, "reopened")]).await})).await;
+    let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    assert_eq!(ids(&opened), names([0]), "the lift withholds a public hit from a later receipt");
 }
