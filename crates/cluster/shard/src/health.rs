@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, convert::Infallible, io, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_core::Index;
-use tidemark_env::{Disk, Lane};
+use tidemark_env::{Lane, disk};
+use tidemark_wire::shard::Room;
 use tokio::time::sleep;
 
 use crate::{shard::Shard, upkeep};
@@ -13,7 +14,6 @@ const STEP: Duration = Duration::from_secs(1);
 /// Counted in steps, so that a pause of the whole process is not held against the disk.
 const FAILING_AFTER_STEPS: u32 = 10;
 const PROBE_EVERY: Duration = Duration::from_secs(2);
-const PROBE_FILE: &str = "write-probe";
 
 /// What the shard does with its disk again and again, until it succeeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,9 +68,10 @@ impl Health {
     }
 }
 
-/// A full disk works: its replica goes on serving, and has puts refused until there is room.
-pub(crate) fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+/// A full disk works: its replica goes on serving, and has puts refused until there is room. One that is out of inodes or
+/// quota may show free bytes, so that nothing is refused. That one fails.
+pub(crate) fn is_excused(error: &io::Error, room: Room) -> bool {
+    disk::is_full(error) && room == Room::DeletesOnly
 }
 
 pub(crate) async fn watch(shard: &Shard) -> Infallible {
@@ -99,8 +100,7 @@ async fn judge(shard: &Shard) -> Infallible {
 }
 
 async fn probe(shard: &Shard) -> Infallible {
-    let write = |disk: &dyn Disk| disk.create(PROBE_FILE)?.sync();
-    let mut works = true;
+    let (mut works, mut room) = (true, Room::Holds);
     loop {
         // The probe counts as stuck for as long as the disk does not answer.
         shard.health.set_stuck(Task::Probe, true);
@@ -109,6 +109,7 @@ async fn probe(shard: &Shard) -> Infallible {
             shard.membership.update_report(|report| {
                 let reserve = upkeep::reserve_bytes(space, report.stored_bytes);
                 report.disk.room_bytes = Some(space.free_bytes.saturating_sub(reserve));
+                room = upkeep::room(space, report.stored_bytes);
             });
         }
         shard.health.set_stuck(Task::Probe, !works);
@@ -116,7 +117,7 @@ async fn probe(shard: &Shard) -> Infallible {
         sleep(PROBE_EVERY).await;
         shard.health.set_stuck(Task::Probe, true);
         let disk = shard.env.disk();
-        works =
-            shard.env.run(Lane::Raft, move || write(&*disk)).await.err().is_none_or(|error| is_full(&error));
+        let written = shard.env.run(Lane::Raft, move || disk::probe(&*disk)).await;
+        works = written.err().is_none_or(|error| is_excused(&error, room));
     }
 }

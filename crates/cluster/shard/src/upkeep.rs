@@ -81,8 +81,12 @@ pub(crate) async fn attempt<T: Send + 'static>(
     let store = replica.store.clone();
     let outcome = shard.meter.run(lane, work, move || job(&store)).await.map_err(Ended::from);
     if let Work::Checkpoint(index) = work {
-        let fails =
-            matches!(&outcome, Err(Ended::Store(StoreError::Io { source, .. })) if !health::is_full(source));
+        let fails = match &outcome {
+            Err(Ended::Store(StoreError::Io { source, .. })) => {
+                !room_left(shard, replica).await.is_some_and(|room| health::is_excused(source, room))
+            }
+            _ => false,
+        };
         shard.health.set_stuck(Task::Checkpoint(index), fails);
     }
     match outcome {
@@ -117,17 +121,22 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
             stored_bytes: progress.disk_bytes,
             ..Report::default()
         });
-        let disk = shard.env.disk();
-        if let Ok(space) = shard.env.run(Lane::Raft, move || disk.space()).await {
-            // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
-            let unsaved_bytes = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
-            let space = Space { free_bytes: space.free_bytes.saturating_sub(unsaved_bytes), ..space };
-            replica.update(|state| state.room = room(space, progress.disk_bytes));
+        if let Some(room) = room_left(shard, replica).await {
+            replica.update(|state| state.room = room);
         }
         replica.loans.expire();
         sleep(2 * POLL).await;
     }
     Ended::Reassigned
+}
+
+async fn room_left(shard: &Shard, replica: &Replica) -> Option<Room> {
+    let disk = shard.env.disk();
+    let space = shard.env.run(Lane::Raft, move || disk.space()).await.ok()?;
+    // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
+    let unsaved_bytes = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
+    let space = Space { free_bytes: space.free_bytes.saturating_sub(unsaved_bytes), ..space };
+    Some(room(space, replica.store.progress().disk_bytes))
 }
 
 /// Whether this shard is draining, and its partition has enough ready replicas that are not.

@@ -34,6 +34,7 @@ struct State {
     capacity: u64,
     /// What another program has taken.
     taken: u64,
+    has_inodes: bool,
     /// How many more changes succeed, if a failure is planned.
     changes_left: Option<u64>,
     changes: u64,
@@ -105,6 +106,7 @@ impl MemoryDisk {
             unsynced_names: Vec::new(),
             capacity: 1 << 40,
             taken: 0,
+            has_inodes: true,
             changes_left: None,
             changes: 0,
             crashes: 0,
@@ -160,6 +162,11 @@ impl MemoryDisk {
     /// Gives back what [`Self::fill`] took.
     pub fn unfill(&self) {
         self.0.lock().taken = 0;
+    }
+
+    /// From now on, making a file under a new name fails with `StorageFull`, however many bytes are free.
+    pub fn use_up_inodes(&self) {
+        self.0.lock().has_inodes = false;
     }
 
     /// What has been written to the files.
@@ -307,8 +314,12 @@ impl Contents {
 
 impl Disk for MemoryDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        self.change(path)?
-            .change_name(NameChange { removed: Vec::new(), added: vec![(path.into(), Inode::default())] });
+        let mut state = self.change(path)?;
+        if !state.has_inodes && !state.names.contains_key(path) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        state.change_name(NameChange { removed: Vec::new(), added: vec![(path.into(), Inode::default())] });
+        drop(state);
         self.open(path)
     }
 

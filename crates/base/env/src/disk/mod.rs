@@ -107,6 +107,16 @@ pub trait Disk: Send + Sync {
     }
 }
 
+/// The smallest write, for a node to learn whether its disk takes any.
+pub fn probe(disk: &dyn Disk) -> io::Result<()> {
+    disk.create("write-probe")?.sync()
+}
+
+/// Whether a write failed for lack of bytes, inodes or quota.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// An open file. Any number of threads may read while one appends.
 pub trait File: Send + Sync {
     /// Unbuffered. After an error, such as a full disk, a part of `bytes` may have been added.

@@ -6,7 +6,7 @@
 use std::{io, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_env::{Disk, Env, Lane};
+use tidemark_env::{Disk, Env, Lane, disk::is_full};
 
 const PATH: &str = "raft/reserve";
 const EMPTY_FILES_FOLDER: &str = "raft/reserve-files";
@@ -73,8 +73,6 @@ fn refill(disk: &dyn Disk) -> io::Result<()> {
 
 /// Does a write that may be repeated. While the disk is too full for it, lets go of ever more of the reserve.
 pub(super) fn drawing_on(disk: &dyn Disk, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
-    let is_full =
-        |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
     let mut bytes = FIRST_DRAW_BYTES;
     loop {
         match write() {

@@ -130,3 +130,12 @@ async fn a_spare_whose_disk_is_full_or_fails_does_not_keep_a_sound_one_from_taki
     };
     within(seconds(45), has_taken_over).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_takes_over_from_a_disk_that_is_full_though_it_shows_free_bytes() {
+    let (cluster, _, shards) = with_trimmed_log(2, 1).await;
+    cluster.bed.disk(&shards[0]).use_up_inodes();
+    sleep(seconds(50)).await;
+    let ready = ready_replicas(&cluster).await;
+    assert!(ready.len() == 2 && !ready.contains(&shards[0]), "{ready:?}");
+}
