@@ -22,19 +22,21 @@ partition keeps asking, and gives them up first if an erasure has finished that 
 
 `erase --wait` also waits for each node that the gateway sees at work.
 
-A shard with a partition is still ready while it keeps an old copy of another. That copy is never served, and goes 5 s after
-its partition is whole. Two traders that each waited for that would wait for ever.
+A later test of the core found a shard `ready` with erased content in the copy of a partition that it had left. The first fix had
+allowed that, since two traders that each waited for their copies to go would wait for ever. Now such a shard is not ready until the copy
+has gone, and asks that partition's unready replicas whether they are up to date. The copy still goes only once two others exist.
 
 ## Test
 
 In the simulation: `a_drained_shard_that_starts_on_an_old_disk_cleans_itself_first`,
 `a_drained_shard_that_was_cut_off_through…`, `a_log_node_that_was_cut_off_through_an_erasure_cleans_itself_first` and
-`a_shard_that_is_cut_from_the_leaders_alone_cleans_itself_when_an_erasure_finishes_without_it`.
+`a_shard_that_is_cut_from_the_leaders_alone_cleans_itself_when_an_erasure_finishes_without_it`. For kept copies,
+`traders_that_miss_an_erasure_are_ready_only_once_their_old_copies_have_gone`.
 
 ## Cost
 
 One small call a second from each log node to each voter. A node that an erasure passes over learns of it within a second,
-not at once.
+not at once. A shard with an unerased kept copy serves 5 s later, or once the partition that it left has two replicas again.
 
 ## A false alarm
 

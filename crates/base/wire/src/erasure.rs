@@ -97,7 +97,8 @@ impl Call for GetRequiredErasure {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Clean {
     pub goal: Goal,
-    /// A shard that is serving rewrites its files only in the few seconds after a call that sets this.
+    /// A shard that is serving rewrites its files only in the few seconds after a call that sets this. A log
+    /// node then empties its archive even if a replica still reads it.
     pub has_turn: bool,
 }
 
@@ -113,7 +114,7 @@ pub enum Cleanness {
     Rewriting,
     /// What it waits for.
     Waiting(String),
-    /// The shard's disk fails, and others serve in its place. Like one that is down, it will clean itself first.
+    /// The node's disk fails, and others serve in its place. Like one that is down, it will clean itself first.
     Away,
     /// No node says this. It stands for one that is up, and did not answer for this cause.
     Silent(String),
@@ -137,4 +138,15 @@ impl Call for Survey {
     fn link(&self) -> Link {
         Link::Bulk
     }
+}
+
+/// Asks a shard whether it has these slots, up to date and on a disk that works, even if an erasure keeps it from serving.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HasCopy {
+    pub slots: SlotRange,
+}
+
+impl Call for HasCopy {
+    const METHOD: u16 = 461;
+    type Reply = bool;
 }

@@ -12,7 +12,7 @@ use tidemark_rpc::Router;
 use tidemark_store::{Erasing, Shelf, Store};
 use tidemark_wire::{
     Refusal,
-    erasure::{Clean, Cleanness, Goal, Survey},
+    erasure::{Clean, Cleanness, Goal, HasCopy, Survey},
     map::NodeState,
 };
 use tokio::time::{Instant, sleep};
@@ -41,8 +41,22 @@ struct Told {
     /// The cut that the last store had reached when it closed.
     erased: Commits,
     turn_ends: Option<Instant>,
-    /// The free bytes that the next rewrite needs, if the disk has fewer.
-    needs_bytes: Option<u64>,
+    /// What the last rewrite met. The shard then takes no turn from the other replicas.
+    obstacle: Option<Obstacle>,
+    /// The cut that all the kept copies have reached, if there are any.
+    kept: Option<Commits>,
+}
+
+#[derive(Clone, Copy)]
+enum Obstacle {
+    NeedsBytes(u64),
+    FailedWrite,
+}
+
+impl Told {
+    fn keeps_copy_before(&self, cut: Commits) -> bool {
+        self.kept.is_some_and(|kept| !kept.reaches(&cut))
+    }
 }
 
 impl Duty {
@@ -66,9 +80,21 @@ impl Duty {
         self.0.lock().turn_ends.is_some_and(|end| Instant::now() < end)
     }
 
+    /// Takes the cut that each kept copy has reached.
+    pub fn note_kept(&self, cuts: Vec<Commits>) {
+        let least = |a: Commits, b: Commits| Commits::from_fn(|index| a[index].min(b[index]));
+        self.0.lock().kept = cuts.into_iter().reduce(least);
+    }
+
+    /// Whether a kept copy has missed an erasure. It can't be rewritten, so the shard serves nothing until it has gone.
+    pub fn keeps_overdue_copy(&self) -> bool {
+        let told = self.0.lock();
+        told.keeps_copy_before(told.required)
+    }
+
     fn is_overdue(&self, store: &Store) -> bool {
         let required = self.0.lock().required;
-        !store.erased().reaches(&required)
+        !store.erased().reaches(&required) || self.keeps_overdue_copy()
     }
 }
 
@@ -87,6 +113,10 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
             shard.erasure.0.lock().turn_ends = Some(Instant::now() + TURN);
         }
         Ok(cleanness(&shard, goal).await)
+    });
+    shard.route(router, async |shard, HasCopy { slots }, _| {
+        let replica = shard.open_replica()?;
+        Ok(replica.slots == slots && replica.state().caught_up && !shard.health.is_failing())
     });
     shard.route(router, async |shard, Survey { slots, applied, request }, deadline| {
         let replica = shard.holding(slots)?;
@@ -135,12 +165,16 @@ async fn watch_voters(shard: &Shard, replica: &Replica) -> Infallible {
     }
 }
 
-/// Whether an erasure has finished that the shard's last open store had not been through. It waits until the log answers.
+/// Whether an erasure has finished that the shard's last open store, or a kept one, had not been through. It waits until the
+/// log answers.
 pub(crate) async fn has_missed_one(shard: &Shard) -> bool {
     loop {
         let required = shard.log.required_erasure(Instant::now() + CALL_TIME).await;
         if required.is_sure {
-            return required.goal.is_some_and(|goal| !shard.erasure.0.lock().erased.reaches(&goal.cut));
+            let told = *shard.erasure.0.lock();
+            return required
+                .goal
+                .is_some_and(|goal| !told.erased.reaches(&goal.cut) || told.keeps_copy_before(goal.cut));
         }
         sleep(PAUSE).await;
     }
@@ -181,8 +215,11 @@ async fn reach(shard: &Shard, replica: &Replica, goal: Goal) -> Result<(), Ended
             );
             let outcome =
                 upkeep::attempt(shard, replica, Lane::Compact(index), Work::Compact(index), step).await?;
-            shard.erasure.0.lock().needs_bytes =
-                if let Some(Erasing::NeedsRoom(bytes)) = outcome { Some(bytes) } else { None };
+            shard.erasure.0.lock().obstacle = match outcome {
+                Some(Erasing::NeedsRoom(bytes)) => Some(Obstacle::NeedsBytes(bytes)),
+                None => Some(Obstacle::FailedWrite),
+                Some(_) => None,
+            };
             match outcome {
                 Some(Erasing::Next(next)) => from = next,
                 Some(Erasing::NeedsRoom(_)) => sleep(TURN).await,
@@ -205,9 +242,12 @@ async fn cleanness(shard: &Shard, goal: Goal) -> Cleanness {
         if !replica.store.checkpointed().reaches(&goal.settled) {
             return waiting("it has yet to apply and save the erasure's commits");
         } else if !replica.store.erased().reaches(&goal.cut) {
-            // The lack of room may have been that of an earlier store, so it says nothing of a clean one.
-            return match shard.erasure.0.lock().needs_bytes {
-                Some(bytes) => waiting(&format!("it needs {bytes} free bytes on its disk to rewrite a file")),
+            // The obstacle may have been that of an earlier store, so it says nothing of a clean one.
+            return match shard.erasure.0.lock().obstacle {
+                Some(Obstacle::NeedsBytes(bytes)) => {
+                    waiting(&format!("it needs {bytes} free bytes on its disk to rewrite a file"))
+                }
+                Some(Obstacle::FailedWrite) => waiting("its disk fails to rewrite a file"),
                 None => Cleanness::Rewriting,
             };
         } else if replica.loans.has_files_before(goal.cut) {

@@ -2,7 +2,7 @@
 //!
 //! Each move is one rename of a folder, so a power loss leaves a store whole in one place or the other.
 
-use tidemark_core::{Index, SlotRange};
+use tidemark_core::{Commits, Index, SlotRange};
 use tidemark_env::{Disk, disk::is_unreadable};
 
 use crate::{Store, StoreError, index};
@@ -75,6 +75,11 @@ impl Shelf {
             Some(slots) => rename(disk, index::FOLDER, &folder(slots)),
             None => Store::wipe(disk),
         }
+    }
+
+    /// As [`Store::erased`], of a kept store. An index whose manifest can't be read has been through none.
+    pub fn erased(disk: &dyn Disk, slots: SlotRange) -> Commits {
+        Commits::from_fn(|index| index::saved_erasure(disk, &folder(slots), index))
     }
 
     pub fn discard(disk: &dyn Disk, slots: SlotRange) -> Result<(), StoreError> {

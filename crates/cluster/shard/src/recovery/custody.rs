@@ -7,10 +7,15 @@
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
+use futures::future::join_all;
 use tidemark_core::SlotRange;
 use tidemark_env::Disk;
 use tidemark_store::{Shelf, StoreError};
-use tidemark_wire::{map::Claim, shard::Room};
+use tidemark_wire::{
+    erasure::HasCopy,
+    map::{Claim, NodeState},
+    shard::Room,
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep},
@@ -20,6 +25,7 @@ use crate::{health::Task, shard::Shard, upkeep};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const CALL_TIME: Duration = Duration::from_secs(1);
 /// Longer than the map can show a stopped replica as ready.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
 
@@ -33,7 +39,7 @@ impl<'a> Custody<'a> {
     /// Returns once the map gives the shard the partition on its disk, unless there is none or the shard is leaving.
     pub async fn claim_disk(shard: &'a Shard) -> Result<Self, StoreError> {
         let shelf = until_done(shard, Shelf::read).await?;
-        report_copies(shard, &shelf);
+        report_copies(shard, &shelf).await;
         if let Some(held) = shelf.in_use.and_then(|slots| partition_of(shard, slots)) {
             shard.claim(Claim::Partition(held));
             let is_drained =
@@ -51,7 +57,7 @@ impl<'a> Custody<'a> {
         let mut shelf = self.shelf.lock().await;
         let switch = move |disk: &dyn Disk| Shelf::switch_to(disk, slots).and_then(|()| Shelf::read(disk));
         *shelf = Shelf { in_use: Some(slots), ..until_done(self.shard, switch).await? };
-        report_copies(self.shard, &shelf);
+        report_copies(self.shard, &shelf).await;
         Ok(())
     }
 
@@ -66,7 +72,7 @@ impl<'a> Custody<'a> {
             Ok(read) => *shelf = read,
             Err(error) => tracing::warn!(%error, "cannot put the store away"),
         }
-        report_copies(self.shard, &shelf);
+        report_copies(self.shard, &shelf).await;
     }
 
     pub async fn tend_kept_copies(&self) -> Infallible {
@@ -84,7 +90,9 @@ impl<'a> Custody<'a> {
                 if (ready == 0 || gives_up) && self.can_leave().await {
                     claim = Claim::Partition(partition);
                 }
-                if ready < self.replicas_that_replace_a_copy().await {
+                if ready + self.unready_copies(partition, slots).await
+                    < self.replicas_that_replace_a_copy().await
+                {
                     replaced_since.remove(&partition);
                 } else if replaced_since.entry(partition).or_insert_with(Instant::now).elapsed()
                     >= DISCARD_AFTER
@@ -93,7 +101,7 @@ impl<'a> Custody<'a> {
                     tracing::info!(partition, "removed a copy that other shards have replaced");
                     replaced_since.remove(&partition);
                     shelf.kept.retain(|other| *other != slots);
-                    report_copies(self.shard, &shelf);
+                    report_copies(self.shard, &shelf).await;
                 }
             }
             self.shard.claim(claim);
@@ -102,6 +110,18 @@ impl<'a> Custody<'a> {
 
     fn other_ready_replicas(&self, partition: u16) -> usize {
         self.shard.ready_replicas(partition).iter().filter(|peer| **peer != self.shard.address).count()
+    }
+
+    /// The partition's replicas that are up to date but not ready, if this shard can't be ready before its copy has gone.
+    /// Two that have traded places would otherwise wait for each other.
+    async fn unready_copies(&self, partition: u16, slots: SlotRange) -> usize {
+        if !self.shard.erasure.keeps_overdue_copy() {
+            return 0;
+        }
+        let (map, call, deadline) = (self.shard.map(), HasCopy { slots }, Instant::now() + CALL_TIME);
+        let unready = map.replicas(partition).filter(|peer| peer.state == NodeState::CatchingUp);
+        let replies = join_all(unready.map(|peer| self.shard.rpc.call(&peer.address, &call, deadline))).await;
+        replies.into_iter().filter(|reply| matches!(reply, Ok(true))).count()
     }
 
     /// Whether the shard's present partition would lose nothing that it needs.
@@ -118,12 +138,17 @@ impl<'a> Custody<'a> {
     async fn replicas_that_replace_a_copy(&self) -> usize {
         let space = self.shard.on_disk(|disk| disk.space()).await;
         let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
-        let is_urgent = is_full || self.shard.erasure.has_turn();
+        let is_urgent = is_full || self.shard.erasure.has_turn() || self.shard.erasure.keeps_overdue_copy();
         (self.replicas() - usize::from(is_urgent)).max(self.shard.map().settings.copies_needed())
     }
 }
 
-fn report_copies(shard: &Shard, shelf: &Shelf) {
+/// Tells the map which copies the disk has, and the shard's erasure how clean the kept ones are.
+async fn report_copies(shard: &Shard, shelf: &Shelf) {
+    let mut left = shelf.kept.clone();
+    left.retain(|slots| Some(*slots) != shelf.in_use && partition_of(shard, *slots).is_some());
+    let cuts = move |disk: &dyn Disk| left.into_iter().map(|slots| Shelf::erased(disk, slots)).collect();
+    shard.erasure.note_kept(shard.on_disk(cuts).await);
     let copies =
         shelf.in_use.iter().chain(&shelf.kept).filter_map(|slots| partition_of(shard, *slots)).collect();
     shard.membership.update_report(|report| report.disk.copies = copies);

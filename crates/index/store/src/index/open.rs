@@ -8,7 +8,7 @@ use std::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::Index;
+use tidemark_core::{Commit, Index};
 use tidemark_env::{Disk, state_file};
 use tidemark_segment::Guard;
 use tidemark_vector::{Codebook, Generation};
@@ -96,6 +96,13 @@ fn load_manifest(disk: &dyn Disk, index: Index) -> Result<Option<Manifest>, Stor
 /// What the index's last checkpoint is of, if it has one.
 pub fn saved_shape(disk: &dyn Disk, index: Index) -> Result<Option<Shape>, StoreError> {
     Ok(load_manifest(disk, index)?.map(|manifest| manifest.shape))
+}
+
+/// The cut of the last erasure that the index of the store in `folder` is known to have been through.
+pub fn saved_erasure(disk: &dyn Disk, folder: &str, index: Index) -> Commit {
+    let path = files::manifest_path(index).replacen(files::FOLDER, folder, 1);
+    let manifest = state_file::load::<Manifest>(disk, &path, files::VERSION).ok().flatten();
+    manifest.map_or(Commit::ZERO, |manifest| manifest.erased)
 }
 
 pub(super) fn read_manifest(

@@ -196,6 +196,34 @@ async fn an_erasure_waits_for_a_trade() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn traders_that_miss_an_erasure_are_ready_only_once_their_old_copies_have_gone() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    stalled_trade(&cluster).await;
+    sleep(seconds(1)).await;
+    let traders = Vec::from_iter(cluster.all().into_iter().filter(|shard| keeps_a_copy(&cluster, shard)));
+    let old_disks = Vec::from_iter(traders.iter().map(|shard| cluster.bed.disk(shard).snapshot()));
+    assert_eq!(traders.len(), 2);
+    cluster.bed.network.heal();
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    sleep(seconds(150)).await;
+    let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
+    assert_eq!(erasure.phase, ErasurePhase::Finished);
+
+    // Each needs the other's new copy before its own old one may go.
+    for (shard, old_disk) in traders.iter().zip(&old_disks) {
+        cluster.cut_power(shard);
+        cluster.bed.disk(shard).restore(old_disk);
+        cluster.boot(shard);
+    }
+    for _ in 0..300 {
+        sleep(seconds(1) / 10).await;
+        assert!(!traders.iter().any(|shard| cluster.is_ready(shard) && keeps_a_copy(&cluster, shard)));
+    }
+    assert!(traders.iter().all(|shard| cluster.is_ready(shard)));
+    assert_all_held(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_fills_during_a_trade_keeps_its_old_copy() {
     let (cluster, client) = with_trimmed_log(0).await;
     let (trader, staying) = stalled_trade(&cluster).await;
