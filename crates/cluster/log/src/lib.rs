@@ -10,6 +10,7 @@ mod client;
 mod erasure;
 mod for_leader;
 mod force;
+mod health;
 mod node;
 mod placement;
 mod readiness;

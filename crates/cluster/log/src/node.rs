@@ -26,6 +26,7 @@ use crate::{
     archive::{self, Archive},
     caretaker::Caretaker,
     erasure::{self, Cleaner, DEFAULT_ERASURE_INTERVAL},
+    health::Health,
     readiness::Readiness,
     sequencer::{Driver, Sequencer, State},
     store::{self, BatchStore},
@@ -167,6 +168,7 @@ impl LogNode {
             |call: &GetArchived| call.index,
             |it, call| async move { Ok(it.archived(call.after).await) },
         );
+        let health = Health::start(&self.env);
         let cleaner = Cleaner::start(
             self.env.clone(),
             client.clone(),
@@ -174,13 +176,14 @@ impl LogNode {
             caretakers.clone(),
             archive.clone(),
             self.map.trim_point(),
+            health.clone(),
         );
         let group = opened.keyword.group.clone();
         router.route(move |_: GetRequiredErasure, _| {
             std::future::ready(Ok(group.read(|state| state.erasures().required)))
         });
         let asked = cleaner.clone();
-        router.route(move |call: Clean, _| asked.clone().clean(call.goal).map(Ok));
+        router.route(move |call: Clean, _| asked.clone().clean(call).map(Ok));
         let (group, interval) = (opened.keyword.group.clone(), self.erasure_interval.subscribe());
         self.env.spawn(erasure::Leader { group, client: client.clone(), map: map.clone(), interval }.run());
         let trim_point = self.map.trim_point();
@@ -205,7 +208,7 @@ impl LogNode {
         });
         loop {
             let has_batches = readiness.has_batches(caretakers.map(Caretaker::held_through));
-            let disk_works = self.voter.disk_works();
+            let disk_works = self.voter.disk_works() && !health.is_failing();
             let ready = has_batches && cleaner.has_caught_up() && disk_works && self.votes_if_it_should(&map);
             let stored_bytes = caretakers.values().map(|caretaker| caretaker.status().disk_bytes).sum();
             let mut report = Report { ready, stored_bytes, ..Report::default() };

@@ -7,9 +7,9 @@
 use std::{io, sync::Arc, time::Duration};
 
 use tidemark_core::{Commits, Index, PerIndex};
-use tidemark_env::{Disk, Env, Lane, state_file};
+use tidemark_env::{Disk, Env, Lane, disk::is_full, state_file};
 use tidemark_wire::{
-    erasure::{Cleanness, Goal},
+    erasure::{Clean, Cleanness, Goal},
     map::TrimPoint,
 };
 use tokio::{
@@ -22,6 +22,7 @@ use crate::{
     LogClient,
     archive::{Archive, Contents},
     caretaker::Caretaker,
+    health::Health,
     store::{BatchStore, batch_folder},
 };
 
@@ -34,6 +35,8 @@ const CALL_TIME: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// An erasure finishes without a node that is paused or cut off. One that has not asked for this long may have missed one.
 const CHECK_LASTS: Duration = Duration::from_secs(10);
+/// Longer than an erasure takes to finish after its last call.
+const FINISH_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Progress {
@@ -50,10 +53,13 @@ pub struct Cleaner {
     caretakers: PerIndex<Caretaker>,
     archive: Arc<Archive>,
     trim_point: watch::Receiver<TrimPoint>,
+    health: Health,
     /// Held through each attempt.
     progress: Arc<Mutex<Progress>>,
     /// When the node last asked which erasure had finished, if it has carried that one out.
     checked: watch::Sender<Option<Instant>>,
+    /// When the node last let an erasure go on without it.
+    excused: watch::Sender<Option<Instant>>,
     /// When the last batches in the closed files expire.
     expiries: watch::Sender<Commits>,
 }
@@ -67,6 +73,7 @@ impl Cleaner {
         caretakers: PerIndex<Caretaker>,
         archive: Arc<Archive>,
         trim_point: watch::Receiver<TrimPoint>,
+        health: Health,
     ) -> Self {
         let cleaner = Self {
             env,
@@ -74,7 +81,9 @@ impl Cleaner {
             caretakers,
             archive,
             trim_point,
+            health,
             progress: Arc::default(),
+            excused: watch::Sender::default(),
             checked: watch::Sender::default(),
             expiries: watch::Sender::default(),
         };
@@ -84,7 +93,9 @@ impl Cleaner {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.checked.borrow().is_some_and(|asked| asked.elapsed() < CHECK_LASTS)
+        let Some(asked) = *self.checked.borrow() else { return false };
+        asked.elapsed() < CHECK_LASTS
+            && self.excused.borrow().is_none_or(|excused| asked > excused + FINISH_TIME)
     }
 
     async fn keep_up(self, client: LogClient) {
@@ -114,8 +125,12 @@ impl Cleaner {
     }
 
     /// Does what can be done by now. It runs to its end even if the caller stops waiting.
-    pub async fn clean(self, goal: Goal) -> Cleanness {
-        self.reach(goal, true).await
+    pub async fn clean(self, Clean { goal, has_turn }: Clean) -> Cleanness {
+        if self.health.is_failing() {
+            self.excused.send_replace(Some(Instant::now()));
+            return Cleanness::Away;
+        }
+        self.reach(goal, !has_turn).await
     }
 
     async fn reach(self, goal: Goal, spares_replicas: bool) -> Cleanness {
@@ -163,7 +178,10 @@ impl Cleaner {
         }
         let archive = self.archive.clone();
         self.on_disk(move |disk| {
-            archive.remove(&contents).and_then(|()| state_file::save(disk, FILE, VERSION, &cut))
+            archive.remove(&contents)?;
+            // The disk is clean, even if it has no room to say so.
+            state_file::save(disk, FILE, VERSION, &cut)
+                .or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
         })
         .await?;
         *to_remove = None;

@@ -41,6 +41,8 @@ const CODEBOOK_PAUSE: Duration = Duration::from_secs(5);
 const REPLICAS_A_TURN: usize = 3;
 /// A shard that is up, but cut from this leader for so long, counts as away. It hears of the erasure from other voters.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// Longer than the log takes to let go of batches that the shards have saved.
+const HELD_UP_AFTER: Duration = Duration::from_secs(90);
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -67,6 +69,26 @@ struct Roll {
     silent_since: BTreeMap<Address, Instant>,
     /// How many calls in a row have found every node clean or away.
     clean_calls: u32,
+    /// Since when every call has found a node that waits, and none that rewrites.
+    waiting_since: Option<Instant>,
+}
+
+/// Why the nodes are asked.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Finish,
+    /// For an [`Extension`]. Log nodes get turns too, so that a replica which stays behind keeps no archive for ever.
+    Extend,
+    /// The erasure has finished, so only those are asked that have not been found clean.
+    FollowUp,
+}
+
+/// A later goal than that of the recorded erasure, which some node holds up. It is recorded nowhere.
+struct Extension {
+    number: u64,
+    /// The keyword index's `elapsed_ms` when it began.
+    began_ms: u64,
+    goal: Goal,
 }
 
 impl Roll {
@@ -87,11 +109,11 @@ fn soon() -> Instant {
 
 impl Leader {
     pub async fn run(self) {
-        let mut roll = Roll::default();
+        let (mut roll, mut extension) = (Roll::default(), None);
         loop {
             sleep(PAUSE).await;
             let Some(number) = self.led() else {
-                roll = Roll::default();
+                (roll, extension) = (Roll::default(), None);
                 continue;
             };
             let replaced = async {
@@ -101,7 +123,7 @@ impl Leader {
             };
             let outcome = tokio::select! {
                 biased;
-                outcome = self.advance(&mut roll) => outcome,
+                outcome = self.advance(&mut roll, &mut extension) => outcome,
                 () = replaced => Ok(()),
             };
             if let Err(error) = outcome {
@@ -117,12 +139,12 @@ impl Leader {
         self.group.status().borrow().leading.map(|_| number)
     }
 
-    async fn advance(&self, roll: &mut Roll) -> Result<(), Failure> {
+    async fn advance(&self, roll: &mut Roll, extension: &mut Option<Extension>) -> Result<(), Failure> {
         let (Erasures { latest, required }, now) =
             self.group.read(|state| (state.erasures().clone(), state.newest()));
-        let since = Duration::from_millis(now.elapsed_ms - latest.as_ref().map_or(0, |it| it.began_ms));
+        let is_due = |last_ms| Duration::from_millis(now.elapsed_ms - last_ms) >= *self.interval.borrow();
         let running = latest.as_ref().filter(|it| !matches!(it.phase, Phase::Finished(..)));
-        if running.is_none() && since >= *self.interval.borrow() {
+        if running.is_none() && is_due(latest.as_ref().map_or(0, |it| it.began_ms)) {
             let seals = self.client.commit_nothing(soon()).await?;
             return Ok(self
                 .client
@@ -130,6 +152,8 @@ impl Leader {
                 .await?);
         }
         let Some(erasure) = latest else { return Ok(()) };
+        let number = erasure.number;
+        extension.take_if(|it| it.number != number);
         let phase = match erasure.phase {
             Phase::Deleting => {
                 self.end_holds(&erasure).await?;
@@ -143,21 +167,43 @@ impl Leader {
                 let forced = if erasure.ends_holds { erasure.seals } else { earlier };
                 Phase::Cleaning(Goal { cut, forced, settled: self.client.commit_nothing(soon()).await? })
             }
-            // It takes two clean calls in a row, since a node that was found clean may then have copied from one that was
-            // asked later.
-            Phase::Cleaning(goal) => match self.call_roll(goal, roll, true).await {
-                ..2 => return Ok(()),
-                _ => Phase::Finished(goal, Timestamp::default()),
-            },
+            Phase::Cleaning(goal) => {
+                let (asked, began_ms, purpose) = match extension {
+                    None => (goal, erasure.began_ms, Purpose::Finish),
+                    Some(it) => (it.goal, it.began_ms, Purpose::Extend),
+                };
+                // It takes two clean calls in a row, since a node that was found clean may then have copied from one that
+                // was asked later.
+                if self.call_roll(asked, roll, purpose).await < 2 {
+                    if is_due(began_ms)
+                        && roll.waiting_since.take_if(|since| since.elapsed() >= HELD_UP_AFTER).is_some()
+                        && let Some(goal) = self.extend(number, goal).await?
+                    {
+                        *extension = Some(Extension { number, began_ms: now.elapsed_ms, goal });
+                    }
+                    return Ok(());
+                }
+                Phase::Finished(goal, Timestamp::default())
+            }
             Phase::Finished(goal, _) => {
-                self.call_roll(goal, roll, false).await;
+                self.call_roll(goal, roll, Purpose::FollowUp).await;
                 return Ok(());
             }
         };
-        let number = erasure.number;
         self.client.take_erasure_step(Step::Enter { number, phase }, soon()).await?;
         tracing::info!(number, ?phase, "an erasure has moved on");
         Ok(())
+    }
+
+    /// Does an automatic erasure's work up to its goal, so that the nodes which can will erase the later seals too.
+    async fn extend(&self, number: u64, held_up: Goal) -> Result<Option<Goal>, Failure> {
+        let cut = self.spread_deletes(self.client.commit_nothing(soon()).await?).await?;
+        self.expire(cut).await?;
+        let goal = Goal { cut, settled: self.client.commit_nothing(soon()).await?, ..held_up };
+        // A node that has passed a cut does nothing more for an earlier one, so the next erasure's must come after this.
+        let is_latest = self.client.erasures(soon()).await?.latest.is_some_and(|it| it.number == number);
+        tracing::warn!(number, ?goal, "an erasure is held up; the other nodes go on with later seals");
+        Ok(is_latest.then_some(goal))
     }
 
     /// Has each index delete the sealed revisions that it still holds. Returns commits at which none does, and at
@@ -225,16 +271,16 @@ impl Leader {
         Ok(())
     }
 
-    /// Asks the nodes to reach a goal: all of them, or those that have not yet been found clean. Returns how many
-    /// calls in a row have found them all clean or away.
-    async fn call_roll(&self, goal: Goal, roll: &mut Roll, asks_all: bool) -> u32 {
+    /// Asks the nodes to reach a goal. Returns how many calls in a row have found them all clean or away.
+    async fn call_roll(&self, goal: Goal, roll: &mut Roll, purpose: Purpose) -> u32 {
         if roll.goal != Some(goal) {
             *roll = Roll { goal: Some(goal), ..Roll::default() };
         }
         let map = self.map.borrow().clone();
-        let is_asked = |node: &&Member| asks_all || !roll.clean.contains(&node.address);
+        let is_asked = |node: &&Member| purpose != Purpose::FollowUp || !roll.clean.contains(&node.address);
         let nodes = Vec::from_iter(map.members.iter().filter(is_asked).cloned());
         let replies = self.client.cleanness(goal, &nodes, |node| roll.turns.contains(node)).await;
+        let is_rewriting = replies.contains(&Some(Cleanness::Rewriting));
         let mut taken = BTreeMap::<u16, usize>::new();
         roll.clean_calls += 1;
         roll.turns.clear();
@@ -247,6 +293,7 @@ impl Leader {
                 (Some(Cleanness::Clean | Cleanness::HasOldCodebook(_)), _) => {
                     roll.clean.insert(node.address);
                 }
+                (Some(_), _) if node.role == Role::Log && purpose != Purpose::Extend => roll.clean_calls = 0,
                 (Some(unclean), partition) => {
                     roll.clean_calls = 0;
                     let has_turn =
@@ -258,6 +305,11 @@ impl Leader {
                     roll.turns.extend(has_turn.then_some(node.address));
                 }
             }
+        }
+        if is_rewriting || roll.clean_calls > 0 {
+            roll.waiting_since = None;
+        } else {
+            roll.waiting_since.get_or_insert_with(Instant::now);
         }
         roll.clean_calls
     }

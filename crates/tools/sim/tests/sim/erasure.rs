@@ -481,6 +481,73 @@ fn a_shard_that_lacked_room_to_rewrite_holds_nothing_up_once_it_has_copied_clean
     });
 }
 
+async fn state_of(client: &Client, node: &Address) -> ErasureState {
+    latest(client).await.nodes.into_iter().find(|it| *it.address == **node).unwrap().state
+}
+
+#[test]
+fn a_log_node_whose_disk_refuses_writes_is_away_and_cleans_itself_first() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { spare_logs: 1, retention: seconds(5), ..small() }).await;
+        file(&client, SECRET).await;
+        let map = cluster.map().await.unwrap();
+        let spare = map.with_role(Role::Log).find(|log| !log.voter).unwrap().address.clone();
+        cluster.bed.disk(&spare).fail_after(0);
+        seal(&client, Index::Keyword, SECRET).await;
+        begin(&client).await;
+        finished(&client).await;
+        assert_eq!(state_of(&client, &spare).await, ErasureState::Away);
+        assert!(!cluster.is_ready(&spare));
+        cluster.bed.disk(&spare).stop_failing();
+        assert_cleans_itself_first(&cluster, &spare).await;
+    });
+}
+
+#[test]
+fn a_log_node_whose_disk_stays_full_holds_up_no_erasure() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { spare_logs: 1, retention: seconds(5), ..small() }).await;
+        file(&client, SECRET).await;
+        let map = cluster.map().await.unwrap();
+        let spare = map.with_role(Role::Log).find(|log| !log.voter).unwrap().address.clone();
+        cluster.bed.disk(&spare).set_capacity(0);
+        seal(&client, Index::Keyword, SECRET).await;
+        begin(&client).await;
+        finished(&client).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+    });
+}
+
+#[test]
+fn a_node_that_holds_up_an_erasure_does_not_keep_later_seals_on_the_others() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
+        let (shards, later) = (replicas(&cluster, 0).await, Secret(1002));
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        cluster.bed.disk(&shards[0]).fill();
+        begin(&client).await;
+        cluster.erase_every(seconds(60));
+        sleep(seconds(60)).await;
+        file(&client, later).await;
+        seal(&client, Index::Keyword, later).await;
+        let is_gone = |node: &Address| later.traces(&cluster.bed.disk(node).snapshot()).is_empty();
+        assert!(!is_gone(&shards[1]));
+        sleep(seconds(150)).await;
+        assert!(is_gone(&shards[1]) && is_gone(&shards[2]));
+        assert!(cluster.with_role(Role::Log).iter().all(is_gone));
+        let held_up = latest(&client).await;
+        assert_eq!((held_up.number, held_up.phase), (1, ErasurePhase::Cleaning));
+        assert_eq!(state_of(&client, &shards[0]).await, ErasureState::Waiting);
+
+        cluster.erase_every(seconds(3600));
+        cluster.bed.disk(&shards[0]).unfill();
+        finished(&client).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+        later.ensure_gone(&cluster).unwrap();
+    });
+}
+
 #[test]
 fn erasures_survive_the_faults_of_a_few_seeds() {
     // In seed 6, a log node returns with a file that has both erased batches and later ones.
