@@ -20,8 +20,7 @@ later request has put other content at one of its revisions. The writer gets 503
 - The request's age is also taken from the wall clock, because a suspended machine's monotonic clock stands still.
 - Batches that a gateway had joined are sent again singly, so that one fails no neighbour.
 
-The gateway's own check of slow bodies now refuses nothing. It knew neither contents nor times, and so gave 503 after a batch's own retry, a put just
-before its head or a move between codebooks.
+The gateway's own check of slow bodies was dropped for this, which [was a mistake](held-up-draft-regressions.md).
 
 ## Test
 `overtaking.rs` in the log's tests cuts at each millisecond of a write, with and without an election. `recent_puts::tests` has the rule.

@@ -18,7 +18,7 @@ look new, so it does the same to those that it reads in the next second. Deletes
 The network can hold up a body as well. A gateway notes the newest commit when a request's head comes. If the body then takes over
 20 ms (1 ms for each kB, up to a second, for a large one), it looks whether any of the puts' revisions has been put since.
 The shards answer for the commits that they have applied, and the log's batches for the rest. If so it answers 503 and saves nothing.
-[The log's leader](cut-gateway-undoes-correction.md) has since taken that over, without the needless 503s that are listed below.
+[The log's leader](cut-gateway-undoes-correction.md) now checks too, and a batch's own retry no longer gets it refused.
 
 ## Test
 `paused_gateway::a_batch_that_waited_through_a_pause_undoes_no_correction`, which starts the pause at each millisecond of a write, and

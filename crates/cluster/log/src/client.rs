@@ -42,6 +42,9 @@ const STORING_BYTES: usize = 12 << 20;
 /// The orders for one index that a client sends at once: thousands a second at the usual pace of commits.
 const ORDERS_AT_ONCE: usize = 256;
 
+/// The commits of one index that a client reads at once in search of puts that overtook its own. Each may be large.
+const LOOKS_AT_ONCE: usize = 4;
+
 /// Why something was not acknowledged. See [`LogError::maybe_saved`] for whether it took effect.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LogError {
@@ -90,6 +93,7 @@ struct Knowledge {
     slow_for_batches: Suspects,
     storing: Window<STORING_BYTES>,
     ordering: Window<ORDERS_AT_ONCE>,
+    looking: Window<LOOKS_AT_ONCE>,
 }
 
 impl LogClient {

@@ -33,7 +33,7 @@ use tokio::{
 };
 
 pub use self::{
-    driver::{Driver, SHORTEST_GAP},
+    driver::Driver,
     state::{ORDER_LIFETIME_COMMITS, State, one_reply},
 };
 use self::{

@@ -155,12 +155,12 @@ async fn coalesce(
             bytes += entry.room.num_permits();
             text_bytes += entry.submission.text_bytes;
             let (next, first) = (&entry.submission, &entries[0].submission);
-            // A batch with a last commit goes alone, so that it fails no neighbour by being late.
             if bytes > FULL_BYTES
                 || text_bytes > FULL_TEXT_BYTES
                 || next.screened != first.screened
                 || next.is_yielding != first.is_yielding
-                || next.last_commit.or(first.last_commit).is_some()
+                || goes_alone(next)
+                || goes_alone(first)
             {
                 left_over = Some(entry);
                 break;
@@ -178,6 +178,12 @@ async fn coalesce(
     }
 }
 
+/// With a last commit, it would fail its neighbours by being late. If a rule took out a put, a neighbour's put of that
+/// revision would be compared in its place, and yet not replace its delete.
+fn goes_alone(submission: &Submission) -> bool {
+    submission.last_commit.is_some() || submission.marks_as_sent.is_some()
+}
+
 fn join<'a>(
     entries: impl Iterator<Item = &'a mut Submission>,
     take: fn(&mut Submission) -> Submission,
@@ -191,6 +197,7 @@ fn join<'a>(
         all.screened = part.screened;
         all.is_yielding = part.is_yielding;
         all.last_commit = all.last_commit.or(part.last_commit);
+        all.marks_as_sent = part.marks_as_sent;
         all.arrival = all.arrival.into_iter().chain(part.arrival).reduce(Arrival::join);
         all
     })

@@ -89,6 +89,9 @@ impl Ingest {
                 if !book.rules.is_empty() {
                     self.screen(book, &mut submission, &mut listed).await?;
                 }
+                if submission.puts.len() < original.puts.len() {
+                    submission.marks_as_sent = Some(original.marks());
+                }
                 self.save(Index::Keyword, submission, listed).await
             };
             match save.await {

@@ -1,19 +1,27 @@
 //! Dates a batch by its request's head, so that the log can refuse it if a later request has overtaken it.
 //!
-//! The log soon forgets its puts. So for a body that took long, the shards first vouch for the commits that they have
-//! applied. They never refuse a batch: they know neither when a put's request came, nor whether its content differs.
+//! A batch whose body came late is first compared here with all that has been saved since its head came. That rests on
+//! no clock, and on no leader's memory.
 
 use std::time::Duration;
 
-use tidemark_core::{Commit, Index, Timestamp, record::Put};
-use tidemark_log::Arrival;
+use tidemark_api::ApiError;
+use tidemark_core::{Commit, Index, SlotRange, Timestamp, record::Put};
+use tidemark_log::{Arrival, Submission};
 use tidemark_wire::shard::GetStandings;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::save::Ingest;
-use crate::view::Wanted;
+use crate::{
+    error::unavailable,
+    view::{READ_TIMEOUT, Wanted},
+};
 
-/// The log's leader remembers this far back even in a bulk load.
+/// A retry and a correction take two commits, which are never closer than this.
+const LEAST_DELAY: Duration = Duration::from_millis(20);
+/// A large body may take as long as it would at this rate, so that a bulk load pays for no look-ups.
+const SLOW_BYTES_PER_MS: usize = 1000;
+/// A body of any size is late after this.
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -21,6 +29,12 @@ const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 pub fn arrival(now: Timestamp, saved: Commit) -> Arrival {
     let began = Instant::now();
     Arrival { first: began, first_time: now, last: began, checked: saved }
+}
+
+/// For a body that has just come in whole.
+pub fn is_held_up(head: &Arrival, bytes: usize) -> bool {
+    let allowed = Duration::from_millis((bytes / SLOW_BYTES_PER_MS) as u64).clamp(LEAST_DELAY, SLOW_UPLOAD);
+    head.first.elapsed() >= allowed
 }
 
 impl Ingest {
@@ -35,14 +49,42 @@ impl Ingest {
         *newest = commit.max(*newest);
     }
 
-    /// Leaves the log as little to look at as it can. `seen` is the commit of the batch's session, which its writer knew
-    /// of when it sent the head.
-    pub async fn vouch(&self, index: Index, arrival: Arrival, seen: Commit, puts: &[Put]) -> Arrival {
-        let mut checked = arrival.checked.max(seen);
-        if arrival.first.elapsed() >= SLOW_UPLOAD {
-            checked = checked.max(self.none_put_through(index, checked, puts).await.unwrap_or_default());
-        }
-        Arrival { checked, ..arrival }
+    /// Refuses the batch unless no other content has been put at its revisions after `since`. Returns how far that holds.
+    pub async fn check_held_up(
+        &self,
+        index: Index,
+        since: Commit,
+        submission: &Submission,
+    ) -> Result<Commit, ApiError> {
+        let cause = match timeout(READ_TIMEOUT, self.not_overtaken_through(index, since, submission)).await {
+            Ok(Ok(Some(checked))) => return Ok(checked),
+            Ok(Ok(None)) => "other content was put at the same revision meanwhile".into(),
+            Ok(Err(error)) => format!("its ids could not be looked up ({})", error.message),
+            Err(_) => "its ids could not be looked up in time".into(),
+        };
+        Err(unavailable(format!(
+            "the batch was held up on its way, and {cause}, so it might undo a correction. Nothing was saved; send it \
+             again if it is still wanted"
+        )))
+    }
+
+    /// The shards vouch for the commits that they have applied, which the log may have trimmed. Only the log knows the
+    /// rest, and whether a put's content differs.
+    async fn not_overtaken_through(
+        &self,
+        index: Index,
+        since: Commit,
+        submission: &Submission,
+    ) -> Result<Option<Commit>, ApiError> {
+        let vouched = self.none_put_through(index, since, &submission.puts).await;
+        let after = since.max(vouched.unwrap_or_default());
+        let newest = self.views.pass_within(READ_TIMEOUT).await?.commits()[index];
+        let slots = || submission.puts.iter().map(|put| put.key.slot());
+        let slots = SlotRange { start: slots().min().unwrap_or(0), end: slots().max().unwrap_or(0) + 1 };
+        let (marks, deadline) = (submission.marks(), Instant::now() + READ_TIMEOUT);
+        let found = self.log.has_other_content(index, (after, newest), slots, &marks, deadline).await;
+        let is_overtaken = found.map_err(|refusal| unavailable(refusal.to_string()))?;
+        Ok((!is_overtaken).then_some(after.max(newest)))
     }
 
     /// A commit up to which none of these revisions has been put after `since`.

@@ -14,7 +14,7 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target, arrival, can_undo},
+    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target, arrival, can_undo, is_held_up},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -73,6 +73,7 @@ impl Gateway {
             codebooks: shards.codebooks(),
         };
         let arrived = Instant::now();
+        let is_held_up = matches!(&batch, Batch::Json(body) if is_held_up(&head, body.len()));
         let (throttle, mut finished) = (ingest.throttle(index), self.counters().write_steps(index, arrived));
         let Prepared { mut submission, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
@@ -89,7 +90,12 @@ impl Gateway {
         let at_risk_since = can_undo(&submission).then_some(arrived);
         let save = async {
             if can_undo(&submission) {
-                submission.arrival = Some(ingest.vouch(index, head, session[index], &submission.puts).await);
+                // Its writer knew of the session's commit when it sent the head.
+                let mut checked = head.checked.max(session[index]);
+                if is_held_up {
+                    checked = ingest.check_held_up(index, checked, &submission).await?;
+                }
+                submission.arrival = Some(Arrival { checked, ..head });
             }
             if index == Index::Keyword && !submission.puts.is_empty() {
                 ingest.save_screened(submission, deletes).await

@@ -11,8 +11,7 @@ use tidemark_wire::{
 use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{LogClient, LogError, leader::Asked};
-use crate::sequencer::SHORTEST_GAP;
+use super::{LogClient, LogError, Submission, leader::Asked};
 
 /// Two clocks drift apart by less than a millisecond in this time.
 const READING_FRESH_FOR: Duration = Duration::from_secs(5);
@@ -20,8 +19,8 @@ const READING_FRESH_FOR: Duration = Duration::from_secs(5);
 /// An order that was turned away is sent again only if it can now be dated at least this much later.
 const LEAST_GAIN_US: i64 = 2000;
 
-/// Bounds the memory of a look at the log.
-const COMMITS_A_FETCH: usize = 4;
+/// Stands for a yielding put's content, since either it or the one before it is now in force. It differs from both.
+const UNKNOWN_CONTENT: u64 = 0;
 
 /// When the requests behind a submission reached their gateway.
 #[derive(Clone, Copy, Debug)]
@@ -70,10 +69,17 @@ fn revision_mark(put: &Put) -> u64 {
     xxh3_64_with_seed(&put.key.0, put.revision.0)
 }
 
-pub fn marks(puts: &[Put]) -> Marks {
+pub fn marks(puts: &[Put], is_yielding: bool) -> Marks {
+    let content = |put: &Put| if is_yielding { UNKNOWN_CONTENT } else { xxh3_64(&put.content) };
     let mut marks = Marks::new();
-    marks.extend(puts.iter().map(|put| (revision_mark(put), xxh3_64(&put.content))));
+    marks.extend(puts.iter().map(|put| (revision_mark(put), content(put))));
     marks
+}
+
+impl Submission {
+    pub fn marks(&self) -> Marks {
+        marks(&self.puts, self.is_yielding)
+    }
 }
 
 fn is_better(new: &LeaderTime, old: Option<&LeaderTime>) -> bool {
@@ -113,15 +119,14 @@ impl LogClient {
             };
             let (arrival, guard) =
                 arrival.zip(call.guard.as_mut()).expect("only a guard turns an order away");
-            let age = arrival.age(self.env.now());
-            let arrived = reading.ago(age);
+            let arrived = reading.ago(arrival.age(self.env.now()));
             if is_better(&arrived, guard.arrived.as_ref()) {
                 guard.arrived = Some(arrived);
                 continue;
             }
             let Some(through) = unchecked else { return Err(LogError::Overtaken { in_doubt }) };
-            let after = guard.checked.max(made_ago(age, through));
-            match self.has_other_content(index, (after, through), &call.marks, deadline).await {
+            let commits = (guard.checked, through);
+            match self.has_other_content(index, commits, SlotRange::ALL, &call.marks, deadline).await {
                 Ok(false) => guard.checked = through,
                 Ok(true) => return Err(LogError::Overtaken { in_doubt }),
                 Err(refusal) => break Err(refusal),
@@ -131,10 +136,11 @@ impl LogClient {
     }
 
     /// Whether a put after one commit and up to another has one of these revisions, with other content.
-    async fn has_other_content(
+    pub async fn has_other_content(
         &self,
         index: Index,
         (mut after, through): (Commit, Commit),
+        slots: SlotRange,
         marks: &Marks,
         deadline: Instant,
     ) -> Result<bool, Refusal> {
@@ -144,8 +150,10 @@ impl LogClient {
             let mut records = self.records(index, after, deadline).await?.records;
             after = records.last().map_or(after, |record| record.stamp.commit);
             records.retain(|record| !record.batches.is_empty() && record.stamp.commit <= through);
-            for records in records.chunks(COMMITS_A_FETCH) {
-                let changes = self.changes(index, records, SlotRange::ALL, deadline).await?;
+            for record in records {
+                let place = self.indexes[index].looking.enter(1, deadline).await;
+                let _place = place.map_err(|_| Refusal::DeadlinePassed)?;
+                let changes = self.changes(index, &[record], slots, deadline).await?;
                 if changes.iter().flat_map(|changes| &changes.puts).any(differs) {
                     return Ok(true);
                 }
@@ -153,10 +161,4 @@ impl LogClient {
         }
         Ok(false)
     }
-}
-
-/// A commit that had been made this long ago, given one that exists now. A gateway that has just started knows no better.
-fn made_ago(age: Duration, existing: Commit) -> Commit {
-    let most_since = age.as_millis() / SHORTEST_GAP.as_millis() + 2;
-    Commit(existing.0.saturating_sub(most_since as u64))
 }

@@ -59,6 +59,8 @@ pub struct Submission {
     pub last_commit: Option<Commit>,
     /// With it, they are refused if a later request puts other content at one of their revisions first.
     pub arrival: Option<Arrival>,
+    /// Those of all the puts that were sent, if a seal rule took some out. A delete in a put's place must not be late either.
+    pub marks_as_sent: Option<Marks>,
 }
 
 impl LogClient {
@@ -91,6 +93,7 @@ impl LogClient {
             screened,
             last_commit,
             arrival,
+            marks_as_sent,
         } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let expires = last_commit.map_or(expires, |last| last.min(expires));
@@ -100,9 +103,12 @@ impl LogClient {
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;
-            let encode = move || match is_yielding {
-                true => (batch::encode_yielding(id, expires, &puts, &directives), Marks::new()),
-                false => (batch::encode(id, expires, &puts, &directives), overtaking::marks(&puts)),
+            let encode = move || {
+                let encoded = match is_yielding {
+                    true => batch::encode_yielding(id, expires, &puts, &directives),
+                    false => batch::encode(id, expires, &puts, &directives),
+                };
+                (encoded, overtaking::marks(&puts, is_yielding))
             };
             let encoded;
             (encoded, marks) = self.compute(index, size, encode).await;
@@ -120,6 +126,7 @@ impl LogClient {
         }
         let submit =
             Submit { index, order: Arc::new(Order { id, expires, action: Action::Write(write) }), leads };
+        let marks = marks_as_sent.unwrap_or(marks);
         let ordering = async {
             match marks.is_empty() {
                 true => self.send_order(submit, deadline).await,

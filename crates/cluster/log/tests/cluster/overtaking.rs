@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_core::{Commit, CommitStamp};
+use tidemark_core::{Commit, CommitStamp, SlotRange};
 use tidemark_env::Clock;
 use tidemark_log::{Arrival, LogClient, LogError, Submission};
 use tidemark_rpc::Rpc;
@@ -16,6 +16,7 @@ use crate::harness::*;
 const GATEWAY: &str = "gateway:1";
 const DRAFT: usize = 10;
 const CORRECTED: usize = 20;
+const OVERTAKEN: Result<CommitStamp, LogError> = Err(LogError::Overtaken { in_doubt: false });
 
 /// A put of filing 1, of a content that its length stands for, whose request arrives now.
 fn arriving(cluster: &Cluster, content: usize, checked: Commit) -> Submission {
@@ -100,5 +101,58 @@ async fn a_gateway_whose_monotonic_clock_stood_still_undoes_no_correction() {
     cluster.submit(puts([1], CORRECTED)).await;
     let mut draft = arriving(&cluster, DRAFT, saved);
     draft.arrival.as_mut().unwrap().first_time = first_time;
-    assert_eq!(client.submit(INDEX, draft, soon()).await, Err(LogError::Overtaken { in_doubt: false }));
+    assert_eq!(client.submit(INDEX, draft, soon()).await, OVERTAKEN);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_yielding_put_overtakes_whether_it_won_or_lost() {
+    for contents in [&[(CORRECTED, true)][..], &[(CORRECTED, false), (DRAFT, true)]] {
+        let cluster = Cluster::start(10, 3, 0).await;
+        let (client, saved) = gateway(&cluster).await;
+        let draft = arriving(&cluster, DRAFT, saved);
+        sleep(seconds(1)).await;
+        for &(content, is_yielding) in contents {
+            cluster.submit(Submission { is_yielding, ..puts([1], content) }).await;
+        }
+        assert_eq!(client.submit(INDEX, draft, soon()).await, OVERTAKEN, "{contents:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_in_the_place_of_a_held_up_put_is_turned_away() {
+    let cluster = Cluster::start(11, 3, 0).await;
+    let (client, saved) = gateway(&cluster).await;
+    let draft = arriving(&cluster, DRAFT, saved);
+    sleep(seconds(1)).await;
+    cluster.submit(puts([1], CORRECTED)).await;
+    let seal = Submission { arrival: draft.arrival, marks_as_sent: Some(draft.marks()), ..delete(1) };
+    assert_eq!(client.submit(INDEX, seal, soon()).await, OVERTAKEN);
+}
+
+#[tokio::test(start_paused = true)]
+async fn skipped_commit_numbers_hide_no_correction() {
+    let cluster = Cluster::start(12, 3, 0).await;
+    let (client, saved) = gateway(&cluster).await;
+    let draft = arriving(&cluster, DRAFT, saved);
+    let corrected = cluster.submit(puts([1], CORRECTED)).await.commit;
+    cluster.logs.iter().for_each(|node| cluster.bed.kill(node));
+    for node in &cluster.logs {
+        cluster.bed.clock(node).set_skew_ms(-30_000);
+        cluster.restart(node).await;
+    }
+    assert!(cluster.submit(puts([3], 1)).await.commit.0 > corrected.0 + 1000);
+    assert_eq!(client.submit(INDEX, draft, soon()).await, OVERTAKEN);
+}
+
+#[tokio::test(start_paused = true)]
+async fn looks_at_the_log_take_turns() {
+    let cluster = Cluster::start(13, 3, 0).await;
+    let commits = (Commit::ZERO, cluster.submit(puts([1], CORRECTED)).await.commit);
+    let (marks, delay) = (puts([1], DRAFT).marks(), Duration::from_millis(5));
+    cluster.bed.network.set_delay(delay);
+    let began = Instant::now();
+    let looks =
+        (0..200).map(|_| cluster.client.has_other_content(INDEX, commits, SlotRange::ALL, &marks, soon()));
+    assert_eq!(futures::future::join_all(looks).await, vec![Ok(true); 200]);
+    assert!(began.elapsed() >= 200 / 4 * 2 * delay, "{:?}", began.elapsed());
 }

@@ -154,6 +154,13 @@ async fn held_up(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> Stri
 
 /// Sends the head of a batch, runs `meanwhile` once the gateway has read it, and then sends the body.
 async fn body_after(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> String {
+    let finish = send_head(gateway, ops).await;
+    meanwhile.await;
+    finish().await
+}
+
+/// Calling the result sends the body, and gives the answer.
+async fn send_head(gateway: &Gateway, ops: &Value) -> impl AsyncFnOnce() -> String + use<> {
     let body = json!({"ops": ops}).to_string();
     let head = format!(
         "POST /v1/indexes/keyword/write HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
@@ -163,11 +170,36 @@ async fn body_after(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> S
     let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).await.unwrap();
     stream.write_all(head.as_bytes()).await.unwrap();
     stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
-    meanwhile.await;
-    stream.write_all(body.as_bytes()).await.unwrap();
-    let mut answer = String::new();
-    stream.read_to_string(&mut answer).await.unwrap();
-    answer
+    async move || {
+        stream.write_all(body.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        answer
+    }
+}
+
+#[tokio::test]
+async fn a_held_up_batch_that_matches_a_rule_seals_no_correction() {
+    let cluster = Cluster::start().await;
+    cluster.post("/v1/seal-rules", json!({"filter": {"docket": "wrong"}})).await.unwrap();
+    let put = |docket| json!([{"op": "put", "id": "a", "revision": 1, "text": docket, "fields": {"docket": docket}}]);
+    let answer = held_up(&cluster, &put("wrong"), cluster.write("keyword", put("right"))).await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    let read = cluster.read("keyword", json!({"ids": ["a"], "session": session})).await;
+    assert_eq!(read["documents"][0]["text"], "right");
+}
+
+/// A proxy that holds up a body may have held up its head too.
+#[tokio::test]
+async fn a_held_up_body_undoes_nothing_saved_since_its_head_whichever_head_came_first() {
+    let cluster = Cluster::start().await;
+    let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
+    let finish_correction = send_head(&cluster, &put("corrected")).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let correct = async { assert!(finish_correction().await.starts_with("HTTP/1.1 200")) };
+    let answer = held_up(&cluster, &put("draft"), correct).await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
 }
 
 #[tokio::test]

@@ -1,0 +1,32 @@
+# The leader's check of held-up batches had holes that the gateway's had not
+
+## Found by
+An independent test of [the fix for cut gateways](cut-gateway-undoes-correction.md), which had replaced the gateway's check of late bodies.
+
+## How it showed
+A draft whose body was held up got 200, and destroyed an acknowledged correction, in three ways. A fourth find was of memory.
+
+| Case | Cause | Fix |
+|-|-|-|
+| The draft matched a seal rule, and sealed the correction for ever | It became a delete before its hashes were taken | The hashes are of the puts as sent, and such a batch is joined with no other |
+| The correction had `only_if_newer` | The leader did not note such puts | It notes them with a content that matches none, since they may have won or lost |
+| The log restarted with its clocks stepped | The look at the log began at a commit reckoned from the draft's age, inside the skipped numbers | It begins at the last commit that the gateway knew of |
+| 200 held-up batches took 12 GB on the gateway after an election | Each read a bulk load back from the log, all at once | A gateway reads four commits of an index at once, in all |
+
+## Cause
+A check that compared commits was replaced by one that rests on clocks and on a leader's memory, without a list of what the first had covered.
+
+## Fix
+Besides those above, the gateway's check is back, with its old thresholds. It refuses whatever it refused before, unless the log shows that
+every put of those revisions since the head had the same content. That also covers a fifth case: a correction whose head came before the draft's.
+
+## Test
+In the log's `overtaking.rs`, one for each row. In `late_calls.rs`, `a_held_up_batch_that_matches_a_rule_seals_no_correction` and
+`a_held_up_body_undoes_nothing_saved_since_its_head_whichever_head_came_first`.
+
+## Cost
+A late body costs a barrier and a look at the log again. More safe batches get 503: a late body without a session just after a put of its revision through another
+gateway, a batch that races with an `only_if_newer` put, and one that meets an election on a gateway which has yet to learn of a recent commit.
+
+## What failed
+On paper, noting a yielding put's own content: one that lost would hide the correction before it.
