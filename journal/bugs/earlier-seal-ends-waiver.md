@@ -24,3 +24,8 @@ A rule with no new mark works only while the delete stays out of the lacking ind
 
 A filing that the index once held still loses its waiver at any further seal. To do better, a tombstone would need the last revision held, and the tombstones from
 before the waiver would have to be kept. It only overstates, and a new waiver ends it. `seal_ends_waiver_of_once_held.py` shows it.
+
+An independent test of this fix found that it made staleness too low. After 70 edits, or an upgrade from 0.2.0, a waiver outlived a seal that left only later revisions.
+The rule rested on `since`, which joined arrivals make too early. Now an index must still hold an unsealed version whose own time, which is exact, is within the waiver.
+So a filing that was edited since loses its waiver at any further seal, as it did before.
+The test is `a_waiver_ends_with_the_seal_of_all_that_it_covered_however_many_edits_followed`.

@@ -88,7 +88,8 @@ impl Reader<'_> {
         oldest
     }
 
-    /// A later seal may be what made the document missing, unless the index had no revision for it to take.
+    /// A later seal may be what made the document missing, unless the index had no revision for it to take. It may also
+    /// leave only revisions from after the waiver. `since` can be too early to show that, so a version's own time must.
     fn is_waived(
         &self,
         document: &Document,
@@ -98,8 +99,11 @@ impl Reader<'_> {
     ) -> bool {
         waiver.is_some_and(|waiver| {
             let is_sealed_further = document.sealed(&self.view.seals) > document.sealed(&waiver.granted_at);
-            since <= waiver.through
-                && (!is_sealed_further || document.never_held(lacking, self.view.at[lacking]))
+            let outlasts_seal = || {
+                document.never_held(lacking, self.view.at[lacking])
+                    && document.unsealed(&self.view).values().flatten().any(|it| it.time() <= waiver.through)
+            };
+            since <= waiver.through && (!is_sealed_further || outlasts_seal())
         })
     }
 

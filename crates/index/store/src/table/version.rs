@@ -108,6 +108,11 @@ impl Version {
         self.fixed.born.get()
     }
 
+    /// When the index first got this revision. No joining moves it.
+    pub fn time(&self) -> Timestamp {
+        self.fixed.time.get()
+    }
+
     /// The revision and time, and then those of the first arrival.
     pub(super) fn numbers(&self) -> [i64; 4] {
         let FixedVersion { revision, time, first_revision, first_time, .. } = self.fixed;

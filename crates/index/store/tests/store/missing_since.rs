@@ -58,6 +58,21 @@ fn sealing_an_earlier_revision_ends_a_waiver_only_if_it_may_have_made_the_docume
 }
 
 #[test]
+fn a_waiver_ends_with_the_seal_of_all_that_it_covered_however_many_edits_followed() {
+    for last in [3, 100] {
+        let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+        let waiver = Some(Waiver { through: edit(&mut history, 1), granted_at: history.view().at });
+        for revision in 2..=last {
+            edit(&mut history, revision);
+        }
+        history.commit_to_all([Op::Delete(0, 1)]);
+        history.feed(&store);
+        let request = Missing { view: history.view(), index: Index::Token, waiver, after: None, limit: 10 };
+        assert!(!store.missing(&request).unwrap()[0].is_waived, "{last} revisions");
+    }
+}
+
+#[test]
 fn edits_after_a_seal_in_one_index_do_not_move_it() {
     let (disk, mut history) = (MemoryDisk::new(0), History::new());
     let mut store = open(&disk);
