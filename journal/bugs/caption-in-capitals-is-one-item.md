@@ -40,3 +40,9 @@ Unquoted, `Joseph V. A. Smith` does not find `VA` alone. It did not in 0.2.0 eit
 
 ## What failed
 Letting any piece match, beside the whole, would have replayed every old hit. But `T. V. A.` would again find each filing with the word `a`.
+
+## The fix split other initials
+
+An independent test found that `Tennessee T. V. A. Act` and `ASHWANDER V. T. V. A.` missed `TVA`. Any capitalised neighbour was a party, and every piece was parted.
+Now one `V.` is chosen, and the initials on each side stay one word. Beside a single initial, only a name in capitals is a party, so `Smith V. J. Doe` has the word `V. J.` again.
+`DISABILITY V. A. BENEFITS` has the shape of `SMITH V. J. DOE`, and still misses `VA`. It has a case in `open_bugs.rs`.

@@ -37,3 +37,9 @@ two readings find different filings, so a gap in the list costs a refusal and ne
 Of 2,082 different parentheses that end in a year after a number in the opinions, 3 are refused as they are printed, and about 2% if typed in lower case.
 `(Prison Guards 1976)` has the shape of `(Approved Draft 1962)`, and goes with the citation. The test is
 `words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters`.
+
+## The refusal took in publishers
+
+An independent test found that `(Vernon's 1974)` and `(Commission on Civil Rights 1974)` got 400: every run of letters had to be capitalised.
+Now a name need only begin and end with a capitalised word. `(Official translation 1990)` has the shape of `(Prison guards 1976)`, whose words would be dropped in silence,
+so it is still refused. It has a case in `open_bugs.rs`.

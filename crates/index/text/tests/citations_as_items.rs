@@ -74,9 +74,19 @@ fn words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters(
         }
         assert!(parse(&format!("care 429 U.S. 97 {unclear}")).matches("prison abortion"));
     }
-    for court in
-        ["McKinney", "Civil Rights Act of", "supreme court", "cal app", "edpa", "d me", "ca9", "as amended"]
-    {
+    for court in [
+        "McKinney",
+        "Vernon's",
+        "Purdon’s",
+        "Commission on Civil Rights",
+        "Civil Rights Act of",
+        "supreme court",
+        "cal app",
+        "edpa",
+        "d me",
+        "ca9",
+        "as amended",
+    ] {
         let query = parse(&format!("429 U.S. 97 ({court} 1976) AND care"));
         assert!(query.matches("care in 429 U.S. 97") && !query.matches("care in 1976"), "{court}");
     }
@@ -116,6 +126,10 @@ fn an_unquoted_caption_in_capitals_means_what_it_does_in_lower_case() {
     for (query, initials) in [
         ("R. A. V.", "RAV"),
         ("T. V. A.", "TVA"),
+        ("Tennessee T. V. A. Act", "TVA"),
+        ("Disability V. A. Benefits", "VA"),
+        ("ASHWANDER V. T. V. A.", "TVA"),
+        ("R. A. V. V. ST. PAUL", "RAV"),
         ("the V. A. hospital", "VA"),
         ("Ashwander v. T. V. A., 297 U. S. 288", "TVA"),
     ] {

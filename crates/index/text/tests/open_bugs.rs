@@ -21,5 +21,13 @@ open_bugs! {
     a_citation_has_its_parallel_ones: "410 U.S. 113", "93 S. Ct. 705", true;
     a_phrase_passes_over_a_footnote_that_runs_on_from_the_last_page: "\"qualified immunity\"", "has qualified\n\nthe record below.\n\u{c}immunity", true;
     a_section_is_found_after_any_codes_name: "§ 163.115", "murder under ORS 163.115", true;
+    a_zip_code_is_no_section: "§ 10001", "Zip Code 10001", false;
+    initials_between_words_in_capitals_are_one_word: "DISABILITY V. A. BENEFITS", "The VA refused.", true;
     a_name_and_its_suffix_do_not_exclude_themselves: "Teague -barred", "The claim is not Teague -barred.", true;
+}
+
+#[test]
+#[should_panic(expected = "UnclearCourt")]
+fn an_edition_in_plain_words_goes_with_its_citation() {
+    assert_verdict("429 U.S. 97 (Official translation 1990)", "429 U.S. 97", true);
 }

@@ -29,5 +29,13 @@ pub(super) fn is_court(written: &str) -> bool {
     };
     written.contains(|next: char| next == '.' || next.is_ascii_digit())
         || words().any(is_telling)
-        || words().all(|word| word.starts_with(char::is_uppercase) || matches!(word, "of" | "the" | "and"))
+        || is_name(written)
+}
+
+/// A name begins and ends with a capitalised word, as `Vernon's` and `Commission on Civil Rights` do.
+fn is_name(written: &str) -> bool {
+    let words =
+        written.split_whitespace().map(|word| word.trim_matches(|sign: char| !sign.is_alphanumeric()));
+    let mut words = words.filter(|word| !matches!(*word, "" | "of" | "the" | "and"));
+    [words.next(), words.next_back()].into_iter().flatten().all(|word| word.starts_with(char::is_uppercase))
 }
