@@ -39,3 +39,29 @@ No exact fix exists for a footnote that runs on from the last page, with no numb
 | `the officer has qualified` | `for a share in the former Acme Co.`, the next line of a double-spaced text | `immunity from tax` |
 
 A phrase that could pass from any line to the next page would find text that no court wrote. `open_bugs.rs` has the case.
+
+## Footnotes that ended in the wrong place
+
+An independent test of the fifth rules found `immuargument` and `inlay`: halves that do not belong together.
+The fifth rules were corrected before any release had them. The first four give the same words and marks as before on 2,000 opinions.
+
+| Cause | Fix |
+| --- | --- |
+| The `s` of a possessive at a line's end was taken for a header | Only letters on lines of their own are a header's |
+| A slip opinion's long caption has one space after its page's number | A title after a number is a header if a label follows. Citations and lists do not pass over this kind yet |
+| A missed header let footnotes run over the next page | Footnotes with a label among them are not passed over |
+| A footnote that ended in a hyphen hid its page's end | That end is noted |
+
+42 of the opinions changed, and both false words in them became the true ones. The first attempt looked for labels in part of a line,
+and took `(GINSBURG, J., dissenting).` for one. The test is `footnotes_end_where_their_page_does`.
+
+Two more faults came with the fifth rules:
+
+- Highlights were parted around footnotes for filings under the fourth rules too, which changed held snippets. They no longer are.
+- `each_word_is_what_its_own_stretch_of_text_folds_to` did not know parted words, and failed when it drew one. It now checks their place and marks, as it does a range's.
+
+A text of nothing but headers with hyphens, such as `.a-\n\n1 A\f` repeated, took 4 µs a byte: each hyphen read the next 40 words of headers again, in search of
+a second half. The piece in `repetition.rs` that showed it had been changed to one that passed, and is back. Under the fifth rules a word amid headers is not broken.
+The third and fourth rules cannot change, and keep that cost.
+
+`§ 10001` finds `Zip Code 10001`. Only a list of names would tell it from `Penal Code 187`, and a missed section is worse, so it stays, with a case in `open_bugs.rs`.

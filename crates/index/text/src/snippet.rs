@@ -133,7 +133,10 @@ fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, 
     let mut highlights: Vec<[u32; 2]> = Vec::new();
     let interruptions = Interruptions::of(scan);
     let shown = matches.iter().filter(|found| found.span.last >= first && found.span.first <= last);
-    let mut marked = Vec::from_iter(shown.flat_map(|found| interruptions.around_footnotes(found.span)));
+    // Holds of filings under earlier rules keep their highlights.
+    let parts =
+        |span| if scan.rules() >= Rules::Fifth { interruptions.around_footnotes(span) } else { vec![span] };
+    let mut marked = Vec::from_iter(shown.flat_map(|found| parts(found.span)));
     marked.sort();
     for span in marked {
         let from = code_point(offsets_of(span.first).0);

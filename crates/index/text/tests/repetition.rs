@@ -49,7 +49,8 @@ const PIECES: &[&str] = &[
     "\n\n1 A",
     "\u{c}",
     "s. 1 (",
-    "a-\n\n1 A.\u{c}",
+    "a-\n\n1 A\u{c}",
+    "a-\n\n1 See.\u{c}",
 ];
 /// Reading 128 KiB takes a few milliseconds. A square law takes seconds.
 const LONGEST: Duration = Duration::from_millis(500);

@@ -1,6 +1,6 @@
 //! The passage that a snippet shows, and what it marks.
 
-use tidemark_text::{Query, Syntax, snippet};
+use tidemark_text::{Query, Rules, Snippets, Syntax, snippet};
 
 /// The snippet, with its highlights in brackets.
 fn marked(query: &str, text: &str) -> String {
@@ -98,4 +98,12 @@ fn the_first_snippets_mark_common_words_and_never_stretch() {
     };
     assert_eq!(highlights("a lien", "A lien"), 2);
     assert_eq!(highlights("warrant AND car", &format!("The warrant {}a car.", "was for ".repeat(28))), 1);
+}
+
+#[test]
+fn a_filing_under_the_fourth_rules_keeps_one_highlight_over_footnotes() {
+    let query = Query::parse("\"qualified immunity\"", Syntax::Legal).unwrap();
+    let text = "qualified\n\n1 See below.\n\u{c}immunity";
+    let found = Snippets::new(&query).of(text, Rules::Fourth, &mut || Ok::<_, ()>(())).unwrap();
+    assert_eq!(found.highlights, [[0, text.len() as u32]]);
 }

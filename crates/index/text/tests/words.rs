@@ -119,6 +119,10 @@ proptest! {
                 prop_assert!(marks.has(Mark::Aside) && word.end == end);
                 continue;
             }
+            if marks.has(Mark::Parted) {
+                prop_assert!(marks.has(Mark::Aside) && word.end == end);
+                continue;
+            }
             prop_assert!(end <= word.start);
             end = word.end;
             // In a filing, what follows initials decides whether a sentence may end among them. In a query none does.
@@ -147,5 +151,26 @@ proptest! {
             prop_assert!(found.highlights.as_flattened().is_sorted());
             prop_assert!(found.highlights.iter().all(|&[_, end]| end as usize <= found.text.chars().count()));
         }
+    }
+}
+
+#[test]
+fn footnotes_end_where_their_page_does() {
+    let slip = |first: &str| {
+        format!(
+            "has immu-\n\n1 See below.\n{first}\n  AMERICAN RAILROADS\n\n  Opinion of the Court\n\nnity and so to\n\
+             Cite as: 575 U. S. 43 (2015)\n\n  Opinion of the Court\n\nargument here"
+        )
+    };
+    for (text, is_found) in [
+        ("has immu-\n\n1 See Malone's\nargument below.\n\u{c}nity here".to_owned(), true),
+        (slip("12 DEPARTMENT OF TRANSPORTATION v. ASSOCIATION OF"), true),
+        (slip("(THOMAS, J., dissenting).\n12    DEPARTMENT"), true),
+        ("a\n\n1 See un-\n\u{c}der it has immu-\n\n2 See it.\n\u{c}nity".to_owned(), true),
+        (slip("a header that no rule knows"), false),
+    ] {
+        let finds = |query| Query::parse(query, Syntax::Legal).unwrap().matches(&text);
+        assert_eq!(finds("\"has immunity\""), is_found, "{text}");
+        assert!(!finds("immuargument") && !finds("\"immu argument\""), "{text}");
     }
 }

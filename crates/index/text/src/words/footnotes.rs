@@ -8,7 +8,7 @@ use super::{
     Mark, Marks, Rules,
     boundary::{Boundary, has_blank_line, is_abbreviation},
     fold,
-    pages::is_line_end,
+    pages::{has_label, is_line_end},
 };
 
 /// No page holds more.
@@ -20,11 +20,24 @@ pub(super) struct Footnotes {
     start: Option<usize>,
 }
 
+/// The lines of a gap that neither word beside it stands on.
+fn whole_lines(gap: &str) -> &str {
+    gap.split_once('\n').and_then(|(_, rest)| rest.rsplit_once('\n')).unwrap_or_default().0
+}
+
 /// Whether a line of the gap is a rule.
 fn has_rule(gap: &str) -> bool {
+    whole_lines(gap)
+        .lines()
+        .map(str::trim)
+        .any(|line| line.len() >= 6 && line.chars().all(|sign| "—–-_".contains(sign)))
+}
+
+/// Whether the gap has a form feed or a header. Letters on a word's own line, such as a possessive's, are no header's.
+fn turns_page(gap: &str, rules: Rules) -> bool {
     let lines =
-        gap.split_once('\n').and_then(|(_, rest)| rest.rsplit_once('\n')).unwrap_or_default().0.lines();
-    lines.map(str::trim).any(|line| line.len() >= 6 && line.chars().all(|sign| "—–-_".contains(sign)))
+        if rules >= Rules::Fifth { gap.trim_matches(|sign| sign != '\n' && sign != '\r') } else { gap };
+    gap.contains('\u{c}') || lines.contains(|next: char| next.is_ascii_alphabetic())
 }
 
 /// Whether the word is a number that begins a paragraph, and is no citation's volume.
@@ -66,16 +79,23 @@ pub(super) fn whole(text: &str, first: usize, second: usize) -> Option<String> {
 }
 
 impl Footnotes {
+    /// Notes what stands before the second half of a broken word. Footnotes that end in a hyphen still end with their page.
+    pub fn pass_break(&mut self, between: &str, rules: Rules) {
+        self.start.take_if(|_| rules >= Rules::Fifth && turns_page(between, rules));
+    }
+
     /// The marks of `word`. Only signs, space and what the printer put there part it from `previous`.
-    pub fn marks(&mut self, text: &str, previous: Range<usize>, word: &Range<usize>) -> Marks {
+    pub fn marks(&mut self, text: &str, previous: Range<usize>, word: &Range<usize>, rules: Rules) -> Marks {
         let gap = &text[previous.end..word.start];
         if previous.is_empty() || !gap.bytes().any(is_line_end) {
             return Marks::NONE;
         }
         self.start.take_if(|start| word.start - *start > MAX_PAGE_BYTES);
-        // Letters there are a header's.
-        if gap.contains(|next: char| next == '\u{c}' || next.is_ascii_alphabetic()) {
-            return Marks::when(self.start.take().is_some(), Mark::Resumed);
+        if turns_page(gap, rules) {
+            // A label among them shows that a header was missed, and that the sentence went on there.
+            let is_one_page =
+                |start: usize| rules < Rules::Fifth || !has_label(whole_lines(&text[start..previous.end]));
+            return Marks::when(self.start.take().is_some_and(is_one_page), Mark::Resumed);
         }
         let begins = self.start.is_none()
             && (has_rule(gap) || is_numbered(text, gap, word))

@@ -48,8 +48,8 @@ struct Interruption {
 }
 
 /// What [`Rules::Third`](super::Rules::Third) and later ones remember from word to word.
-#[derive(Default)]
 pub(super) struct Layout {
+    rules: Rules,
     interruption: Option<Interruption>,
     /// The starts and marks of the members of lists that are still to come, the last first.
     members: Vec<(usize, Mark)>,
@@ -59,19 +59,25 @@ pub(super) struct Layout {
     /// Each is nothing if it is not to be read. The ranges are those still to come, the last first.
     ranges: Option<Vec<Sections>>,
     footnotes: Option<Footnotes>,
-    /// Whether a rule of `_` or `-` counts above a footnote that runs on, however far the page's end is.
-    reads_typed_rules: bool,
 }
 
 impl Layout {
+    /// One that reads neither ranges nor footnotes.
+    pub fn plain() -> Self {
+        Self {
+            rules: Rules::Third,
+            interruption: None,
+            members: Vec::new(),
+            lists_end: 0,
+            feed: 0,
+            ranges: None,
+            footnotes: None,
+        }
+    }
+
     /// One that also reads ranges and footnotes.
     pub fn of_filing(rules: Rules) -> Self {
-        Self {
-            ranges: Some(Vec::new()),
-            footnotes: Some(Footnotes::default()),
-            reads_typed_rules: rules >= Rules::Fifth,
-            ..Self::default()
-        }
+        Self { rules, ranges: Some(Vec::new()), footnotes: Some(Footnotes::default()), ..Self::plain() }
     }
 
     /// The range of sections, if its first number ends by `end`.
@@ -83,6 +89,12 @@ impl Layout {
     /// Whether the words up to `at` interrupt the text.
     pub fn is_aside_past(&self, at: usize) -> bool {
         self.interruption.as_ref().is_some_and(|it| at < it.end)
+    }
+
+    /// Whether the words at `at` interrupt the text, and so does the next line.
+    pub fn has_line_aside_after(&self, text: &str, at: usize) -> bool {
+        let rest = self.interruption.as_ref().and_then(|it| text.get(at..it.end));
+        rest.is_some_and(|rest| rest.bytes().any(pages::is_line_end))
     }
 
     /// Whether the next word has marks however ordinary it looks.
@@ -112,7 +124,7 @@ impl Layout {
         };
         // Captions have typed rules too, but above capitals.
         let may_run_on =
-            || self.reads_typed_rules && gap & TYPED_RULE != 0 && bytes[word.start].is_ascii_lowercase();
+            || self.rules >= Rules::Fifth && gap & TYPED_RULE != 0 && bytes[word.start].is_ascii_lowercase();
         if self.is_interrupted()
             || gap & telling != 0
             || (gap & LINE_END != 0 && may_run_on())
@@ -156,9 +168,12 @@ impl Layout {
         }
         let passed = self.interruption.take();
         if is_half {
+            if let (Some(footnotes), Some(passed)) = (&mut self.footnotes, passed) {
+                footnotes.pass_break(&text[passed.gap_end..word.start], self.rules);
+            }
             return Marks::NONE;
         }
-        if let Some(end) = interruption_end(text, previous.end, &word) {
+        if let Some(end) = interruption_end(text, previous.end, &word, self.rules) {
             let first = Interruption { end, previous, gap_end: word.start };
             self.interruption = Some(Interruption { end, ..passed.unwrap_or(first) });
             return Marks::of(Mark::Aside);
@@ -187,7 +202,7 @@ impl Layout {
             self.read_lists(text, &word, lead.or_else(|| Lead::of_word(&text[before.clone()], gap)));
         }
         if let Some(footnotes) = &mut self.footnotes {
-            marks = marks | footnotes.marks(text, before, &word);
+            marks = marks | footnotes.marks(text, before, &word, self.rules);
         }
         marks | self.member_marks(word.start)
     }
@@ -215,10 +230,10 @@ impl Layout {
 
 /// The end of the interruption that begins with `word`, if one does.
 #[inline]
-fn interruption_end(text: &str, previous_end: usize, word: &Range<usize>) -> Option<usize> {
+fn interruption_end(text: &str, previous_end: usize, word: &Range<usize>, rules: Rules) -> Option<usize> {
     let gap = &text[previous_end..word.start];
     let found = match gap.bytes().rposition(pages::is_line_end).filter(|_| previous_end > 0) {
-        Some(line_end) => pages::printed_end(text, previous_end + gap[..line_end].trim_end().len()),
+        Some(line_end) => pages::printed_end(text, previous_end + gap[..line_end].trim_end().len(), rules),
         None => None,
     };
     found.filter(|&end| end > word.start).or_else(|| match gap.as_bytes() {

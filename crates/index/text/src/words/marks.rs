@@ -205,7 +205,7 @@ pub(super) fn break_after(text: &str, end: usize, rules: Rules) -> Option<Break>
         None => return resuming(pages::page_mark_end(text, end)?),
     };
     if rules >= Rules::Third {
-        let resumes = pages::skip_printed(text, text.len() - rest.len());
+        let resumes = pages::skip_printed_under(rules, text, text.len() - rest.len());
         if text[end..resumes].contains(char::is_alphanumeric) {
             return resuming(resumes);
         }

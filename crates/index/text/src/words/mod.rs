@@ -114,7 +114,7 @@ impl<'a> Words<'a> {
     }
 
     pub(crate) fn of_query(text: &'a str) -> Self {
-        Self { is_query: true, layout: Layout::default(), ..Self::new(text) }
+        Self { is_query: true, layout: Layout::plain(), ..Self::new(text) }
     }
 
     pub fn under(rules: Rules, text: &'a str) -> Self {
@@ -133,7 +133,7 @@ impl<'a> Words<'a> {
             last: (0, 0),
             head: 0,
             folded: String::new(),
-            layout: if rules >= Rules::Fourth { Layout::of_filing(rules) } else { Layout::default() },
+            layout: if rules >= Rules::Fourth { Layout::of_filing(rules) } else { Layout::plain() },
             sections: SectionNumbers::under(rules),
         }
     }
@@ -316,6 +316,7 @@ impl<'a> Words<'a> {
         if may_be_broken
             && self.rules != Rules::First
             && !is_between_halves
+            && !self.is_amid_headers()
             && !is_unspaced_word(&self.folded)
         {
             self.at = self.over_soft_breaks(self.at);
@@ -339,6 +340,13 @@ impl<'a> Words<'a> {
         self.note_folded(start, self.at);
         self.skip_possessive();
         Some(())
+    }
+
+    /// Whether the word just read is in a header or footer, and another line of those follows its own.
+    ///
+    /// The text after them has no second half of it, and to look for one would read them all again for each hyphen.
+    fn is_amid_headers(&self) -> bool {
+        self.rules >= Rules::Fifth && !self.is_query && self.layout.has_line_aside_after(self.text, self.at)
     }
 
     /// The pieces of the word that has been read from `start` so far, if it has several.

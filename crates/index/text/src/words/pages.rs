@@ -1,12 +1,10 @@
 //! What a printer puts between two words of a text: page marks, page and line numbers, running headers and footers.
 //!
 //! These stay words, so a line that is wrongly taken for one is still found. They are read so from [`Rules::Third`].
-//!
-//! [`Rules::Third`]: super::Rules::Third
 
 use memchr::{memchr, memchr3, memrchr, memrchr3};
 
-use super::fold;
+use super::{Rules, fold};
 
 pub(super) const FORM_FEED: u8 = 0x0c;
 /// Two courts' filing stamps and a page's number have fewer. It bounds how far a phrase may skip.
@@ -148,6 +146,11 @@ impl<'a> Line<'a> {
         (rest.starts_with("  ") && rest.trim_start().starts_with(char::is_uppercase)) || lead.ends_with("  ")
     }
 
+    /// A page's number and a title that is too long to be set apart from it.
+    fn is_numbered_title(self) -> bool {
+        self.text[leading_digits(self.text)..].starts_with(' ') && self.is_title()
+    }
+
     /// A case's name and nothing more, unlike a line of prose that cites it.
     fn is_caption(self) -> bool {
         let is_named = |word: &str| {
@@ -219,12 +222,17 @@ fn footer_end(text: &str, first: Line<'_>) -> Option<usize> {
     lines().take(count).enumerate().all(is_printed).then_some(last?.end())
 }
 
+/// Whether a line of the text says which opinion a page belongs to.
+pub(super) fn has_label(text: &str) -> bool {
+    text.lines().any(|line| Line { text: line, start: 0, begins_page: false }.is_label())
+}
+
 /// The end of the header that begins with `first`. Without a form feed, only a slip opinion's is recognised.
-fn header_end(text: &str, first: Line<'_>) -> Option<usize> {
+fn header_end(text: &str, first: Line<'_>, rules: Rules) -> Option<usize> {
     let from = |first| std::iter::successors(Some(first), |line: &Line<'_>| line.next(text));
     let is_slip = first.says_how_to_cite()
         || (first.text.starts_with(|digit: char| digit.is_ascii_digit())
-            && first.is_numbered()
+            && (first.is_numbered() || (rules >= Rules::Fifth && first.is_numbered_title()))
             && from(first).skip(1).take(2).any(Line::is_label));
     if !first.begins_page && !is_slip {
         return None;
@@ -244,7 +252,7 @@ fn header_end(text: &str, first: Line<'_>) -> Option<usize> {
             || line.is_label()
             || line.says_how_to_cite()
             || (line.is_numbered() && (is_slip || !line.is_ruled(text)))
-            || (place == 0 && line.is_caption())
+            || (place == 0 && (is_slip || line.is_caption()))
             || (line.is_title() && line.next(text).is_some_and(interrupts))
             || feed.is_some_and(|feed| line.repeats(other_feeds(text, feed).filter_map(on_page)));
         if !is_printed || !line.is_short() || (place > 0 && line.begins_page) {
@@ -265,7 +273,7 @@ fn words_at_most(text: &str) -> usize {
 }
 
 /// The end of the footers, headers and line numbers that follow the line which ends at `from`, if any do.
-pub(super) fn printed_end(text: &str, from: usize) -> Option<usize> {
+pub(super) fn printed_end(text: &str, from: usize, rules: Rules) -> Option<usize> {
     // Most lines are far from a form feed, and begin with neither a number nor `Cite`.
     let ahead = &text.as_bytes()[from..text.len().min(from + 2 * MAX_SPACE_BYTES)];
     let may_begin =
@@ -275,7 +283,7 @@ pub(super) fn printed_end(text: &str, from: usize) -> Option<usize> {
     }
     let (mut end, mut words) = (from, 0);
     while let Some(line) = Line::after(text, end) {
-        let whole_lines = footer_end(text, line).or_else(|| header_end(text, line));
+        let whole_lines = footer_end(text, line).or_else(|| header_end(text, line, rules));
         let number_end = || line.is_ruled(text).then(|| line.start + leading_digits(line.text));
         let Some(further) = whole_lines.or_else(number_end) else { break };
         words += words_at_most(&text[end..further]).max(1);
@@ -291,14 +299,20 @@ pub(super) fn printed_end(text: &str, from: usize) -> Option<usize> {
 }
 
 /// Where the text goes on after `from`, past any space and whatever the printer put there.
+/// Citations and lists are read with the headers of [`Rules::Third`].
 pub(super) fn skip_printed(text: &str, from: usize) -> usize {
+    skip_printed_under(Rules::Third, text, from)
+}
+
+/// As [`skip_printed`], with the headers that `rules` know.
+pub(super) fn skip_printed_under(rules: Rules, text: &str, from: usize) -> usize {
     let skip_space = |from: usize| {
         let space = &text[from..text.floor_char_boundary(from + MAX_SPACE_BYTES)];
         from + space.len() - space.trim_start().len()
     };
     let mut at = skip_space(from);
     if text[from..at].bytes().any(is_line_end) {
-        at = printed_end(text, from).map_or(at, skip_space);
+        at = printed_end(text, from, rules).map_or(at, skip_space);
     }
     // Two editions' page marks may stand together.
     for _ in 0..2 {
