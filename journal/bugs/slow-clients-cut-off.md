@@ -23,3 +23,7 @@ A client that keeps up 8 KiB/s holds its share of the budget for as long as it t
 
 ## What failed
 On paper, a longer timeout alone: every stalled client would hold its memory that long.
+
+An independent test of this fix found that a program with a 1 MiB receive buffer was still cut off at 9 to 12 KB/s. Its kernel makes room in large steps, and the socket's own
+timeout was a flat 20 s. That is now 120 s; a stalled answer's memory is still freed by its own deadline. A step that takes longer still breaks the answer off.
+The test is `a_socket_waits_for_a_reader_that_makes_room_in_large_steps_but_not_for_ever`.

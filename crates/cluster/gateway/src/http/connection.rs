@@ -4,7 +4,14 @@
 //! search. Handshakes therefore run on one thread of low priority, where a storm of them delays only new
 //! connections, never open ones or the gateway's calls to the cluster.
 
-use std::{future::pending, io, pin::pin, sync::Arc, thread, time::Duration};
+use std::{
+    future::pending,
+    io,
+    pin::{Pin, pin},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use axum::Router;
 use hyper::{
@@ -29,7 +36,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::outflow::{LONGEST_WAIT, PIECE_BYTES, WRITE_TIMEOUT};
+use super::outflow::{LONGEST_WAIT, PIECE_BYTES};
 
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -95,15 +102,17 @@ impl Handshakes {
     }
 }
 
+/// A slow reader's kernel makes room in large steps. A stalled reader's answer is dropped sooner, by its own deadline.
+fn with_timeout<S: AsyncWrite>(socket: S) -> Pin<Box<TimeoutWriter<S>>> {
+    let mut socket = TimeoutWriter::new(socket);
+    socket.set_timeout(Some(LONGEST_WAIT));
+    Box::pin(socket)
+}
+
 pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
     let _ = socket.set_nodelay(true);
     // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
-    let with_timeout = |socket| {
-        let mut socket = TimeoutWriter::new(socket);
-        socket.set_timeout(Some(WRITE_TIMEOUT));
-        Box::pin(socket)
-    };
     if let Some(Handshake { acceptor, thread, turn }) = tls {
         let socket = with_timeout(socket);
         let handshake =
@@ -221,6 +230,16 @@ mod tests {
         let (client, server) = tokio::io::duplex(1 << 16);
         let router = Router::new().route("/slow", get(async || sleep(2 * HEADER_TIMEOUT).await));
         (client, tokio::spawn(converse(server, true, router, CancellationToken::new())))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_socket_waits_for_a_reader_that_makes_room_in_large_steps_but_not_for_ever() {
+        let (mut client, socket) = tokio::io::duplex(1);
+        let writing = tokio::spawn(async { with_timeout(socket).write_all(b"abc").await });
+        sleep(Duration::from_secs(100)).await;
+        assert!(!writing.is_finished());
+        client.read_u8().await.unwrap();
+        assert_eq!(writing.await.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 
     /// The timeouts count from the last piece that the socket took, so it must not take far more than its client reads.

@@ -14,7 +14,7 @@ use tokio::{
 use super::pace;
 
 /// A client that takes nothing of its answer for this long is cut off.
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// One that has taken megabytes at once may still be reading them, and gets up to this long.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(120);
 pub const PIECE_BYTES: usize = 64 << 10;
