@@ -11,21 +11,16 @@ Later two voters were down for 15 s. The other nodes went over to the old, force
 After 5 s without a leader a node tries every log node, and a forced log has the later era. A log node that restarted also put its first barrier to its
 `--join` list, saw that era, and was never ready again.
 
-## Fix
-- Until a shard or gateway has come to it, the leader of a recovered map looks every 2 s for a leader of an earlier era whose voters are all others.
-  Once it has seen one, it turns other nodes away for the rest of its term. Its log says to empty its folder, or to restart it if the true log is lost after all.
-- A barrier that has yet to settle forgets its first seeds when it is given the map's voters.
+## State
+Open. One part is fixed: a barrier that has yet to settle forgets its first seeds when it is given the map's voters.
 
 ## Test
-`one_log::nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log`. It fails without either part.
-
-## Cost
-None in a cluster whose shards or gateways run.
-
-## What remains
-A node that reaches only the forced log while the cut lasts can't tell this from a true loss, and goes over. So do voters that the forced node is one of, as soon
-as they hear from it. The cluster is then closed, as after any recovery, and the shards keep what they have applied.
+`one_log::nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` is expected to fail.
 
 ## What failed
+The leader of a recovered map turned nodes away if it saw a leader of an earlier era before any shard or gateway had come to it. An independent test of recoveries
+showed that a rightful recovery looks the same after a restart, if the lost voter has come back: the real log refused every node, and advised emptying its folder.
+That was undone. A sound version has to store that nodes once followed the log.
+
 Two designs were dropped before any code. Having the forced node give up its log destroys the cluster's last one if the judgement is wrong. Having nodes that went over
 tell the old voters would let one gateway's cut link replace a working log.

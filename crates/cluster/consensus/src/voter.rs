@@ -20,7 +20,6 @@ use crate::{
     claims::Claims,
     clock::{self, Clocks},
     messages::{Answer, Ask, Greet, Greeting, Hail, Remind},
-    recovery::Holding,
     replica::{self, Host, Replica},
     storage::{Storage, reserve},
 };
@@ -180,25 +179,6 @@ impl Voter {
         let nodes = &self.voters() | &target;
         let change = |group| admin::change_voters(&self.0.host.rpc, group, &nodes, &target, deadline);
         try_join_all(GroupId::ALL.map(change)).await.map(drop)
-    }
-
-    /// Which of `nodes` leads a log that a forced recovery has superseded here, and will not hear of that from these
-    /// voters. It asks as an operator would, so no node gives up its log.
-    pub async fn superseded_leader(&self, nodes: &BTreeSet<Address>, deadline: Instant) -> Option<Address> {
-        let own = self.replica(GroupId::Map)?.lineage().filter(|own| own.era > 0)?;
-        let (voters, rpc) = (self.voters(), &self.0.host.rpc);
-        let leads_apart = |held: &Holding| {
-            held.leading
-                && held.lineage.is_some_and(|its| own.supersedes(its))
-                && held.rosters.iter().all(|roster| roster.members.is_disjoint(&voters))
-        };
-        let answers = admin::ask_all(rpc, GroupId::Map, nodes, deadline, |_| false).await;
-        answers.into_iter().find(|(_, held)| leads_apart(held)).map(|(node, _)| node)
-    }
-
-    /// The cluster's log nodes, as far as this one knows them.
-    pub fn acquaintances(&self) -> BTreeSet<Address> {
-        self.0.host.acquaintances.lock().clone()
     }
 
     /// Hands each group that this node leads to another voter, then stops taking part.

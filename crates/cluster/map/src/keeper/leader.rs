@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
-use tidemark_wire::{
-    Address, Refusal,
-    map::{Role, TrimPoint},
-};
+use tidemark_wire::{Address, Refusal, map::TrimPoint};
 use tokio::time::{Instant, sleep};
 
 use super::Keeper;
@@ -30,22 +27,10 @@ const PROPOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const VOTER_CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 const VOTER_CHANGE_PAUSE: Duration = Duration::from_millis(250);
 
-/// Time for the shards and gateways of a working cluster to find a new leader.
-const FOLLOWERS_PATIENCE: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub(super) struct Term {
     pub seen: Observations,
     pub trim_point: TrimPoint,
-    /// It was found leading the log from before a forced recovery, while nobody had come over to this one.
-    pub true_leader: Option<Address>,
-}
-
-pub(super) fn needless_recovery(true_leader: &Address) -> String {
-    format!(
-        "a recovery was forced on this log node while {true_leader} led the cluster's own log, so it turns other nodes \
-         away; empty its data folder, or restart it if that log has since been lost"
-    )
 }
 
 impl Keeper {
@@ -61,7 +46,6 @@ impl Keeper {
                 _ = self.keep_time() => {}
                 _ = self.decide_in_rounds() => {}
                 _ = self.change_voters() => {}
-                _ = self.look_for_true_leader() => {}
             }
             *self.term.lock() = None;
         }
@@ -94,7 +78,7 @@ impl Keeper {
 
     fn decide(&self, roster: &Roster) -> Result<Roster, Refusal> {
         let voters = self.group.status().borrow().voters.clone();
-        self.with_term(|Term { seen, trim_point, .. }| {
+        self.with_term(|Term { seen, trim_point }| {
             // No leader has recorded this node since it started, so there may have been no leader for a long
             // time. No voter serves the map until this round is saved.
             if !self.is_current(roster) {
@@ -111,25 +95,6 @@ impl Keeper {
             *trim_point = plan::trim_point(roster, seen);
             Ok(plan::next_roster(roster, seen, &voters))
         })
-    }
-
-    /// A recovery may have been forced out of sight of voters that still work. Nodes would take its log for the newer one
-    /// as soon as they missed those voters for a while.
-    async fn look_for_true_leader(&self) -> Infallible {
-        let is_followed = |term: &mut Term| term.seen.recent().any(|heard| heard.identity.role != Role::Log);
-        // The map of a recovered log may lack nodes that this one knew of until then.
-        let mut nodes = self.voter.acquaintances();
-        while !self.with_term(is_followed) {
-            sleep(FOLLOWERS_PATIENCE).await;
-            nodes.extend(self.voter.acquaintances());
-            let found = self.voter.superseded_leader(&nodes, Instant::now() + FOLLOWERS_PATIENCE).await;
-            if let Some(leader) = found.filter(|_| !self.with_term(is_followed)) {
-                tracing::error!("{}", needless_recovery(&leader));
-                self.with_term(|term| term.true_leader = Some(leader));
-                break;
-            }
-        }
-        std::future::pending().await
     }
 
     /// `None` unless a change is under way.

@@ -133,11 +133,6 @@ impl Keeper {
         }
         let mut term = self.term.lock();
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
-        // Its own voters stay with it, since the true leader would give way to any that it took on.
-        let is_own_voter = self.group.status().borrow().voters.contains(&heartbeat.identity.address);
-        if let Some(true_leader) = term.true_leader.as_ref().filter(|_| !is_own_voter) {
-            return Err(Refusal::NotReady(leader::needless_recovery(true_leader)));
-        }
         term.seen.hear(heartbeat, started_by);
         Ok(HeartbeatReply { version, trim_point: term.trim_point })
     }

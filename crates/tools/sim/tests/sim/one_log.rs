@@ -133,7 +133,9 @@ async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
     (cluster, client, former, voters)
 }
 
+/// journal/bugs/rival-recovery-takes-over.md
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cluster is closed")]
 async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() {
     let (cluster, client, former, voters) = with_a_rival_log().await;
     let shards = cluster.with_role(Role::Shard);
