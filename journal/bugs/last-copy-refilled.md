@@ -25,7 +25,18 @@ The simulation's `last_copies.rs`.
 After a recovery, a replica that is not chosen reads its table and asks a peer about every document before it copies. It stays out of service while the log is full,
 or while one of its lost filings matches a rule in doubt. No format or message changed.
 
+## What the fix broke
+An independent test of the handover found these.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After clocks went back, a filing returned that a later seal by filter covers | Commit times of two histories were compared | A seal also counts if its commit number is later |
+| A replica that lost its peer while handing over waited for ever, unseen by `force-recovery` | Its store counted as closed | It goes back to waiting with an open store |
+
 ## What remains
+- A handover and a full log wait for each other (`handover_deadlocks_with_full_log.py`). A time limit would destroy the last copy.
+- A replica that the map moves before it has handed over loses its copy (`moved_replica_drops_last_copy.py`).
+
 A lost correction under the *same* revision is not handed over. The log has no put that wins only over a given earlier put, so it could undo a later correction,
 and nothing would report that. The closure's times cover it.
 

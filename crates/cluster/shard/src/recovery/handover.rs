@@ -11,8 +11,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::TryFutureExt;
 use tidemark_core::{
-    Commit, DocKey, Index, PerIndex, Revision, View,
-    limits::MAX_BATCH_OPS,
+    Commit, CommitStamp, DocKey, Index, PerIndex, Revision, View,
+    limits::{MAX_BATCH_OPS, MAX_REVISION},
     record::{Delete, Put},
 };
 use tidemark_env::Lane;
@@ -74,9 +74,21 @@ pub(super) async fn unsaved_deletes(shard: &Shard, replica: &Replica) -> Result<
     timeout(UNSAVED_PATIENCE, send).await.unwrap_or(Ok(()))
 }
 
-/// Hands over all that a ready peer lacks. It waits for such a peer, and for the log to take the writes.
-pub(super) async fn all_that_peers_lack(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
-    let handover = Handover::new(shard, replica);
+/// What a handover does while no peer is ready.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum WithoutPeer {
+    Wait,
+    /// It waits there with an open store, which another recovery can see and choose.
+    Rejoin,
+}
+
+/// Hands over all that a ready peer lacks. It waits for the log to take the writes.
+pub(super) async fn all_that_peers_lack(
+    shard: &Shard,
+    replica: &Replica,
+    without_peer: WithoutPeer,
+) -> Result<(), Ended> {
+    let handover = Handover { without_peer, ..Handover::new(shard, replica) };
     // Every delete goes first, since a put may have to wait for an admin.
     let mut lacked = PerIndex::<Vec<DocKey>>::default();
     for index in Index::ALL {
@@ -104,6 +116,7 @@ struct Handover<'a> {
     replica: &'a Replica,
     /// The shard's own client may expect a longer log than there now is.
     log: LogClient,
+    without_peer: WithoutPeer,
 }
 
 /// A document here and on a peer.
@@ -132,7 +145,7 @@ struct SentPuts {
 
 impl<'a> Handover<'a> {
     fn new(shard: &'a Shard, replica: &'a Replica) -> Self {
-        Self { shard, replica, log: shard.log.afresh() }
+        Self { shard, replica, log: shard.log.afresh(), without_peer: WithoutPeer::Wait }
     }
 
     /// Sends the deletes that the peer lacks, and returns the keys of the puts that it lacks, in order.
@@ -200,13 +213,12 @@ impl<'a> Handover<'a> {
     async fn screen(&self, submission: &mut Submission) -> Result<Vec<DocKey>, Obstacle> {
         let rules = self.log.seal_rules(Instant::now() + CALL_TIME).await?;
         let is_ruled = Vec::from_iter(submission.puts.iter().map(|put| rules.seals(fields(put))));
-        if is_ruled.contains(&true)
-            && self.log.pass_barrier(Instant::now() + CALL_TIME).await?.terms.rules_in_doubt.is_some()
-        {
+        let terms = &self.log.pass_barrier(Instant::now() + CALL_TIME).await?.terms;
+        if is_ruled.contains(&true) && terms.rules_in_doubt.is_some() {
             return Err(Obstacle::RulesInDoubt);
         }
-        let last_put = self.replica.store.progress().applied.keyword.time;
-        let later = rules.past_seals.iter().filter(|seal| seal.swept_before > Some(last_put));
+        let last = self.replica.store.progress().applied.keyword;
+        let later = rules.past_seals.iter().filter(|seal| may_follow(seal, last, terms.commit_offset));
         let was_swept = PastSeal::cover(later, submission.puts.iter().map(|put| (put.revision, fields(put))));
         let mut is_covered = is_ruled.into_iter().zip(was_swept).map(|(ruled, swept)| ruled || swept);
         submission.screened = Some(rules.version);
@@ -215,7 +227,7 @@ impl<'a> Handover<'a> {
 
     /// The peer answers with all that has been acknowledged.
     async fn pairs(&self, keys: Vec<DocKey>) -> Result<Vec<Pair>, Obstacle> {
-        let Self { shard, replica, log } = self;
+        let Self { shard, replica, log, .. } = self;
         let mut peers = shard.ready_replicas(replica.partition);
         peers.retain(|peer| *peer != shard.address);
         if peers.is_empty() {
@@ -258,6 +270,9 @@ impl<'a> Handover<'a> {
             {
                 return Err(Ended::Reassigned);
             }
+            if matches!(obstacle, Obstacle::NoPeer) && self.without_peer == WithoutPeer::Rejoin {
+                return Err(Ended::Recovered);
+            }
             let reason =
                 format!("the shard keeps its files until the log has all that only they hold: {obstacle}");
             if reason != last_reason {
@@ -273,6 +288,16 @@ impl<'a> Handover<'a> {
         let store = self.replica.store.clone();
         self.shard.env.run(Lane::Heavy, move || job(&store)).await
     }
+}
+
+/// Whether the seal may have swept after `last`, a lost commit. A recovery raises commit numbers above the lost ones, but
+/// not commit times, so an earlier time alone clears no seal.
+fn may_follow(seal: &PastSeal, last: CommitStamp, commit_offset: u64) -> bool {
+    let Some(swept_before) = seal.swept_before else { return false };
+    // It stood until a time from before the loss, which both histories share.
+    let repeats_lost_lifting = seal.through == Revision(MAX_REVISION) && swept_before < seal.ended;
+    let is_numbered_later = seal.reach.includes(Commit(last.commit.0 + commit_offset), last.time);
+    swept_before > last.time || (is_numbered_later && !repeats_lost_lifting)
 }
 
 fn fields(put: &Put) -> &str {

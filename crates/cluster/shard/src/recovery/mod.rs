@@ -16,6 +16,7 @@ use futures::{
     FutureExt,
     future::{select_all, try_join},
 };
+use handover::WithoutPeer;
 use tidemark_core::{Commit, Index, SlotRange};
 use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
@@ -185,10 +186,10 @@ async fn keep_last_copies(shard: &Shard, replica: &Replica, ended: Ended) -> Res
             rejoin::save(shard, replica).await?;
             handover::unsaved_deletes(shard, replica).await?;
         }
-        Ended::Superseded => handover::all_that_peers_lack(shard, replica).await?,
+        Ended::Superseded => handover::all_that_peers_lack(shard, replica, WithoutPeer::Rejoin).await?,
         // No record shows a loss to a replica which the log has left behind.
         Ended::LeftBehind(_) if follow::check_kept(shard, replica).await? => {
-            handover::all_that_peers_lack(shard, replica).await?
+            handover::all_that_peers_lack(shard, replica, WithoutPeer::Wait).await?
         }
         _ => {}
     }

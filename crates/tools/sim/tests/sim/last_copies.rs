@@ -209,6 +209,43 @@ async fn a_lost_put_undoes_no_later_correction_and_escapes_no_later_seal_by_filt
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_put_escapes_no_later_seal_by_filter_though_the_clocks_went_back() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    [&logs[0], &shards[1]].into_iter().for_each(|node| cluster.kill(node));
+    sleep(seconds(20)).await;
+    put_text(&client, 100, "lost", "sealed").await;
+    sleep(seconds(8)).await;
+    [&logs[1], &logs[2], &shards[0]].into_iter().for_each(|node| cluster.kill(node));
+    logs[1..].iter().for_each(|log| cluster.bed.disk(log).restore(&Default::default()));
+    logs.iter().for_each(|log| cluster.bed.clock(log).set_skew_ms(-300_000));
+    [&logs[0], &shards[1]].into_iter().for_each(|node| cluster.boot(node));
+    let story = Story { cluster, client, logs, witness: shards[0].clone(), loss_began: Timestamp(0) };
+    story.force_recovery().await;
+    story.open().await;
+    lift_rule(&story.client, make_rule(&story.client, "sealed").await).await;
+    story.cluster.boot(&story.witness);
+    story.until_healthy().await;
+    assert_eq!(story.revisions(Index::Keyword, 100..101).await, [None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_loses_its_peers_while_it_hands_over_can_be_chosen_by_another_recovery() {
+    let story = Story::of_lost(async |client| put_text(client, 100, "public again", "lifted").await).await;
+    make_rule(&story.client, "lifted").await;
+    let Story { cluster, logs, witness, .. } = &story;
+    cluster.boot(witness);
+    until_closed(&story.client).await;
+    story.force_recovery().await;
+    cluster.with_role(Role::Shard)[1..].iter().for_each(|peer| cluster.retire(peer));
+    sleep(seconds(20)).await;
+    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
+    tidemark_log::force_recovery(&env, &cluster.operator, logs, deadline).await.unwrap();
+    sleep(seconds(30)).await;
+    assert!(cluster.is_ready(witness));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_put_waits_for_the_lifting_of_a_rule_that_was_lost_with_it() {
     let story = Story::of_lost(async |client| put_text(client, 100, "public again", "lifted").await).await;
     let rule = make_rule(&story.client, "lifted").await;
