@@ -6,7 +6,7 @@ use tidemark_core::{CommitStamp, DocKey, record::Delete};
 use super::*;
 use crate::documents::Documents;
 
-const COMMITS: u64 = 4;
+const COMMITS: u64 = 5;
 const REVISIONS: u64 = 5;
 
 /// Seals run ahead of applies, and commits often share a time.
