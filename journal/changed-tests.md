@@ -49,6 +49,18 @@ A third reading covered the rest, and found these weaker:
 | The log's harness | It takes commit numbers from the records, so a needless skip passes | Left. Any restart may skip, and the chain of hashes still shows a missing record |
 | `check` beside other users | It gives a write up after 1.5 s, and so does not hold a later acknowledgement to "saved" | Left: waiting is [what made others' searches fail](bugs/shared-check-causes-refusals.md). Alone, it waits as before |
 
+The testers of later fixes read the tests that those changed:
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| The simulation's search of disks after an erasure | It trusted the map's `ready` for a node that had just booted | Rightly looser: it searches once the node itself says so |
+| Store `gaps` | A version keeps more arrivals | Weaker at first, since its histories no longer reached the limit. They are now longer |
+| Text `repetition` | A new input missed its bound, and was replaced by one that made no footnote | Wrong. The input is back, and the code meets the bound |
+| Text `words`, each word's stretch | It failed at random on words that footnotes part | It checks their place and marks. Examples check their spelling |
+| Vector, recall after later seals | Its fix replaced the cases with smaller ones | The first cases are back |
+| `check`'s watermarks | They have `land_within` | The same oracle. Those batches no longer meet the guard against overtaking |
+| Backup `known_issues`, `old_disks`, text `open_bugs` | Bugs were fixed | Their replacements are as strict or stricter. One query is now refused, not matched |
+
 ## The recorded searches
 
 The old releases can say what the new hits must be: a sealed document gives up its place just as a blank one now does. `correct_for_blank_tokens` starts
