@@ -31,3 +31,21 @@ The same command on the same kind of machine, again three runs each in turn:
 
 The clearest rises are the dense stage, from 1,589 to 1,839 µs a search, and the gateway's part of a write, from 32 to 38 µs. The checks of the answers passed in all six runs.
 0.2.0's overlap was lower this time than above, so that figure varies by more than the two builds differ. The stand-in has no legal syntax, so the new rules for words were not timed in searches.
+
+## With deeper dense searches
+
+Again the same command, three runs each in turn:
+
+| Median (range) | 0.2.0 | c3449db | Change |
+| --- | --- | --- | --- |
+| CPU a search, µs | 3,763 (3,623-3,836) | 4,973 (4,924-5,024) | +32% |
+| Of that, dense | 1,632 (1,510-1,671) | 2,487 (2,455-2,543) | +52% |
+| Of that, keyword | 891 (848-933) | 1,004 (997-1,041) | +13% |
+| CPU a write, µs | 190 (157-195) | 200 (190-208) | +5%, with overlap |
+| p50, ms | 10.6 (10.4-11.0) | 13.1 (12.6-13.1) | +24% |
+| p99, ms | 22.7 (22.3-24.6) | 28.3 (27.9-28.4) | +25% |
+| The host's CPU for the whole run, s | 749 (728-749) | 860 (841-873) | +15% |
+| Dense recall@100, with no filter | 0.975-0.982 | 0.989-0.996 | |
+
+The checks of the answers passed in all six runs. Most of the new cost is [codebook version 5](bugs/recall-after-later-seals.md), which makes every search look further for the sake
+of replays after many seals. It was not timed alone, nor on 20 million documents, where the dense stage weighs differently. The token stage and the gateway also rose by 12-15%, which was not traced.
