@@ -34,3 +34,11 @@ On paper, noting a yielding put's own content: one that lost would hide the corr
 Dropping the look at the log after an election was considered. Every batch without `land_within` that met an election would then get 503.
 
 The same test found a case that is open, with no fix tried: a request whose connection waits for a full gateway to accept it is dated only when it is read, like one that a proxy kept whole.
+
+## What a second test found
+
+- A draft with `only_if_newer` that matched a rule became a delete, which does not yield, and sealed the correction. It is now dropped if that revision is held.
+- Once the correction had a later revision, the shards vouched that nothing had been put at the draft's, and its delete took a cited revision. They now vouch only if no revision as high has come.
+- A batch with `land_within` is not compared at all: its writer has said how late it may land. api.md had promised more, and now says so. Comparing those too would refuse some of the clients' sound writes, and was not tried.
+
+The test of the first two is `a_draft_that_matches_a_rule_seals_no_correction_that_it_yields_to_or_that_was_edited_since`.

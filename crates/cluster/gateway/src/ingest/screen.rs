@@ -166,6 +166,10 @@ impl Ingest {
                 )).into());
             }
             let Standing { sealed, held, .. } = standings[&put.key];
+            // It would change nothing, and what is held has been tested itself.
+            if submission.is_yielding && held.keyword == Some(put.revision) {
+                continue;
+            }
             if (is_replaced || held.keyword > Some(put.revision)) && may_be_in_use(put.revision, held) {
                 continue;
             }

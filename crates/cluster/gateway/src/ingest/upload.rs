@@ -87,7 +87,7 @@ impl Ingest {
         Ok((!is_overtaken).then_some(after.max(newest)))
     }
 
-    /// A commit up to which none of these revisions has been put after `since`.
+    /// A commit up to which none of these revisions has been put after `since`. A later revision may hide such a put.
     async fn none_put_through(&self, index: Index, since: Commit, puts: &[Put]) -> Option<Commit> {
         if self.views.waves.latest().survey.watermark[index] <= since {
             return None;
@@ -99,7 +99,7 @@ impl Ingest {
         });
         let (applied, standings) = look_up.await.ok()?;
         let mut pairs = puts.iter().zip(standings);
-        let is_put = pairs.any(|(put, it)| it.held[index] == Some(put.revision) && it.born[index] > since);
+        let is_put = pairs.any(|(put, it)| it.held[index] >= Some(put.revision) && it.born[index] > since);
         (!is_put).then_some(applied)
     }
 }

@@ -190,6 +190,26 @@ async fn a_held_up_batch_that_matches_a_rule_seals_no_correction() {
     assert_eq!(read["documents"][0]["text"], "right");
 }
 
+#[tokio::test]
+async fn a_draft_that_matches_a_rule_seals_no_correction_that_it_yields_to_or_that_was_edited_since() {
+    let cluster = Cluster::start().await;
+    cluster.post("/v1/seal-rules", json!({"filter": {"docket": "wrong"}})).await.unwrap();
+    let put = |id: &str, docket| json!([{"op": "put", "id": id, "revision": 1, "text": "a", "fields": {"docket": docket}}]);
+    cluster.write("keyword", put("a", "right")).await;
+    cluster.try_write("keyword", json!({"ops": put("a", "wrong"), "only_if_newer": true})).await.unwrap();
+
+    let correct_and_edit = async {
+        cluster.write("keyword", put(&name(0), "right")).await;
+        let session = cluster.load(&[Filing { revision: 2, ..Filing::ranked(0) }]).await;
+        cluster.search(json!({"session": session})).await;
+    };
+    let answer = held_up(&cluster, &put(&name(0), "wrong"), correct_and_edit).await;
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    let read = cluster.read("keyword", json!({"ids": ["a", name(0)], "session": session})).await;
+    let is_sealed = |place: usize| !read["documents"][place]["deleted_revision"].is_null();
+    assert_eq!([is_sealed(0), is_sealed(1)], [false; 2], "{answer}");
+}
+
 /// A proxy that holds up a body may have held up its head too.
 #[tokio::test]
 async fn a_held_up_body_undoes_nothing_saved_since_its_head_whichever_head_came_first() {
