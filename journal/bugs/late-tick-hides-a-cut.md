@@ -24,5 +24,5 @@ A gateway keeps up to 4,096 more stamps for each index.
 
 ## What failed
 Dating every commit from before its predecessor would be exact, but adds up to 125 ms to every idle answer and a whole election to
-the commit that ends it. So a hold-up under 250 ms is still timed only by wall clocks, as is one that a gateway meets before it
-has timed any commit.
+the commit that ends it. That left a hold-up under 250 ms to the wall clocks, which was
+[a bug of its own](slow-leader-understates-staleness.md).

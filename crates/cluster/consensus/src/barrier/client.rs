@@ -204,10 +204,17 @@ impl Barrier {
             allowances: PerIndex::from_fn(|index| answers[&settled[index].0].allowances[index].clone()),
             terms: ReadTerms::of_all(PerIndex::from_fn(|index| &settled[index].1.terms), era),
             ceiling: settled.map(|(_, known)| known.ceiling),
+            heard_leader: PerIndex::from_fn(|index| heard_leader(answers, index)),
             sources: settled.map(|(source, _)| Address::clone(source)),
             leaders: settled.map(|(_, known)| known.leader.clone()),
             clocks,
             started,
         })
     }
+}
+
+/// Every answer must name it: a deposed leader may still name itself, but a quorum has a voter that knows better.
+fn heard_leader(answers: &Answers, index: Index) -> bool {
+    let known = || answers.iter().filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
+    known().any(|(node, _)| known().all(|(_, other)| other.leader.as_ref() == Some(node)))
 }

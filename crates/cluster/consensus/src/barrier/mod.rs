@@ -40,6 +40,8 @@ pub struct Passed {
     pub terms: ReadTerms,
     /// No commit above these existed at `started`, acknowledged or not.
     pub ceiling: Commits,
+    /// Whether the leader answered, so that the ceiling also covers a tick that no other voter had yet.
+    pub heard_leader: PerIndex<bool>,
     /// A voter that has applied each stamp.
     pub sources: PerIndex<Address>,
     pub leaders: PerIndex<Option<Address>>,

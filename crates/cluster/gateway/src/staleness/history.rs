@@ -6,7 +6,8 @@
 //! - The wall clock less the commit's time. The wall clock is this machine's, or the median of it and the
 //!   voters' if that is later.
 //! - The time, by this machine's monotonic clock, since the start of the last barrier that showed the commit
-//!   not to exist yet. It trusts no wall clock, and overstates by at most the gap between two barriers.
+//!   not to exist yet. It trusts no wall clock, and overstates by at most the gap between two barriers. Only the leader
+//!   knows of a tick that is on its way, so a barrier that it did not answer shows one commit less to be absent.
 //! - For a commit older than those barriers: the age of the newest commit, plus the time between the two
 //!   by the sequencers' monotonic clocks or by their commit times, with what the sequencer saw those times
 //!   lose. Or, if that is more, the fastest clock that the latest barrier read, less the commit's time.
@@ -42,6 +43,8 @@ pub struct Sighting<'a> {
     pub allowances: &'a PerIndex<Arc<Allowances>>,
     /// No later commits existed at `started`.
     pub ceiling: Commits,
+    /// Whether the ceiling also covers a tick that only the leader had.
+    pub heard_leader: PerIndex<bool>,
     /// The voters' wall clocks, read after `started`.
     pub clocks: &'a [Timestamp],
 }
@@ -78,11 +81,16 @@ struct Timeline {
     allowances: Arc<Allowances>,
     /// When each commit was first seen. Both ascend, and the last is `newest`.
     arrivals: VecDeque<(Commit, Instant)>,
-    /// Nothing after the commit existed at the instant. Both strictly ascend.
-    ceilings: VecDeque<(Commit, Instant)>,
+    ceilings: Ceilings,
+    /// From the barriers that the leader answered.
+    leader_ceilings: Ceilings,
     /// Commits whose arrival was timed to within [`TIGHT`], each with the earliest that it was stamped. They ascend.
     anchors: VecDeque<(CommitStamp, Instant)>,
 }
+
+/// Nothing after the commit existed at the instant. Both strictly ascend.
+#[derive(Default)]
+struct Ceilings(VecDeque<(Commit, Instant)>);
 
 /// Rounded up, since an age is never understated.
 fn millis(duration: Duration) -> u64 {
@@ -119,7 +127,10 @@ impl History {
                 timeline.allowances = sighting.allowances[index].clone();
                 timeline.note_anchor(now.monotonic);
             }
-            timeline.note_ceiling(sighting.ceiling[index], sighting.started);
+            timeline.ceilings.note(sighting.ceiling[index], sighting.started);
+            if sighting.heard_leader[index] {
+                timeline.leader_ceilings.note(sighting.ceiling[index], sighting.started);
+            }
         }
         if self.median_clock.is_none_or(|clock| clock.monotonic <= sighting.started) {
             let own = Timestamp(now.wall.0 - (now.monotonic - sighting.started).as_millis() as i64);
@@ -157,11 +168,14 @@ impl History {
         let timeline = &self.timelines[index];
         let since = |instant: Instant| millis(now.monotonic - instant);
         let (absent, present) = (timeline.absent_at(stamp.commit), timeline.present_at(stamp.commit));
-        let by_monotonic = match absent {
-            Some(absent) if present.is_none_or(|present| present - absent <= TIGHT) => since(absent),
+        let stamped = timeline.stamped_after(stamp);
+        let by_monotonic = match absent.zip(stamped) {
+            Some((absent, stamped)) if present.is_none_or(|present| present - absent <= TIGHT) => {
+                since(stamped)
+            }
             _ => {
                 let newest = timeline.newest;
-                let newest_age = since(timeline.absent_at(newest.commit)?);
+                let newest_age = since(timeline.stamped_after(&newest)?);
                 let gap = newest
                     .elapsed_ms
                     .saturating_sub(stamp.elapsed_ms)
@@ -169,7 +183,7 @@ impl History {
                 // Only wall clocks can have measured an outage, and the one right clock may be the fastest.
                 let fastest = self.median_wall(now).plus_millis(self.fastest_ahead_ms);
                 let age = (newest_age + gap).max(fastest.millis_since(stamp.time));
-                age.max(present.map_or(0, since)).min(absent.map_or(u64::MAX, since))
+                age.max(present.map_or(0, since)).min(stamped.map_or(u64::MAX, since))
             }
         };
         let by_monotonic = by_monotonic.max(timeline.stamped_in_stall(stamp).map_or(0, since));
@@ -260,31 +274,24 @@ impl Timeline {
         Some(claimed.minus_millis(self.allowances.lead_ms(stamp.commit.min(self.newest.commit))))
     }
 
-    fn note_ceiling(&mut self, ceiling: Commit, at: Instant) {
-        if self.ceilings.back().is_some_and(|&(_, latest)| latest > at) {
-            return;
-        }
-        while self.ceilings.pop_back_if(|(earlier, _)| *earlier >= ceiling).is_some() {}
-        if self.ceilings.len() == MAX_CEILINGS {
-            self.ceilings.pop_front();
-        }
-        self.ceilings.push_back((ceiling, at));
-    }
-
     fn note_anchor(&mut self, arrived: Instant) {
-        let Some(absent) = self.absent_at(self.newest.commit).filter(|&absent| arrived - absent <= TIGHT)
-        else {
-            return;
-        };
-        let stamped = self.stamped_in_stall(&self.newest).map_or(absent, |stamped| stamped.min(absent));
+        let is_tight = self.absent_at(self.newest.commit).is_some_and(|absent| arrived - absent <= TIGHT);
+        let Some(stamped) = self.stamped_after(&self.newest).filter(|_| is_tight) else { return };
         if self.anchors.len() == MAX_CEILINGS {
             self.anchors.pop_front();
         }
         self.anchors.push_back((self.newest, stamped));
     }
 
-    /// When a commit was stamped, if it was slow to follow the one before. A tick is proposed only once the last has
-    /// committed, so otherwise it can't have been held up for long.
+    /// The earliest that a commit was stamped: after the leader last lacked it, and after the one before had committed.
+    fn stamped_after(&self, stamp: &CommitStamp) -> Option<Instant> {
+        let absent = self.absent_at(stamp.commit)?;
+        let previous_absent = self.absent_at(Commit(stamp.commit.0 - 1));
+        let unstamped = previous_absent.max(self.leader_ceilings.absent_at(stamp.commit));
+        Some(self.stamped_in_stall(stamp).or(unstamped)?.min(absent))
+    }
+
+    /// When a commit was stamped, if it was so slow to follow the one before that this says little.
     fn stamped_in_stall(&self, stamp: &CommitStamp) -> Option<Instant> {
         let absent = self.absent_at(stamp.commit)?;
         let earliest =
@@ -304,10 +311,27 @@ impl Timeline {
         self.arrivals.get(self.arrivals.partition_point(|&(seen, _)| seen < commit)).map(|&(_, at)| at)
     }
 
+    fn absent_at(&self, commit: Commit) -> Option<Instant> {
+        self.ceilings.absent_at(commit)
+    }
+}
+
+impl Ceilings {
+    fn note(&mut self, ceiling: Commit, at: Instant) {
+        if self.0.back().is_some_and(|&(_, latest)| latest > at) {
+            return;
+        }
+        while self.0.pop_back_if(|(earlier, _)| *earlier >= ceiling).is_some() {}
+        if self.0.len() == MAX_CEILINGS {
+            self.0.pop_front();
+        }
+        self.0.push_back((ceiling, at));
+    }
+
     /// The last moment at which the commit is known not to have existed.
     fn absent_at(&self, commit: Commit) -> Option<Instant> {
-        let below = self.ceilings.partition_point(|&(ceiling, _)| ceiling < commit);
-        below.checked_sub(1).map(|last| self.ceilings[last].1)
+        let below = self.0.partition_point(|&(ceiling, _)| ceiling < commit);
+        below.checked_sub(1).map(|last| self.0[last].1)
     }
 }
 

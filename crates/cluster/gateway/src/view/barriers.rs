@@ -128,9 +128,9 @@ impl Barriers {
     }
 
     fn note_passed(&self, number: u64, passed: &Passed) {
-        let Passed { started, stamps, ceiling, .. } = *passed;
+        let Passed { started, stamps, ceiling, heard_leader, .. } = *passed;
         let Passed { clocks, allowances, .. } = passed;
-        let sighting = Sighting { started, newest: stamps, allowances, ceiling, clocks };
+        let sighting = Sighting { started, newest: stamps, allowances, ceiling, heard_leader, clocks };
         let whole_by_clock = passed.whole_by_clock(self.env.now());
         let mut memory = self.memory.lock();
         if memory.diverged.is_some() {

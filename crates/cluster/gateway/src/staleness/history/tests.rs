@@ -58,6 +58,7 @@ impl World {
             newest: PerIndex::from_fn(|_| stamp),
             allowances: &PerIndex::from_fn(|_| Arc::new(allowances.clone())),
             ceiling: PerIndex::from_fn(|_| stamp.commit),
+            heard_leader: PerIndex::from_fn(|_| true),
             clocks: &clocks[..if self.lone_voter { 1 } else { 2 }],
         };
         history.observe(&sighting, self.now(time))
@@ -297,4 +298,36 @@ fn an_outage_that_follows_a_stall_adds_nothing_to_the_age_of_the_commit_that_end
 fn a_gateway_knows_that_its_clock_is_ahead_of_a_lone_voters() {
     let world = World { gateway_skew: 60_000, lone_voter: true, ..healthy() };
     assert_eq!(world.history_until(5000).own_clock_ahead_ms(world.now(5000)), Some(60_000));
+}
+
+#[test]
+fn the_time_that_a_tick_takes_to_leave_a_slow_leader_counts_whatever_the_clocks_say() {
+    const DELAY_MS: u64 = 100;
+    let skews = [(0, [0, 0]), (-60_000, [-60_000, 0]), (-60_000, [-60_000; 2]), (-100, [-100; 2])];
+    for (gateway_skew, voter_skews) in skews {
+        let (world, mut history) = (World { gateway_skew, ..healthy() }, History::default());
+        for time in (1000..=5100).step_by(BARRIER_GAP_MS as usize) {
+            let newest = world.stamp(world.newest(time - DELAY_MS));
+            let sighting = Sighting {
+                started: world.now(time).monotonic,
+                newest: PerIndex::from_fn(|_| newest),
+                allowances: &PerIndex::default(),
+                ceiling: PerIndex::from_fn(|_| newest.commit),
+                heard_leader: PerIndex::from_fn(|_| false),
+                clocks: &voter_skews.map(|skew| Timestamp(EPOCH_MS + time as i64 + skew)),
+            };
+            history.observe(&sighting, world.now(time)).unwrap();
+            for commit in 1..=newest.commit.0 {
+                let Some(age) = history.age_ms(Index::Dense, &world.stamp(commit), world.now(time)) else {
+                    assert!(newest.commit < Commit(5), "no age at {time}");
+                    continue;
+                };
+                let truth = time - commit * COMMIT_GAP_MS;
+                assert!(
+                    (truth..=truth + COMMIT_GAP_MS).contains(&age),
+                    "{age} for {truth}, by {voter_skews:?}"
+                );
+            }
+        }
+    }
 }
