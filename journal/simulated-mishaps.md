@@ -35,3 +35,9 @@ It also found [one new bug](bugs/old-disk-never-finds-the-cluster.md).
 - They excuse the loss of any write from 12 s before the first node stops until the recovery ends. In a third of them no shard stops, and then a write that was once read must stay.
 - The lighter load reads by id, and does not search.
 - An old disk always knows the other log nodes, and only one is old at a time.
+
+## A false alarm that is still in the simulation
+
+Seed 622 of 5ebdb26 said that a log node was ready without a batch. The log nodes' disks were full, and the node was just back from a cut. A traced replay showed it dropping all but one of its 16
+batches' records just before it became ready, so it had learnt from another voter that they were trimmed. The check reads the trim point from the node's own copy of the log, which would still have been behind.
+It should ask the leader. It is unchanged, since a looser check needs a second reader.
