@@ -244,6 +244,17 @@ fn trimming_needs_two_live_checkpoints_in_every_partition() {
 }
 
 #[test]
+#[should_panic(expected = "a known bug: no replica can go on")]
+fn trimming_leaves_one_replica_able_to_go_on_in_all_three_indexes() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.start(Role::Shard, "a1 b1 c1");
+    cluster.checkpoint("a1", "10.90.90");
+    cluster.checkpoint("b1", "90.10.90");
+    cluster.checkpoint("c1", "90.90.10");
+    assert_ne!(cluster.trim_point()[0], "90.90.90", "a known bug: no replica can go on");
+}
+
+#[test]
 fn a_replica_that_is_away_is_awaited_for_a_day() {
     let mut cluster = Cluster::new(1, 3);
     cluster.start(Role::Shard, "a1 b1 c1");
