@@ -6,10 +6,10 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    DocumentResponse, Erasure, Hold, HoldList, HoldRequest, HoldsToErase, Landing, ListRequest, ListResponse,
-    MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage,
-    SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session,
-    Status, Usage, WaiverRequest, WaiverResponse, WithholdRequest, WriteRequest, WriteResponse,
+    DocumentResponse, Erasure, ErrorCode, Hold, HoldList, HoldRequest, HoldsToErase, Landing, ListRequest,
+    ListResponse, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport,
+    SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse,
+    Session, Status, Usage, WaiverRequest, WaiverResponse, WithholdRequest, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -92,7 +92,12 @@ impl Client {
     }
 
     pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, Error> {
-        self.delete_bounded(Index::Keyword, format!("/v1/seal-rules/{}", escaped(id))).await
+        let stood = self.seal_rules().await?.into_iter().find(|rule| rule.id == id);
+        match self.delete_bounded(Index::Keyword, format!("/v1/seal-rules/{}", escaped(id))).await {
+            // An attempt that went unanswered may have lifted it.
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => stood.ok_or(error),
+            outcome => outcome,
+        }
     }
 
     pub async fn withhold(&self, seal: &WithholdRequest) -> Result<(), Error> {

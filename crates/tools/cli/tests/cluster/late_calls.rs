@@ -36,14 +36,26 @@ async fn deliver(url: &str, request: &[u8]) -> (StatusCode, String) {
 
 /// Makes a call through a proxy that keeps its first change and answers 504. Returns that copy.
 async fn first_copy<T>(gateway: &Gateway, call: impl AsyncFnOnce(Client) -> Result<T, Error>) -> Vec<u8> {
+    unanswered(gateway, false, call).await
+}
+
+/// If it `arrives`, the proxy passes that copy on, and loses only its answer.
+async fn unanswered<T>(
+    gateway: &Gateway,
+    arrives: bool,
+    call: impl AsyncFnOnce(Client) -> Result<T, Error>,
+) -> Vec<u8> {
     let kept = Arc::new(Mutex::new(None));
     let (keeping, url) = (kept.clone(), gateway.url.clone());
     let proxy = axum::Router::new().fallback(async move |request: axum::extract::Request| {
         let (head, body) = request.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap();
         let request = on_the_wire(&head.method, &head.uri.to_string(), &body);
-        let is_change = head.uri != "/readyz" && body != r#"{"ops":[]}"#;
+        let is_change = head.method != Method::GET && body != r#"{"ops":[]}"#;
         if is_change && keeping.lock().unwrap().is_none() {
+            if arrives {
+                deliver(&url, &request).await;
+            }
             *keeping.lock().unwrap() = Some(request);
             return (StatusCode::GATEWAY_TIMEOUT, String::new());
         }
@@ -90,6 +102,16 @@ async fn late_copies_neither_make_nor_lift_a_rule() {
     cluster.post("/v1/seal-rules", rule).await.unwrap();
     assert_too_late(&cluster, &lifting).await;
     assert_eq!(rules().await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_lift_whose_answer_is_lost_is_reported_as_done() {
+    let cluster = Cluster::start().await;
+    cluster.post("/v1/seal-rules", json!({"filter": {"docket": "24-1138"}})).await.unwrap();
+    let id = cluster.client.seal_rules().await.unwrap().remove(0).id;
+    unanswered(&cluster, true, async |client| client.lift_seal_rule(&id).await).await;
+    assert!(cluster.client.seal_rules().await.unwrap().is_empty());
+    assert_eq!(cluster.client.lift_seal_rule(&id).await.unwrap_err().status(), Some(404));
 }
 
 #[tokio::test]
