@@ -93,12 +93,11 @@ def test_a_receipt_reopens_without_what_was_sealed_since(url):
             client.open_receipt(cited.receipt[:-9])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_a_receipt_states_both_conditions_on_one_field(url):
     search = '{"text": "a", "receipt": true, "filter": {"judges": "Lynch", "judges": "Stahl"}}'
     receipt = httpx.post(f"{url}/v1/search", content=search).json()["receipt"]
     with Client(url) as client:
-        assert "Lynch" in str(client.open_receipt(receipt).request)
+        assert client.open_receipt(receipt).request["filter"] == [{"judges": "Lynch"}, {"judges": "Stahl"}]
 
 
 def test_the_last_page_says_whether_the_list_was_cut(url):

@@ -1,5 +1,8 @@
 """The console says what it searched for, and searches for what it says."""
 
+import re
+
+import httpx
 import pytest
 from conftest import running_cluster
 from console import (
@@ -173,3 +176,11 @@ def test_marks_show_each_term_that_matched_and_none_that_is_excluded(url, page, 
     expect(page.locator("#hits mark")).to_have_count(2, timeout=15_000)
     titles(page).click()
     expect(page.locator("article mark")).to_have_text(["habeas", "Exhausted"])
+
+
+def test_a_link_states_both_conditions_on_one_field(page, url):
+    sent = '{"text": "laches", "receipt": true, "filter": {"filed": {"gte": 1803}, "filed": {"gte": 1801}}}'
+    receipt = httpx.post(f"{url}/v1/search", content=sent).json()["receipt"]
+    search(page, "laches")
+    page.goto(re.sub(r"pages=[\w.-]+", f"pages={receipt}", cite(page, 0)))
+    expect(page.get_by_text("where filed from 1803; filed from 1801")).to_be_visible()

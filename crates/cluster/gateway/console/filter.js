@@ -70,15 +70,16 @@ function courtsNamed(names) {
   return courts;
 }
 
-/** A request's filter, for people to read. */
-export function describeFilter(filter = {}) {
+/** A request's filter, for people to read. A receipt gives a list of filters if a field has several conditions. */
+export function describeFilter(filter) {
   const words = { gt: "after", gte: "from", lt: "before", lte: "to" };
   const describe = (condition) => {
     if (typeof condition !== "object") return `is ${quote(String(condition))}`;
     if (Array.isArray(condition)) return `is ${courtsNamed(condition.map(String)).map((court) => joinCourts([court])).join(" or ")}`;
     return Object.entries(condition).filter(([, value]) => value !== undefined).map(([bound, value]) => `${words[bound]} ${value}`).join(" ");
   };
-  return Object.entries(filter).map(([name, condition]) => `${name} ${describe(condition)}`).join("; ");
+  const conditions = [filter ?? {}].flat().flatMap(Object.entries);
+  return conditions.map(([name, condition]) => `${name} ${describe(condition)}`).join("; ");
 }
 
 /** A search's `sort` in words, or nothing. */

@@ -6,6 +6,8 @@
 mod contents;
 mod envelope;
 mod ring;
+mod search;
 
 pub use contents::{Contents, Issuer, read};
 pub use ring::Ring;
+pub use search::stated;

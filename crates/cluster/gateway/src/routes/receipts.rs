@@ -1,9 +1,6 @@
 //! Opening a receipt: its answer, less the hits that may no longer be shown.
 
-use std::collections::BTreeMap;
-
 use futures::future::try_join;
-use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stage, Stages};
 use tidemark_core::{DocKey, PerIndex, Timestamp};
 use tidemark_wire::{
@@ -16,7 +13,7 @@ use crate::{
     error::overloaded,
     gateway::Gateway,
     heavy::off_thread,
-    receipts::{Contents, read},
+    receipts::{Contents, read, stated},
     services::Services,
     view::{READ_TIMEOUT, Views, Wanted},
 };
@@ -57,7 +54,7 @@ impl Gateway {
                     (hit, Verdict::Shown)
                 }
             });
-            (without_sort_cursor(request), Vec::from_iter(judged))
+            (stated(request), Vec::from_iter(judged))
         };
         let (request, mut judged) = off_thread(self.env(), wanted.deadline, judge).await?;
         clear_public_hits(views, &wanted, &mut judged).await?;
@@ -104,18 +101,6 @@ async fn clear_public_hits(
         }
     }
     Ok(())
-}
-
-/// A sorted page's cursor has the key and the sort value of the hit before the page, which may be sealed by now.
-fn without_sort_cursor(request: Box<RawValue>) -> Box<RawValue> {
-    let withheld = to_raw_value("withheld").expect("text is plain data");
-    let mut keys: BTreeMap<String, &RawValue> = serde_json::from_str(request.get()).unwrap_or_default();
-    let lacks = |key| keys.get(key).is_none_or(|value| value.get() == "null");
-    if !keys.is_empty() && (lacks("sort") || lacks("cursor")) {
-        return request;
-    }
-    keys.entry("cursor".into()).and_modify(|cursor| *cursor = &withheld);
-    to_raw_value(&keys).expect("it was JSON")
 }
 
 /// Whether any of a hit's revisions is sealed, or might be under a seal that a restore or a forced recovery lost.
