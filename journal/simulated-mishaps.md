@@ -36,8 +36,9 @@ It also found [one new bug](bugs/old-disk-never-finds-the-cluster.md).
 - The lighter load reads by id, and does not search.
 - An old disk always knows the other log nodes, and only one is old at a time.
 
-## A false alarm that is still in the simulation
+## A false alarm
 
 Seed 622 of 5ebdb26 said that a log node was ready without a batch. The log nodes' disks were full, and the node was just back from a cut. A traced replay showed it dropping all but one of its 16
-batches' records just before it became ready, so it had learnt from another voter that they were trimmed. The check reads the trim point from the node's own copy of the log, which would still have been behind.
-It should ask the leader. It is unchanged, since a looser check needs a second reader.
+batches' records just before it became ready, so it had learnt from another voter that they were trimmed. The check read the trim point from the node's own copy of the log, which was still behind.
+Before it reports a missing batch, it now asks every log node whether that commit is trimmed. Seed 622 fails on 72ac674, plain and with `--load rules`, and both pass with this alone.
+The question is asked only then, so no seed that passed is reshuffled.

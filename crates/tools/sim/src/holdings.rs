@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::disk::DiskImage;
 use tidemark_rpc::CallError;
@@ -72,7 +72,7 @@ async fn check(cluster: &Cluster, disk: DiskImage, node: Address, owed: Commits)
                 let is_owed = reply.trimmed < after && after <= owed[index];
                 for batch in record.batches.iter().filter(|batch| is_owed && batch.holders.contains(&node)) {
                     trace::add("batches sought on a node that became ready".into(), 1);
-                    if !held.contains(&batch.id.0[..]) {
+                    if !held.contains(&batch.id.0[..]) && !is_trimmed(cluster, index, after).await {
                         return Some(format!(
                             "{node} said that it was ready without a batch of {index} commit {after}"
                         ));
@@ -82,4 +82,15 @@ async fn check(cluster: &Cluster, disk: DiskImage, node: Address, owed: Commits)
         }
     }
     None
+}
+
+/// A node that is back from a cut may learn of a trim from another voter, before its own copy of the log has it.
+async fn is_trimmed(cluster: &Cluster, index: Index, commit: Commit) -> bool {
+    let (request, deadline) = (GetRecords { index, after: Commit(commit.0 - 1) }, Instant::now() + CALL_TIME);
+    let nodes = cluster.with_role(Role::Log);
+    let replies = join_all(nodes.iter().map(|node| cluster.operator.call(node, &request, deadline))).await;
+    replies.into_iter().any(|reply| match reply {
+        Ok(reply) => commit <= reply.trimmed,
+        Err(error) => matches!(error, CallError::Refused(Refusal::Expired { .. })),
+    })
 }
