@@ -94,3 +94,12 @@ its assertions are unchanged, and a new test covers the case with spares.
   an answer's first fault, once excused, hid a sealed filing further on. Seals and the intersection are now judged first, and `seals_behind_another_fault` plants that case.
   The outside check finds the erasure's commits, and leaves an answer unjudged only if those had expired.
 - **`bench`'s check of staleness** had [a second reading](real-text-workload.md#staleness-is-understated-on-a-starved-machine), which found it as strict.
+
+## Tests that fail on a starved machine
+
+Six cluster tests failed at loads of 500 to 850 on 32 cores. None was changed.
+
+- **Two erasure tests** also fail on two cores beside 40 busy loops. An erasure waits until the batches that were stored before it can no longer be ordered, which is 1,500 commits.
+  That takes 30 s at the usual rate, and the tests allow 3 minutes. So they fail once a commit takes over about 100 ms; here some took 500. The erasure was slow, and not stuck. The floor's holdback was the first suspect, wrongly.
+- **A 404 from `seals lift`** was [a bug](bugs/lift-reports-no-such-rule.md).
+- **Three backup tests** met two 503s for a passed deadline, and a status without writers, which is what an index with no leader gives. The harness repeats neither.
