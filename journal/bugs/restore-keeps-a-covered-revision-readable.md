@@ -17,7 +17,7 @@ Once a restore has ended, a gateway refuses reads and holds at an earlier keywor
 
 ## Cost
 Placing a hold passes a barrier. A keyword write that waits to be searchable just as the restore ends may get a 503 that says that it is saved.
-The replaced revision is not sealed, so its bytes stay on the disks until it expires, or until a hold from during the restore ends.
+The replaced revision is not sealed, so its bytes stay on the disks until it expires.
 
 ## What failed
 Deleting the revision would bring back [the hidden correction](rule-seals-what-a-correction-uses.md).

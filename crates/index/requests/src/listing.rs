@@ -1,15 +1,15 @@
 //! The documents that a filter matches.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, Filter, Revision, View};
+use tidemark_core::{Commit, DocKey, Filter, Revision, View};
 
 /// Lists the unsealed documents that the keyword index holds and `filter` matches, by key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub view: View,
     pub filter: Filter,
-    /// Also those of which only an earlier revision matches, if a kept or held commit can show it.
-    pub past_revisions: bool,
+    /// Also those of which only an earlier revision matches, if a kept or held commit from this one on can show it.
+    pub past_revisions_from: Option<Commit>,
     /// In place of those that match, those of which the filter can't tell.
     pub in_doubt: bool,
     pub after: Option<DocKey>,

@@ -41,11 +41,10 @@ impl Cover<'_> {
         Ok(())
     }
 
-    /// Takes back the covered puts that were restored before their seal was known. Returns the filings in which they are replaced.
-    pub async fn take_back(&self, backup: &Backup) -> Result<BTreeSet<DocKey>> {
-        let mut replaced = BTreeSet::new();
+    /// Takes back the covered puts that were restored before their seal was known.
+    pub async fn take_back(&self, backup: &Backup) -> Result<()> {
         if self.seals.is_empty() {
-            return Ok(replaced);
+            return Ok(());
         }
         let mut files = std::pin::pin!(backup.keyword_puts());
         while let Some(puts) = files.try_next().await? {
@@ -53,13 +52,11 @@ impl Cover<'_> {
             for put in self.covered(&puts).await? {
                 if self.cluster.holds(put).await? && !self.replace(put).await? {
                     deletes.push(delete(put));
-                } else {
-                    replaced.insert(put.key);
                 }
             }
             self.delete(deletes).await?;
         }
-        Ok(replaced)
+        Ok(())
     }
 
     /// Puts what the old cluster has in its place, unless a delete would do no harm.

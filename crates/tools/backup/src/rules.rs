@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commits, DocKey, HashedFilter, Index, Revision,
+    Commits, HashedFilter, Index, Revision,
     limits::{MAX_BATCH_OPS, MAX_REVISION},
     record::Delete,
 };
@@ -105,12 +105,11 @@ impl Backup {
     /// that: it may have had other revisions than the backup has.
     pub(crate) async fn restore_rules(&self, cluster: &Cluster, old_cluster: Option<&Cluster>) -> Result<()> {
         let Rules { standing: rules, past, imported } = self.rules().await?;
-        let mut replaced = BTreeSet::new();
         if !cluster.filled_partitions().await?.is_empty() {
             let book = cluster.seal_rules().await?;
             let seals =
                 self.seals_by_filter(|rule| !book.rules.get(&id_of(rule)).is_some_and(|own| own.swept));
-            replaced = Cover { seals: seals.await?, cluster, old_cluster }.take_back(self).await?;
+            Cover { seals: seals.await?, cluster, old_cluster }.take_back(self).await?;
         }
         let add = |rule: &Rule| {
             let (filter, created) = (rule.filter.clone(), Some(rule.created));
@@ -134,10 +133,8 @@ impl Backup {
         let filled = &cluster.filled_partitions().await?;
         let sweep = async |rule: &Rule| {
             for &partition in filled {
-                cluster.sweep(rule, partition, least, &replaced).await?;
+                cluster.sweep(rule, partition, least).await?;
             }
-            let place = async |deadline| Ok(cluster.log.place_fence(deadline).await?);
-            cluster.retry("end a rule's sweep", place).await?;
             let (rule, created) = (id_of(rule), rule.created);
             cluster.change_rule(RuleChange::MarkSwept { rule, created }).await
         };
@@ -193,30 +190,23 @@ impl Cluster {
         self.retry("restore a seal rule", send).await
     }
 
-    /// Seals what a partition holds of the rule's filings, at `least` or later, unless the rule is lifted. It spares the
-    /// past revisions of the filings in `replaced`.
-    async fn sweep(
-        &self,
-        rule: &Rule,
-        partition: u16,
-        least: Commits,
-        replaced: &BTreeSet<DocKey>,
-    ) -> Result<()> {
+    /// Seals what a partition holds of the rule's filings, at `least` or later, unless the rule is lifted. Past
+    /// revisions are spared, since none can be read once the restore has ended.
+    async fn sweep(&self, rule: &Rule, partition: u16, least: Commits) -> Result<()> {
         let mut after = None;
         loop {
             let (filter, limit) = (&*rule.filter, MAX_BATCH_OPS as u32);
             let list = |view| List {
                 view,
                 filter: filter.clone(),
-                past_revisions: true,
+                past_revisions_from: None,
                 in_doubt: false,
                 after,
                 limit,
             };
             let page = self.ask_newest(partition, least, list).await?;
             let Some(last) = page.last() else { return Ok(()) };
-            let to_seal = page.iter().filter(|it| !(it.replaced && replaced.contains(&it.key)));
-            let deletes = Vec::from_iter(to_seal.map(|it| Delete { key: it.key, revision: it.revision }));
+            let deletes = Vec::from_iter(page.iter().map(|it| Delete { key: it.key, revision: it.revision }));
             let send = async |deadline| {
                 let book = self.log.seal_rules(deadline).await.map_err(Failure::passing)?;
                 if book.rules.contains_key(&RuleId::of(filter)) {

@@ -1,6 +1,6 @@
 //! Keeping analysts out of a cluster that may have lost seals or is half restored, and letting them in again.
 //!
-//! Only the routes that show content refuse. Writes, rules and seals by filter are how the seals come back.
+//! Only the routes that show content refuse, and holds during a restore. Writes, rules and seals by filter are how the seals come back.
 
 use tidemark_api::{ApiError, Closed, OpenRequest};
 use tidemark_core::{Closure, WholeThrough};
@@ -15,7 +15,7 @@ use crate::{
     view::{READ_TIMEOUT, Views},
 };
 
-fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed {
+pub(super) fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed {
     let lost = whole.map_or_else(String::new, |whole| {
         format!(". It may lack the seals after {}, and the writes after {}", whole.seals, whole.writes)
     });

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::TryFutureExt;
 use tidemark_api::{ApiError, ErrorCode, Hold, HoldList, HoldRequest};
-use tidemark_core::{Commit, Commits};
+use tidemark_core::{Closure, Commit, Commits};
 use tidemark_log::LogError;
 use tidemark_wire::{
     Refusal,
@@ -13,6 +13,7 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, timeout};
 
+use super::closure;
 use crate::{
     audit::Audit,
     error::{check_at_most, from_log, not_found, overloaded, unavailable},
@@ -101,6 +102,10 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
     }
     let first = Commits::from_fn(|_| Commit(1));
     let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
+    // Such a hold could never be read, and would keep what the restore replaces out of reach of seals and erasures.
+    if seen.terms.closure == Some(Closure::Restoring) {
+        return Err(unavailable(closure::described(Closure::Restoring, None).message));
+    }
     let at = match request.at {
         Some(at) if at.reaches(&first) => {
             seen.check_after_restore(at.keyword)?;

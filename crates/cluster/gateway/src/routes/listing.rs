@@ -41,10 +41,12 @@ impl Gateway {
         wanted.session.keyword = least;
         let (filter, past_revisions, in_doubt) = (&filter, request.past_revisions, request.in_doubt);
         let pages = views.pinned(&wanted, |pin| async move {
+            let view = pin.view().await?;
             let call = List {
-                view: pin.view().await?,
+                view,
                 filter: filter.clone(),
-                past_revisions,
+                // What a restore has replaced can't be read, and the replacement may still use its vectors.
+                past_revisions_from: past_revisions.then(|| pin.restored_at().keyword),
                 in_doubt,
                 after,
                 limit: PAGE as u32 + 1,

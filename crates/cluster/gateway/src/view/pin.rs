@@ -84,6 +84,11 @@ impl<'a> Pin<'a> {
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
     }
 
+    /// The commits that ended a restore, if the pin's barrier has shown any.
+    pub fn restored_at(&self) -> Commits {
+        self.passed.get().map(|seen| seen.terms.restored_at).unwrap_or_default()
+    }
+
     /// Under the waivers that the pin's barrier showed, or before that the latest.
     pub fn gaps_wanted(&self) -> GapsWanted {
         let waivers =

@@ -31,8 +31,9 @@ impl Store {
                     let (key, born, died) = (segment.catalog.key(row), segment.born(row), segment.died(row));
                     let has_place =
                         page.len() < limit || page.last_key_value().is_some_and(|(last, _)| key <= *last);
-                    let is_wanted = born <= at
-                        && (at < died || request.past_revisions && snapshot.retention.sees(born, died));
+                    let was_readable = |from| from < died && snapshot.retention.sees(born.max(from), died);
+                    let is_wanted =
+                        born <= at && (at < died || request.past_revisions_from.is_some_and(was_readable));
                     if Some(key) <= request.after || !has_place || !is_wanted {
                         continue;
                     }

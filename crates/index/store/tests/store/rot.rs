@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use tidemark_core::{Condition, Filter, Index, Scalar, View};
+use tidemark_core::{Commit, Condition, Filter, Index, Scalar, View};
 use tidemark_env::{Disk, MemoryDisk, RealDisk};
 use tidemark_requests::{ExportPuts, Fetch, List, ReadError};
 use tidemark_store::{Store, StoreError, Tier};
@@ -57,7 +57,7 @@ fn requests(view: View) -> Vec<Request> {
     let list = List {
         view,
         filter: Filter([("court".into(), courts)].into()),
-        past_revisions: true,
+        past_revisions_from: Some(Commit::ZERO),
         in_doubt: false,
         after: None,
         limit: 100,

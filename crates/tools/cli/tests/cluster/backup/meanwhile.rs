@@ -3,7 +3,7 @@
 use std::process::Stdio;
 
 use axum::http::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::process::Child;
 
@@ -47,6 +47,17 @@ impl Move {
         let restore = self.restore();
         self.bucket.wait_at_gate().await;
         restore
+    }
+
+    /// Waits until the new cluster's keyword index has filings of the docket `old`.
+    async fn commit_with_old_docket(&self) -> Value {
+        eventually("the text is restored", async || {
+            let listed =
+                self.target.post("/v1/indexes/keyword/list", json!({"filter": {"docket": "old"}})).await;
+            listed.ok()?["documents"].get(0)?;
+            Some(self.target.try_write("keyword", json!({"ops": []})).await.ok()?["commit"].clone())
+        })
+        .await
     }
 
     async fn finish(&self, mut restore: Child) {
@@ -156,12 +167,7 @@ async fn a_revision_that_the_restore_took_back_cannot_be_read_or_held_at_its_com
     let job = Move::of(&corrections::in_old_docket()).await;
     corrections::correct_and_expire(&job.source).await;
     let restore = job.restore_until("dense/0/puts-000000").await;
-    let at = eventually("the text is restored", async || {
-        let listed = job.target.post("/v1/indexes/keyword/list", json!({"filter": {"docket": "old"}})).await;
-        listed.ok()?["documents"].get(0)?;
-        Some(job.target.try_write("keyword", json!({"ops": []})).await.ok()?["commit"].clone())
-    })
-    .await;
+    let at = job.commit_with_old_docket().await;
     Desk::new().run(&job.source, "seal --where docket=old --forever").await.unwrap();
     job.finish(restore).await;
 
@@ -173,4 +179,47 @@ async fn a_revision_that_the_restore_took_back_cannot_be_read_or_held_at_its_com
     job.target.try_search(json!({"at": held})).await.unwrap_err().assert(410, "view_expired", "restore");
     let hold = job.target.post("/v1/holds", json!({"ttl_seconds": 60, "at": held})).await;
     hold.unwrap_err().assert(410, "view_expired", "end of the restore");
+}
+
+#[tokio::test]
+async fn an_import_after_the_restore_seals_no_revision_that_it_took_back() {
+    let (job, desk) = (Move::of(&corrections::in_old_docket()).await, Desk::new());
+    corrections::correct_and_expire(&job.source).await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    job.commit_with_old_docket().await;
+    desk.run(&job.source, "seal --where docket=old --forever").await.unwrap();
+    job.finish(restore).await;
+
+    desk.run(&job.source, "seals export seals.jsonl").await.unwrap();
+    desk.run(&job.target, "seals import seals.jsonl").await.unwrap();
+    desk.run(&job.target, "seal --where docket=old --forever").await.unwrap();
+    assert_eq!(shown(&job.target).await, names(0..2));
+
+    job.target.load(&[in_docket(0, 2, "moved")]).await;
+    let sealed = desk.json(&job.target, "seal --where docket=open --through 1").await;
+    assert!(
+        sealed["documents"].as_array().unwrap().iter().any(|it| it["id"] == names([0])[0]),
+        "the restore's last commit can be read, so what was replaced since is covered: {sealed}"
+    );
+}
+
+#[tokio::test]
+async fn a_cluster_takes_no_hold_until_its_restore_ends() {
+    let job = Move::prepare().await;
+    let hold = async || job.target.post("/v1/holds", json!({"ttl_seconds": 60})).await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    hold().await.unwrap_err().assert(503, "unavailable", "until its restore ends");
+    job.finish(restore).await;
+    hold().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_rule_that_the_old_cluster_takes_meanwhile_spares_what_writers_have_replaced_in_the_new_one() {
+    let job = Move::prepare().await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    job.target.load(&[in_docket(3, 1, "later")]).await;
+    job.target.load_into(&["keyword"], &[in_docket(3, 2, "open")]).await;
+    Desk::new().run(&job.source, "seal --where docket=later --forever").await.unwrap();
+    job.finish(restore).await;
+    assert_eq!(shown(&job.target).await, names(0..4));
 }
