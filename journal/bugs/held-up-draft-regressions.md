@@ -33,7 +33,7 @@ On paper, noting a yielding put's own content: one that lost would hide the corr
 
 Dropping the look at the log after an election was considered. Every batch without `land_within` that met an election would then get 503.
 
-The same test found a case that is open, with no fix tried: a request whose connection waits for a full gateway to accept it is dated only when it is read, like one that a proxy kept whole.
+The same test found that [a connection's wait](waiting-connection-undoes-correction.md) was not counted.
 
 ## What a second test found
 

@@ -13,8 +13,9 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
+use axum::{Router, extract::Request};
 use hyper::{
+    body::Incoming,
     server::conn::{http1, http2},
     service::{Service, service_fn},
 };
@@ -37,6 +38,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::outflow::{LONGEST_WAIT, PIECE_BYTES};
+use crate::ingest::{BACKLOG_TIME, Moment};
 
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -48,6 +50,9 @@ const HEADER_BYTES: usize = 32 << 10;
 const BUFFER_BYTES: usize = 128 << 10;
 /// An HTTP/2 connection that begins no request for that long is told to close. Its last answers get this long.
 const LAST_ANSWERS_TIME: Duration = Duration::from_secs(600);
+
+/// A connection that took this long to be accepted and secured has waited. A handshake across a continent takes less.
+const LEAST_WAIT: Duration = Duration::from_millis(100);
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// About what the thread finishes within the timeout while the cores are busy. More wait in the kernel.
@@ -109,7 +114,14 @@ fn with_timeout<S: AsyncWrite>(socket: S) -> Pin<Box<TimeoutWriter<S>>> {
     Box::pin(socket)
 }
 
-pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
+/// The client connected no earlier than `opened`.
+pub async fn serve(
+    socket: TcpStream,
+    opened: Moment,
+    tls: Option<Handshake>,
+    router: Router,
+    stopping: CancellationToken,
+) {
     let _ = socket.set_nodelay(true);
     // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
@@ -120,14 +132,28 @@ pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, st
         let Ok(Ok(Ok(stream))) = handshake.await else { return };
         drop(turn);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        converse(Box::new(stream), is_http2, router, stopping).await;
+        converse(Box::new(stream), is_http2, Wait::ending_now(opened), router, stopping).await;
     } else {
+        let wait = Wait::ending_now(opened);
         // Without TLS, an HTTP/2 client opens with "PRI", which is no HTTP/1.1 method.
         let mut start = [0; 3];
         let peeked = stopping.run_until_cancelled(timeout(HEADER_TIMEOUT, socket.peek(&mut start))).await;
         if let Some(Ok(Ok(_))) = peeked {
-            converse(with_timeout(socket), &start == b"PRI", router, stopping).await;
+            converse(with_timeout(socket), &start == b"PRI", wait, router, stopping).await;
         }
+    }
+}
+
+/// A connection's wait to be served. Meanwhile whole requests may have come, which seem new when they are read.
+#[derive(Clone, Copy)]
+struct Wait {
+    began: Moment,
+    ended: Instant,
+}
+
+impl Wait {
+    fn ending_now(began: Moment) -> Option<Self> {
+        (began.instant.elapsed() >= LEAST_WAIT).then(|| Self { began, ended: Instant::now() })
     }
 }
 
@@ -135,10 +161,17 @@ pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, st
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
+    wait: Option<Wait>,
     router: Router,
     stopping: CancellationToken,
 ) {
-    let service = TowerToHyperService::new(router);
+    let routes = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        if let Some(wait) = wait.filter(|wait| wait.ended.elapsed() < BACKLOG_TIME) {
+            request.extensions_mut().insert(wait.began);
+        }
+        routes.call(request)
+    });
     if !is_http2 {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -222,14 +255,14 @@ async fn write_gathered(mut gathered: DuplexStream, mut writer: impl AsyncWrite 
 
 #[cfg(test)]
 mod tests {
-    use axum::{body::Body, extract::Request, routing::get};
+    use axum::{body::Body, routing::get};
 
     use super::*;
 
     fn connect() -> (DuplexStream, tokio::task::JoinHandle<()>) {
         let (client, server) = tokio::io::duplex(1 << 16);
         let router = Router::new().route("/slow", get(async || sleep(2 * HEADER_TIMEOUT).await));
-        (client, tokio::spawn(converse(server, true, router, CancellationToken::new())))
+        (client, tokio::spawn(converse(server, true, None, router, CancellationToken::new())))
     }
 
     #[tokio::test(start_paused = true)]
@@ -258,7 +291,8 @@ mod tests {
         client.set_recv_buffer_size(PIECE_BYTES as u32).unwrap();
         let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
         let (socket, router) = (listener.accept().await.unwrap().0, Router::new().route("/", get(answer)));
-        tokio::spawn(serve(socket, None, router, CancellationToken::new()));
+        let opened = Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() };
+        tokio::spawn(serve(socket, opened, None, router, CancellationToken::new()));
         client.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
         client.read_u8().await.unwrap();
         sleep(Duration::from_millis(200)).await;

@@ -4,18 +4,21 @@ use std::{
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
+    pin::pin,
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
 use arc_swap::ArcSwap;
-use futures::future::OptionFuture;
+use futures::{future::OptionFuture, poll};
 use rustix::process::{Resource, getrlimit};
 use tidemark_env::reload_forever;
 use tidemark_rpc::tls::{TlsError, https_acceptor};
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
+    task::unconstrained,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -27,6 +30,7 @@ use super::{
 };
 use crate::{
     gateway::Gateway,
+    ingest::Moment,
     keys::{KeyFileError, Keys},
 };
 
@@ -131,15 +135,21 @@ impl Server {
 
     async fn accept(&self, gateway: &Gateway, connections: &Arc<Semaphore>, stopping: &CancellationToken) {
         let router = router(gateway.clone(), self.access.clone());
+        let mut none_waited = gateway.moment();
         while let Ok(permit) = connections.clone().acquire_owned().await {
             while MAX_CONNECTIONS as usize - connections.available_permits() > files_for_clients() {
                 sleep(ACCEPT_PAUSE).await;
             }
             let handshake = OptionFuture::from(self.tls.as_ref().map(Handshakes::turn)).await;
-            match self.listener.accept().await {
-                Ok((socket, _)) => {
-                    let connection =
-                        connection::serve(socket, handshake, router.clone(), stopping.child_token());
+            match self.next_connection(gateway, &mut none_waited).await {
+                Ok(socket) => {
+                    let connection = connection::serve(
+                        socket,
+                        none_waited,
+                        handshake,
+                        router.clone(),
+                        stopping.child_token(),
+                    );
                     tokio::spawn(async move {
                         connection.await;
                         drop(permit);
@@ -151,6 +161,18 @@ impl Server {
                 }
             }
         }
+    }
+
+    /// Keeps `none_waited` at the last moment when the kernel's queue was empty. All that are in it have come since.
+    async fn next_connection(&self, gateway: &Gateway, none_waited: &mut Moment) -> io::Result<TcpStream> {
+        // Otherwise it is also pending when the task has had its turn.
+        let mut accept = pin!(unconstrained(self.listener.accept()));
+        if let Poll::Ready(queued) = poll!(&mut accept) {
+            return Ok(queued?.0);
+        }
+        let accepted = accept.await;
+        *none_waited = gateway.moment();
+        Ok(accepted?.0)
     }
 
     async fn reload_keys(&self, gateway: &Gateway) {

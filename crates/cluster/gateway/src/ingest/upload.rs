@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, Index, SlotRange, Timestamp, record::Put};
+use tidemark_core::{Commit, Commits, Index, SlotRange, Timestamp, record::Put};
 use tidemark_log::{Arrival, Submission};
 use tidemark_wire::shard::GetStandings;
 use tokio::time::{Instant, timeout};
@@ -25,10 +25,25 @@ const SLOW_BYTES_PER_MS: usize = 1000;
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// For a request whose head has just come. `saved` is no later than the index's newest commit.
-pub fn arrival(now: Timestamp, saved: Commit) -> Arrival {
-    let began = Instant::now();
-    Arrival { first: began, first_time: now, last: began, checked: saved }
+/// A time from which to date a request.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub instant: Instant,
+    pub time: Timestamp,
+    /// No later than the indexes' newest commits.
+    pub saved: Commits,
+}
+
+impl Moment {
+    /// For a request whose head has just been read, and came no earlier than this.
+    pub fn arrival(self, index: Index) -> Arrival {
+        Arrival {
+            first: self.instant,
+            first_time: self.time,
+            last: Instant::now(),
+            checked: self.saved[index],
+        }
+    }
 }
 
 /// For a body that has just come in whole.
@@ -38,9 +53,10 @@ pub fn is_held_up(head: &Arrival, bytes: usize) -> bool {
 }
 
 impl Ingest {
-    /// No later than the index's newest commit.
-    pub fn known_saved(&self, index: Index) -> Commit {
-        self.views.barriers.saved()[index].max(self.acknowledged.lock()[index])
+    /// No later than the indexes' newest commits.
+    pub fn known_saved(&self) -> Commits {
+        let (seen, acknowledged) = (self.views.barriers.saved(), *self.acknowledged.lock());
+        Commits::from_fn(|index| seen[index].max(acknowledged[index]))
     }
 
     /// The last barrier may trail a commit that a writer has been told of.

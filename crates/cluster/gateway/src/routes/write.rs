@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision};
+use tidemark_core::{CommitStamp, Commits, DocKey, Index, Revision};
 use tidemark_log::{Arrival, LogError};
 use tidemark_wire::{log::Rejection, shard::GetStandings};
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target, arrival, can_undo, is_held_up},
+    ingest::{Batch, Moment, Prepared, SUBMIT_TIMEOUT, Target, can_undo, is_held_up},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -29,17 +29,17 @@ fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
 
 impl Gateway {
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Parsed(request), self.begin_upload(index)).await
+        self.write_batch(index, Batch::Parsed(request), self.moment().arrival(index)).await
     }
 
     /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
     pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Json(body), self.begin_upload(index)).await
+        self.write_batch(index, Batch::Json(body), self.moment().arrival(index)).await
     }
 
-    /// To be called when a write's head has come.
-    pub(crate) fn begin_upload(&self, index: Index) -> Arrival {
-        arrival(self.env().now(), self.services().map_or(Commit::ZERO, |it| it.ingest.known_saved(index)))
+    pub(crate) fn moment(&self) -> Moment {
+        let saved = self.services().map(|it| it.ingest.known_saved()).unwrap_or_default();
+        Moment { instant: Instant::now(), time: self.env().now(), saved }
     }
 
     /// As [`Gateway::write_json`], for a body that has just come in whole.

@@ -1,6 +1,6 @@
 //! Each limit is tried at its value and far above it, and with clients that stall or hang up.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -129,22 +129,51 @@ async fn clients_that_stall_or_hang_up_delay_nobody_and_leave_nothing_open() {
     }
 }
 
-#[tokio::test]
-async fn idle_clients_leave_a_gateway_files_for_its_own_calls() {
+/// Lowers the gateway's limit on files, and opens more connections than it then takes.
+async fn fill_with_idle_clients(cluster: &mut Cluster) -> Vec<TcpStream> {
     const FILES: u64 = 400;
-    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
-    let session = cluster.load(&ranked(0..10)).await;
-    let shard = cluster.replicas(0).await.remove(0);
-    cluster.node(&shard).kill().await;
     let pid = cluster.node("gateway-1").pid().unwrap();
     let limit = Rlimit { current: Some(FILES), maximum: Some(FILES) };
     prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
     let address = cluster.url.trim_start_matches("http://").to_owned();
-    let _idle = try_join_all((0..FILES).map(|_| TcpStream::connect(&address))).await.unwrap();
+    let idle = try_join_all((0..FILES).map(|_| TcpStream::connect(&address))).await.unwrap();
     let open = || fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
     eventually("it has accepted most of them", async || (open() >= FILES * 3 / 4).then_some(())).await;
+    idle
+}
+
+#[tokio::test]
+async fn idle_clients_leave_a_gateway_files_for_its_own_calls() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let session = cluster.load(&ranked(0..10)).await;
+    let shard = cluster.replicas(0).await.remove(0);
+    cluster.node(&shard).kill().await;
+    let _idle = fill_with_idle_clients(&mut cluster).await;
 
     cluster.node(&shard).start().unwrap();
     let found = cluster.search_through_faults(json!({"session": session})).await.unwrap();
     assert_eq!(ids(&found), names(0..10));
+}
+
+#[tokio::test]
+async fn a_batch_that_waited_for_its_connection_replaces_only_what_came_before_it() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
+    cluster.write("keyword", put("b", "draft")).await;
+    let idle = fill_with_idle_clients(&mut cluster).await;
+    let mut waiting = Vec::new();
+    for ops in [put("a", "draft"), put("b", "corrected")] {
+        let body = json!({"ops": ops}).to_string();
+        waiting.push(send(&cluster, "/v1/indexes/keyword/write", body.len(), &body).await);
+    }
+    // This goes over a connection that is open already.
+    cluster.write("keyword", put("a", "corrected")).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    drop(idle);
+
+    let statuses = join_all(waiting.into_iter().map(status)).await;
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    let read = cluster.read("keyword", json!({"ids": ["a", "b"], "session": session})).await;
+    assert_eq!([0, 1].map(|place| &read["documents"][place]["text"]), ["corrected"; 2]);
+    assert_eq!(statuses, [503, 200]);
 }
