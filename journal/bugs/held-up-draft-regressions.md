@@ -39,6 +39,6 @@ The same test found that [a connection's wait](waiting-connection-undoes-correct
 
 - A draft with `only_if_newer` that matched a rule became a delete, which does not yield, and sealed the correction. It is now dropped if that revision is held.
 - Once the correction had a later revision, the shards vouched that nothing had been put at the draft's, and its delete took a cited revision. They now vouch only if no revision as high has come.
-- A batch with `land_within` is not compared at all: its writer has said how late it may land. api.md had promised more, and now says so. Comparing those too would refuse some of the clients' sound writes, and was not tried.
+- A batch with `land_within` was [not compared at all](held-up-draft-with-land-within.md).
 
 The test of the first two is `a_draft_that_matches_a_rule_seals_no_correction_that_it_yields_to_or_that_was_edited_since`.

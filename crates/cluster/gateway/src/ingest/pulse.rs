@@ -19,9 +19,9 @@ const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Requests that were sent during a pause wait in the sockets, and seem new when they are read. That takes less than this.
 pub const BACKLOG_TIME: Duration = Duration::from_secs(1);
 
-/// Whether a late copy could replace newer content. Deletes and yielding puts can't, and the log refuses what is past its last commit.
+/// Whether a late copy could replace newer content. Deletes and yielding puts can't. A last commit only limits how late it is.
 pub fn can_undo(submission: &Submission) -> bool {
-    !submission.puts.is_empty() && !submission.is_yielding && submission.last_commit.is_none()
+    !submission.puts.is_empty() && !submission.is_yielding
 }
 
 pub struct Pulse(Mutex<Beats>);

@@ -176,14 +176,14 @@ async fn held_up(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> Stri
 
 /// Sends the head of a batch, runs `meanwhile` once the gateway has read it, and then sends the body.
 async fn body_after(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> String {
-    let finish = send_head(gateway, ops).await;
+    let finish = send_head(gateway, json!({"ops": ops})).await;
     meanwhile.await;
     finish().await
 }
 
 /// Calling the result sends the body, and gives the answer.
-async fn send_head(gateway: &Gateway, ops: &Value) -> impl AsyncFnOnce() -> String + use<> {
-    let body = json!({"ops": ops}).to_string();
+async fn send_head(gateway: &Gateway, batch: Value) -> impl AsyncFnOnce() -> String + use<> {
+    let body = batch.to_string();
     let head = format!(
         "POST /v1/indexes/keyword/write HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
          expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
@@ -237,7 +237,7 @@ async fn a_draft_that_matches_a_rule_seals_no_correction_that_it_yields_to_or_th
 async fn a_held_up_body_undoes_nothing_saved_since_its_head_whichever_head_came_first() {
     let cluster = Cluster::start().await;
     let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
-    let finish_correction = send_head(&cluster, &put("corrected")).await;
+    let finish_correction = send_head(&cluster, json!({"ops": put("corrected")})).await;
     tokio::time::sleep(Duration::from_millis(200)).await;
     let correct = async { assert!(finish_correction().await.starts_with("HTTP/1.1 200")) };
     let answer = held_up(&cluster, &put("draft"), correct).await;
@@ -262,6 +262,19 @@ async fn a_batch_whose_body_was_held_up_replaces_only_what_came_before_it() {
 
     let answer = held_up(&cluster, &put("a", "final"), cluster.write("keyword", put("a", "final"))).await;
     assert!(answer.starts_with("HTTP/1.1 200"), "only its own retry overtook it: {answer}");
+}
+
+#[tokio::test]
+async fn a_held_up_batch_undoes_no_correction_though_it_is_within_its_last_commit() {
+    let cluster = Cluster::start().await;
+    let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    let draft = json!({"ops": put("draft"), "session": session, "land_within": 1000});
+    let finish = send_head(&cluster, draft).await;
+    cluster.write("keyword", put("corrected")).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let answer = finish().await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
 }
 
 #[tokio::test]

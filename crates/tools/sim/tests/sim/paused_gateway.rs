@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_api::{Op, ReadRequest};
+use tidemark_api::{Op, ReadRequest, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_sim::{Shape, block_on};
@@ -12,6 +12,15 @@ use crate::support::*;
 
 #[test]
 fn a_batch_that_waited_through_a_pause_undoes_no_correction() {
+    correct_during_pauses(None);
+}
+
+#[test]
+fn nor_does_one_that_is_still_within_its_last_commit() {
+    correct_during_pauses(Some(100));
+}
+
+fn correct_during_pauses(land_within: Option<u64>) {
     block_on(async {
         let (cluster, paused) = loaded(Shape::default()).await;
         let (other, speed) = (cluster.clients().remove(1), cluster.bed.speed(&paused.address));
@@ -19,8 +28,13 @@ fn a_batch_that_waited_through_a_pause_undoes_no_correction() {
         for step in 0..40 {
             let id = format!("corrected-{step}");
             let put = |text| Op::put_text(&id, Revision(1), text, None);
-            let (client, draft) = (paused.clone(), put("draft"));
-            let late = tokio::spawn(async move { write(&client, Index::Keyword, draft).await });
+            let session = match land_within {
+                Some(_) => Some(delete(&paused, 0).await.unwrap()),
+                None => None,
+            };
+            let (client, draft) =
+                (paused.clone(), WriteRequest { session, land_within, ..vec![put("draft")].into() });
+            let late = tokio::spawn(async move { client.write(Index::Keyword, draft).await });
             if step > 0 {
                 sleep(Duration::from_millis(step - 1)).await;
             }
