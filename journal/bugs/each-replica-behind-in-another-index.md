@@ -1,13 +1,36 @@
-# Trimming can leave each replica behind in a different index
+# Trimming left each replica behind in a different index
 
-**Open.** Found by the simulation: seed 300053 of 5ebdb26, with `--load erasure`. It has not been shown on real processes.
+## Found by
+The simulation: seed 300053 of 5ebdb26, with `--load erasure`.
 
-**How it shows.** Another program filled the log nodes' disks, and then every machine lost power. A partition's three replicas opened at 707.824.665, 633.645.765 and 827.624.675.
+## How it showed
+Another program filled the log nodes' disks, and then every machine lost power. A partition's three replicas opened at 707.824.665, 633.645.765 and 827.624.675.
 Each lacked trimmed commits of a different index, and waited for a peer to copy. None was ready again.
 
-**Cause.** `partition_points` takes each index's second newest checkpoint, which may be of a different pair of replicas for each. A replica can only go on if it reaches the log in all three.
-The log's 30 s of slack and its archive would usually hide that, and full disks take both away.
+Real processes did the same. Each of three replicas had `--apply-delay` in another index, the log's disk had no room for an archive, and all three were killed.
 
-**Fix.** None has been tried. Trim to what the same two replicas have reached in every index.
+## Cause
+The trim point took each index's second newest checkpoint, which may be of a different pair of replicas for each. A replica can only go on if it reaches the log in all three.
+The log's 30 s of slack and its archive would usually hide that, and full disks take both away. Drains and moves counted their successors in the same way.
 
-**Test.** `trimming_leaves_one_replica_able_to_go_on_in_all_three_indexes` is expected to fail.
+## Fix
+A partition's points form a chain. The old point is now only the next aim, and is allowed once two replicas have each reached it in all three indexes. Drains and moves wait for two such replicas.
+
+A new leader does not know the last point. It is at most the second newest checkpoint of each index, with a silent replica counted as the newest, so the chain starts there.
+
+`forget` and the removal of kept copies count ready replicas, and an erasure takes the least of all checkpoints, so they did not have this mistake.
+
+## Test
+`plan/tests/trims.rs`. Two older tests expected a point that only one replica had reached, or a checkpoint that fell. They now expect the chain's.
+
+## Cost
+With three or more replicas, the log is trimmed up to one checkpoint later, about 5 s. Trimming pauses when a replica that had reached the point is lost, until another reaches it.
+After a change of leader it pauses for 30 s if two replicas of a partition are silent (one, if `replicas` is 1).
+
+## What remains
+Those 30 s are a judgement, not a proof. If the silent replicas were further on in one index than the ready ones are by then, and behind them in another, only the
+archive serves the ready ones after a restart. A proof would need the point in the map's Raft log, which would then get several entries a second.
+
+## What failed
+Taking the best pair at each moment was dropped before it was written. Pairs that are up in turn allow 10.10.90, 90.10.10 and 10.90.10, and the log is trimmed to 90.90.90.
+Allowing the old point only at moments when two replicas reach it would never trim while each trails in another index.

@@ -229,9 +229,10 @@ async fn every_log_node_learns_the_trim_point_and_a_restarted_shard_withdraws_it
     let trim_points = |cluster: &Cluster| {
         LOGS.map(|name| cluster.client(name).trim_point().borrow().checkpointed.to_string())
     };
-    cluster.make_ready("shard1:1", "9.2.9").await;
+    cluster.make_ready("shard1:1", "9.7.9").await;
+    cluster.make_ready("shard2:1", "6.9.6").await;
     sleep(seconds(3)).await;
-    assert_eq!(trim_points(&cluster), ["5.2.5"; 3]);
+    assert_eq!(trim_points(&cluster), ["6.7.6"; 3]);
 
     cluster.bed.crash("shard2:1");
     cluster.start("shard2:1").await.unwrap();

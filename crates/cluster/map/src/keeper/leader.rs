@@ -92,6 +92,7 @@ impl Keeper {
                 seen.distrusts_saved_states = true;
             }
             seen.prune(roster);
+            plan::follow_checkpoints(roster, seen);
             *trim_point = plan::trim_point(roster, seen);
             Ok(plan::next_roster(roster, seen, &voters))
         })

@@ -19,7 +19,7 @@ use tidemark_wire::{
     Address,
     map::{Claim, Heartbeat, NodeAction, NodeState, Role},
 };
-pub(crate) use trim::trim_point;
+pub(crate) use trim::{follow_checkpoints, trim_point};
 pub(crate) use voters::set_voter_count;
 
 use crate::roster::{Node, Roster};

@@ -5,12 +5,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tidemark_core::Commits;
 use tidemark_wire::{
     Address,
     map::{Heartbeat, Report, Role},
 };
 
-use super::{DOWN_AFTER, REPLACE_AFTER, REPLACE_FAILING_AFTER};
+use super::{DOWN_AFTER, REPLACE_AFTER, REPLACE_FAILING_AFTER, trim::Chain};
 use crate::roster::Roster;
 
 #[derive(Default)]
@@ -22,6 +23,8 @@ pub(crate) struct Observations {
     last_arrival: Duration,
     /// The saved states are from before a restart of the whole cluster, so they earn a silent node no credit.
     pub distrusts_saved_states: bool,
+    /// How far each partition has let the log be trimmed.
+    pub(super) chains: Vec<Chain>,
 }
 
 pub(super) struct Heard {
@@ -79,6 +82,11 @@ impl Observations {
     /// The last report of a node, however old.
     pub(super) fn last_report(&self, address: &Address) -> Option<&Report> {
         self.heard.get(address).map(|heard| &heard.heartbeat.report)
+    }
+
+    /// The furthest that the log may have been trimmed with a partition's leave, if that is known yet.
+    pub(super) fn allowed_point(&self, partition: usize) -> Option<Commits> {
+        self.chains.get(partition)?.allowed
     }
 
     pub(super) fn silence(&self, address: &Address) -> Duration {

@@ -1,15 +1,14 @@
 //! Which shard holds which partition.
 //!
-//! Apart from a trade for the sake of [zones](super::zones), a partition is only taken from a shard when enough other replicas are ready, and for each index two of
-//! them are *settled*: they have a checkpoint from which the log can be followed, however far it is trimmed. No
-//! more can be asked, since the trim point is the second newest checkpoint. A dead replica keeps its place in case it returns.
+//! Apart from a trade for the sake of [zones](super::zones), a partition is only taken from a shard when enough other replicas are ready, and two of
+//! them are *settled*: they have a checkpoint from which the log can be followed in every index, however far it is trimmed. No
+//! more can be asked, since [trimming](super::trim) waits for only two. A dead replica keeps its place in case it returns.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
-use tidemark_core::{Index, PerIndex};
 use tidemark_wire::{
     Address,
     map::{Claim, Member, NodeState, Report, Role, Settings, ShardDisk},
@@ -18,7 +17,6 @@ use tidemark_wire::{
 use super::{
     Observations,
     copies::{self, Copies},
-    trim,
 };
 use crate::roster::Roster;
 
@@ -30,7 +28,7 @@ pub(super) struct Replica {
     pub is_ready: bool,
     /// It is up, and has no claim that would undo a move.
     can_move: bool,
-    is_settled: PerIndex<bool>,
+    is_settled: bool,
     disk: ShardDisk,
     stored_bytes: u64,
 }
@@ -44,7 +42,7 @@ impl Replica {
             is_up: member.state != NodeState::Down,
             is_ready: false,
             can_move: report.is_some_and(|report| report.claim == Claim::Nothing && !report.disk.is_failing),
-            is_settled: PerIndex::default(),
+            is_settled: false,
             disk: report.map(|report| report.disk.clone()).unwrap_or_default(),
             stored_bytes: report.map_or(0, |report| report.stored_bytes),
         }
@@ -83,9 +81,7 @@ impl Partition {
         let others =
             |test: &dyn Fn(&Replica) -> bool| self.count(test) - usize::from(leaver.is_some_and(test));
         others(&|replica| replica.is_ready) >= settings.replicas.into()
-            && Index::ALL
-                .into_iter()
-                .all(|index| others(&|replica| replica.is_settled[index]) >= settings.copies_needed())
+            && others(&|replica| replica.is_settled) >= settings.copies_needed()
     }
 }
 
@@ -129,9 +125,11 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
 
 fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
     let copies = Copies::count(roster, seen);
-    let points = trim::partition_points(roster, &copies);
     let log_is_whole = seen.recent().any(|heartbeat| heartbeat.report.log_is_whole);
-    let mut partitions = vec![Partition { has_source: log_is_whole, ..Partition::default() }; points.len()];
+    let mut partitions = vec![
+        Partition { has_source: log_is_whole, ..Partition::default() };
+        roster.settings.partitions.into()
+    ];
     for member in roster.members() {
         let Some(number) = member.partition.map(usize::from) else { continue };
         let (partition, report) = (&mut partitions[number], seen.report(&member.address));
@@ -147,9 +145,9 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
         let checkpoint = copy.and_then(|report| report.checkpointed);
         partition.staying.push(Replica {
             is_ready: copy.is_some(),
-            is_settled: PerIndex::from_fn(|index| {
-                checkpoint.is_some_and(|commits| commits[index] >= points[number][index])
-            }),
+            is_settled: checkpoint
+                .zip(seen.allowed_point(number))
+                .is_some_and(|(saved, point)| saved.reaches(&point)),
             ..Replica::new(member, report)
         });
     }
@@ -159,11 +157,7 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
 impl Layout<'_> {
     pub fn assign(&mut self, partition: usize, replica: Replica) {
         self.roster.member_mut(&replica.address).partition = Some(partition as u16);
-        self.partitions[partition].staying.push(Replica {
-            is_ready: false,
-            is_settled: PerIndex::default(),
-            ..replica
-        });
+        self.partitions[partition].staying.push(Replica { is_ready: false, is_settled: false, ..replica });
     }
 
     /// Whether a shard could take a copy of the partition, once `freed_bytes` more are free on its disk.
@@ -244,7 +238,7 @@ impl Layout<'_> {
                         donor.in_zone(&replica.zone) == 1,
                         Reverse(donor.staying.len()),
                         Reverse(donor.in_zone(&replica.zone)),
-                        replica.is_settled.values().any(|settled| *settled),
+                        replica.is_settled,
                     );
                     candidates.push((rank, number, place));
                 }

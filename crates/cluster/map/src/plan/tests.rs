@@ -8,6 +8,7 @@ use tidemark_wire::map::{Claim, Identity, Member, Report, Settings, TrimPoint};
 use super::*;
 
 mod disks;
+mod trims;
 
 /// A roster, and nodes that keep sending their last heartbeat until they are stopped.
 struct Cluster {
@@ -115,6 +116,7 @@ impl Cluster {
                 heartbeat.map_version = self.version;
                 self.seen.hear(heartbeat.clone(), started_by(heartbeat, &self.roster, self.version));
             }
+            follow_checkpoints(&self.roster, &mut self.seen);
             let next = next_roster(&self.roster, &self.seen, &self.voters);
             self.version += u64::from(next != self.roster);
             self.roster = next;
@@ -229,29 +231,22 @@ fn trimming_needs_two_live_checkpoints_in_every_partition() {
     assert_eq!(cluster.trim_point(), ["0.0.0", "0.0.0"]);
     cluster.checkpoint("b1", "50.95.20");
     cluster.checkpoint("c1", "10.60.30");
-    assert_eq!(cluster.trim_point(), ["50.90.30", "10.60.20"]);
+    assert_eq!(cluster.trim_point(), ["50.90.20", "10.60.20"]);
+    cluster.checkpoint("b1", "50.95.30");
+    assert_eq!(cluster.trim_point(), ["50.90.30", "10.60.30"]);
 
     cluster.stop("b1");
     cluster.wait(4);
+    assert_eq!(cluster.trim_point(), ["0.0.0", "10.60.30"]);
+    cluster.checkpoint("c1", "60.90.40");
     // The log is archived for the one that is away.
-    assert_eq!(cluster.trim_point(), ["10.60.30", "10.60.20"]);
+    assert_eq!(cluster.trim_point(), ["60.90.40", "50.90.30"]);
     // It comes back, but has yet to verify what its disk holds.
     cluster.start(Role::Shard, "b1");
-    assert_eq!(cluster.trim_point(), ["10.60.30", "0.0.0"]);
+    assert_eq!(cluster.trim_point(), ["60.90.40", "0.0.0"]);
     cluster.stop("a1");
     cluster.wait(4);
     assert_eq!(cluster.trim_point(), ["0.0.0", "0.0.0"]);
-}
-
-#[test]
-#[should_panic(expected = "a known bug: no replica can go on")]
-fn trimming_leaves_one_replica_able_to_go_on_in_all_three_indexes() {
-    let mut cluster = Cluster::new(1, 3);
-    cluster.start(Role::Shard, "a1 b1 c1");
-    cluster.checkpoint("a1", "10.90.90");
-    cluster.checkpoint("b1", "90.10.90");
-    cluster.checkpoint("c1", "90.90.10");
-    assert_ne!(cluster.trim_point()[0], "90.90.90", "a known bug: no replica can go on");
 }
 
 #[test]

@@ -1,15 +1,75 @@
 //! How far the log may be trimmed.
+//!
+//! A replica can go on only if it reaches the log in all three indexes. Each index is trimmed by itself and for good, so
+//! the log comes to start at the highest that *any* point has allowed in each. Two points that different replicas
+//! have reached could thus leave none able to go on. So a partition's points form a chain: each reaches all the earlier
+//! ones, and is allowed only once enough copies have reached it in every index.
 
 use std::time::Duration;
 
 use tidemark_core::{Commit, Commits};
 use tidemark_wire::map::{Member, Report, TrimPoint};
 
-use super::{Observations, copies::Copies, served::served};
+use super::{Observations, REPLACE_AFTER, copies::Copies, served::served};
 use crate::roster::Roster;
 
 /// The log is archived for a replica that is away for up to this long, if the log nodes' disks have the room.
 const AWAITED_FOR: Duration = Duration::from_secs(24 * 3600);
+
+/// One partition's points during one leader's term.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Chain {
+    /// It reaches every point that was allowed before.
+    pub allowed: Option<Commits>,
+    /// It stays as it is until it has been reached, so that replicas which take turns to be ahead get there.
+    next: Option<Commits>,
+}
+
+impl Chain {
+    /// Until a point has been allowed, aims for the least that is known to reach those of earlier leaders.
+    fn start_from(&mut self, earlier: Commits) {
+        if self.allowed.is_none() {
+            self.next = Some(least(&[self.next.unwrap_or(earlier), earlier]));
+        }
+    }
+
+    fn advance(&mut self, checkpoints: &[Commits], needed: usize) {
+        while let Some(next) = self.next.filter(|next| count_reaching(checkpoints, next) >= needed) {
+            let later = next.merge(reached_by(checkpoints, needed));
+            (self.allowed, self.next) = (Some(next), Some(later));
+            if later == next {
+                return;
+            }
+        }
+    }
+}
+
+/// Moves each partition's point on, as far as its copies' checkpoints allow.
+pub(crate) fn follow_checkpoints(roster: &Roster, seen: &mut Observations) {
+    let needed = roster.settings.copies_needed();
+    let mut chains = std::mem::take(&mut seen.chains);
+    chains.resize(roster.settings.partitions.into(), Chain::default());
+    let mut replicas = vec![0; chains.len()];
+    for partition in roster.members().filter_map(|it| it.partition) {
+        replicas[usize::from(partition)] += 1;
+    }
+    let copies = Copies::count(roster, seen);
+    for (number, checkpoints) in checkpoints(&copies).enumerate() {
+        // Those that reached an earlier leader's point may be among the silent ones.
+        let silent = replicas[number] - checkpoints.len();
+        if silent < needed {
+            chains[number].start_from(reached_by(&checkpoints, needed - silent));
+        } else if seen.listened() >= REPLACE_AFTER
+            && copies.has_ready(number as u16)
+            && !checkpoints.is_empty()
+        {
+            // They may never return. By now, one that follows the log has saved what they had.
+            chains[number].start_from(reached_by(&checkpoints, 1));
+        }
+        chains[number].advance(&checkpoints, needed);
+    }
+    seen.chains = chains;
+}
 
 pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     let awaited =
@@ -18,27 +78,37 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     let awaited =
         awaited.map(|it| seen.last_report(&it.address).map(|report| usable(it, report)).unwrap_or_default());
     let copies = Copies::count(roster, seen);
-    let (points, awaited) = (partition_points(roster, &copies), Vec::from_iter(awaited));
+    // Nothing more is trimmed while a partition's point has too few copies.
+    let points = checkpoints(&copies).enumerate().map(|(partition, checkpoints)| {
+        let is_safe =
+            |point: &Commits| count_reaching(&checkpoints, point) >= roster.settings.copies_needed();
+        seen.allowed_point(partition).filter(is_safe).unwrap_or_default()
+    });
     let following =
         Vec::from_iter(copies.by_partition().flatten().map(|it| it.checkpointed.unwrap_or_default()));
     TrimPoint {
-        checkpointed: reached_by(&points, points.len()),
-        unwanted: reached_by(&awaited, awaited.len()),
-        followed: reached_by(&following, following.len()),
+        checkpointed: least(&Vec::from_iter(points)),
+        unwanted: least(&Vec::from_iter(awaited)),
+        followed: least(&following),
         served: served(roster, seen),
     }
 }
 
-/// How far each partition would allow trimming if it were the only one.
-pub(super) fn partition_points(roster: &Roster, copies: &Copies) -> Vec<Commits> {
-    let needed = roster.settings.copies_needed();
-    let checkpoints =
-        copies.by_partition().map(|reports| Vec::from_iter(reports.filter_map(|it| it.checkpointed)));
-    checkpoints.map(|checkpoints| reached_by(&checkpoints, needed)).collect()
+/// Those of each partition's copies.
+fn checkpoints(copies: &Copies) -> impl Iterator<Item = Vec<Commits>> {
+    copies.by_partition().map(|reports| reports.filter_map(|it| it.checkpointed).collect())
 }
 
 fn usable(member: &Member, report: &Report) -> Commits {
     report.checkpointed.filter(|_| report.partition == member.partition).unwrap_or_default()
+}
+
+fn count_reaching(checkpoints: &[Commits], point: &Commits) -> usize {
+    checkpoints.iter().filter(|checkpoint| checkpoint.reaches(point)).count()
+}
+
+fn least(points: &[Commits]) -> Commits {
+    reached_by(points, points.len())
 }
 
 /// For each index, the newest commit that `count` of the checkpoints have reached.
