@@ -29,4 +29,10 @@ These were ruled out on paper:
 - Counting on from an earlier commit by `elapsed_ms` needs a first commit that was timed rightly, and drifts.
 - No use of the wall clocks is enough. A delay of 100 ms, with every clock that is read 100 ms slow, looks just like no delay.
 
-The moment between a leader's stamping a tick and its own log's having it is still timed only by wall clocks, if it is under 250 ms.
+## A stall inside the leader
+The moment between a leader's stamping a tick and its own log's having it was still timed only by wall clocks, if it was under 250 ms. This was
+found by reading. It did not show in five runs on real processes, each with two slow clocks and over a hundred pauses of the leader.
+
+A leader now raises its ceiling by one before it reads the clocks for a tick, until that tick has committed or is given up. A barrier that falls in that moment
+no longer dates the commit, so its age may be higher by one gap between barriers. The test is
+`a_leader_that_stalls_with_a_stamped_command_does_not_vouch_that_it_is_still_to_come`.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{Allowances, CommitStamp, Index, ReadTerms, Timestamp};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms, Timestamp};
 use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
@@ -102,6 +102,15 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
 
+/// While it lasts, this node's answers to barriers count a command that is not in its log yet.
+pub struct Draft(Arc<Replica>);
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        *self.0.drafted.lock() = Commit::ZERO;
+    }
+}
+
 /// This node's replica of a group.
 #[derive(Clone)]
 pub struct Group<M> {
@@ -122,6 +131,14 @@ impl<M: StateMachine> Group<M> {
             self.replica.confirm(log_id.index, deadline).await?;
             Ok(Self::decode(&output))
         }
+    }
+
+    /// To be held from before a command reads the clock until [`Self::commit`] returns, one at a time. Otherwise a
+    /// barrier could show, during a stall between the two, that a commit which bears an earlier time was still to come.
+    pub fn draft(&self) -> Draft {
+        let ceiling = self.replica.knowledge().map(|(known, _)| known.ceiling);
+        *self.replica.drafted.lock() = ceiling.map_or(Commit::ZERO, Commit::next);
+        Draft(self.replica.clone())
     }
 
     /// On the leader: returns once the command is safe on a majority, and applied here.

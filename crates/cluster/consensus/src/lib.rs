@@ -29,7 +29,7 @@ pub use barrier::{Barrier, Mandate, Passed, SeenRosters};
 pub use clock::VoterClocks;
 pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError};
 pub use format::FormatError;
-pub use group::{Group, GroupId, Position, StateMachine, Status};
+pub use group::{Draft, Group, GroupId, Position, StateMachine, Status};
 pub use raft::Retention;
 pub use storage::reserve::reserved_bytes;
 pub use voter::Voter;

@@ -76,6 +76,8 @@ pub(crate) struct Replica {
     /// Held during a change of voters. It says when the last call for one ended.
     changing_voters: tokio::sync::Mutex<Instant>,
     arriving_snapshot: Mutex<Option<ArrivingSnapshot>>,
+    /// The commit that a [`Draft`](crate::Draft) may make, or zero.
+    pub drafted: Mutex<Commit>,
 }
 
 struct State {
@@ -123,6 +125,7 @@ impl Replica {
             leader_heard: watch::Sender::default(),
             changing_voters: tokio::sync::Mutex::new(Instant::now()),
             arriving_snapshot: Mutex::default(),
+            drafted: Mutex::default(),
         });
         replica.host.env.spawn(replica.clone().live(queue));
         replica.host.env.spawn(recovery::watch_for_second_log(replica.clone()));
@@ -189,6 +192,8 @@ impl Replica {
     pub fn knowledge(&self) -> Option<(Knowledge, Arc<Allowances>)> {
         // Read first: a replica stops being ready before it takes a new claim.
         let claim = self.claim();
+        // Read before the log, which has a draft's command by the time that the draft ends.
+        let drafted = *self.drafted.lock();
         // Held throughout, so that the storage can't be set aside meanwhile.
         let status = self.status.borrow();
         let log = self.storage.log.contents();
@@ -204,7 +209,8 @@ impl Replica {
             stamp: applied.stamp,
             terms: applied.terms.clone(),
             entries: applied.log_id.next_index() + unapplied,
-            ceiling: Commit(applied.stamp.commit.max(applied.terms.skipping_through).0 + unapplied),
+            ceiling: Commit(applied.stamp.commit.max(applied.terms.skipping_through).0 + unapplied)
+                .max(drafted),
             leader: status.leader.clone(),
         };
         Some((known, applied.allowances.clone()))

@@ -18,6 +18,21 @@ async fn barriers_go_on_without_delay_through_an_election() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_stalls_with_a_stamped_command_does_not_vouch_that_it_is_still_to_come() {
+    let cluster = Cluster::new(1, "a").await;
+    cluster.write(1).await;
+    let ceiling = async || cluster.pass(1_000).await.unwrap().ceiling.keyword;
+    let (before, draft) = (ceiling().await, cluster.node('a').group.draft());
+    pause(200).await;
+    assert_eq!(ceiling().await, before.next());
+    cluster.write(1).await;
+    assert_eq!(ceiling().await, before.next());
+    drop(draft);
+    drop(cluster.node('a').group.draft());
+    assert_eq!(ceiling().await, before.next(), "a draft that is given up counts no longer");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_minority_gives_no_barrier() {
     let cluster = Cluster::new(1, "abcde").await;
     cluster.isolate("abc");

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use tidemark_consensus::{Group, GroupId, Position, Voter, VoterClocks};
+use tidemark_consensus::{Draft, Group, GroupId, Position, Voter, VoterClocks};
 use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
@@ -116,7 +116,7 @@ impl Driver {
                 self.fill_tick(first)
             };
             let resumption = self.resumption().await;
-            let Some(clocks) = self.voter_clocks().await else {
+            let Some((_draft, clocks)) = self.begin_tick().await else {
                 waiting.extend(held_over.take().into_iter().flatten());
                 self.refuse_until_leading(waiting, &mut watched).await;
                 continue;
@@ -283,12 +283,14 @@ impl Driver {
         }
     }
 
-    /// `None` if this node does not lead.
-    async fn voter_clocks(&self) -> Option<VoterClocks> {
+    /// Reads the clocks for a tick. `None` if this node does not lead.
+    async fn begin_tick(&self) -> Option<(Draft, VoterClocks)> {
         while self.group.status().borrow().leading.is_some() {
+            let draft = self.group.draft();
             if let Some(clocks) = self.voter.clocks(GroupId::Sequencer(self.index)) {
-                return Some(clocks);
+                return Some((draft, clocks));
             }
+            drop(draft);
             sleep(SHORTEST_GAP).await;
         }
         None
