@@ -17,6 +17,8 @@ pub const MAX_QUERY_TOKENS: usize = 256;
 /// Each is looked up in every segment of every partition.
 pub const MAX_FILTER_VALUES: usize = 10_000;
 pub const MAX_HITS: usize = 1000;
+/// Of a search's facets together, and of the values by which a page is sorted.
+pub const MAX_VALUE_BYTES: usize = 4 << 20;
 pub const MAX_CANDIDATES: usize = 2000;
 pub const MAX_READ_IDS: usize = 1000;
 pub const MAX_TIMEOUT_MS: u64 = 60_000;

@@ -21,4 +21,4 @@ pub use field_test::{FieldTest, GatheredCodes, Marker};
 pub use matcher::Matcher;
 pub use segment::FieldsSegment;
 pub use sweep::{PIECE_ROWS, bytes_within};
-pub use values::Ranks;
+pub use values::{Ranks, SortKey};

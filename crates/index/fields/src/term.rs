@@ -1,5 +1,7 @@
 //! Terms: field values as bytes that sort as the values do, each kind apart from the others.
 
+use std::borrow::Cow;
+
 use tidemark_core::Scalar;
 
 pub(crate) const BOOL: u8 = 0;
@@ -40,6 +42,14 @@ pub(crate) fn to_scalar(term: &[u8]) -> Scalar {
             }
         }
         _ => Scalar::Text(text(term).into()),
+    }
+}
+
+/// Its value as [`Scalar::spelled`] gives it, without copying a text.
+pub(crate) fn spelled(term: &[u8]) -> Cow<'_, str> {
+    match term {
+        [TEXT, ..] => text(term).trim().into(),
+        _ => to_scalar(term).spelled().into(),
     }
 }
 

@@ -1,7 +1,9 @@
 //! The values that some rows have in a field: how often each occurs, and the order in which they put the rows.
 
+use std::{borrow::Cow, cmp::Ordering};
+
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Scalar, spelling};
+use tidemark_core::spelling;
 use tidemark_segment::Stopped;
 
 use crate::{
@@ -20,15 +22,65 @@ const TERMS_BETWEEN_CHECKS: usize = 1 << 10;
 
 type Stop<'a> = &'a dyn Fn() -> Result<(), Stopped>;
 
+/// Every search that sorts keeps a key for each value of its matches, and a value may have 64 KiB.
+const KEPT_KEY_BYTES: usize = 128;
+
+/// Compares as its [bytes](Self::bytes) do. Of a long key it keeps only the start, and makes the rest again for a tie.
+#[derive(Clone)]
+pub struct SortKey<'a> {
+    start: Box<[u8]>,
+    /// The term and whether the order descends, if `start` is not the whole key.
+    source: Option<(&'a [u8], bool)>,
+}
+
+impl<'a> SortKey<'a> {
+    fn of(term: &'a [u8], is_descending: bool) -> Self {
+        let whole = sort_key(&term::spelled(term), is_descending);
+        let start = &whole[..whole.len().min(KEPT_KEY_BYTES)];
+        Self { start: start.into(), source: (start.len() < whole.len()).then_some((term, is_descending)) }
+    }
+
+    fn absent() -> Self {
+        Self { start: [ABSENT].into(), source: None }
+    }
+
+    pub fn bytes(&self) -> Cow<'_, [u8]> {
+        match self.source {
+            Some((term, is_descending)) => sort_key(&term::spelled(term), is_descending).into(),
+            None => Cow::Borrowed(&self.start),
+        }
+    }
+}
+
+impl Ord for SortKey<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.start.cmp(&other.start).then_with(|| self.bytes().cmp(&other.bytes()))
+    }
+}
+
+impl PartialOrd for SortKey<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for SortKey<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for SortKey<'_> {}
+
 /// Some rows' places in the order of one field.
-pub struct Ranks {
+pub struct Ranks<'a> {
     /// Ascending, and distinct. The last is that of the rows without a value.
-    pub keys: Vec<Vec<u8>>,
+    pub keys: Vec<SortKey<'a>>,
     /// By row, a place in `keys`.
     pub of_row: Vec<u32>,
 }
 
-impl Field<'_> {
+impl<'a> Field<'a> {
     /// Calls `visit` with a row and a term's place, for each value of each of `rows`.
     fn each_value(&self, rows: &FixedBitSet, mut visit: impl FnMut(usize, usize)) {
         let count = self.term_count();
@@ -53,11 +105,11 @@ impl Field<'_> {
         list.iter().map(|row| row.get() as usize).filter(|&row| rows.contains(row))
     }
 
-    /// The terms that `rows` have, each with its number of rows, in the order of what `key` makes of their values.
+    /// The terms that `rows` have, each with its number of rows, in the order of what `key` makes of them.
     fn terms_by<K: Ord>(
         &self,
         rows: &FixedBitSet,
-        key: impl Fn(&Scalar) -> K,
+        key: impl Fn(&'a [u8]) -> K,
         stop: Stop<'_>,
     ) -> Result<Vec<(K, usize, u32)>, Stopped> {
         let mut counts = vec![0_u32; self.term_count()];
@@ -67,7 +119,7 @@ impl Field<'_> {
             if terms.len() % TERMS_BETWEEN_CHECKS == 0 {
                 stop()?;
             }
-            terms.push((key(&term::to_scalar(self.term(place))), place, count));
+            terms.push((key(self.term(place)), place, count));
         }
         // They are mostly in long runs already, which this sort makes use of.
         terms.sort();
@@ -82,9 +134,9 @@ impl FieldsSegment {
         name: &str,
         rows: &FixedBitSet,
         stop: Stop<'_>,
-    ) -> Result<Vec<(String, u64)>, Stopped> {
+    ) -> Result<Vec<(Cow<'_, str>, u64)>, Stopped> {
         let Some(field) = self.field(name) else { return Ok(Vec::new()) };
-        let mut terms = field.terms_by(rows, Scalar::spelled, stop)?;
+        let mut terms = field.terms_by(rows, term::spelled, stop)?;
         let values = terms.chunk_by_mut(|a, b| a.0 == b.0).map(|alike| {
             let mut count = alike.iter().map(|&(_, _, count)| u64::from(count)).sum();
             // A list may have one value twice, with and without space around it.
@@ -106,12 +158,12 @@ impl FieldsSegment {
         is_descending: bool,
         rows: &FixedBitSet,
         stop: Stop<'_>,
-    ) -> Result<Ranks, Stopped> {
+    ) -> Result<Ranks<'_>, Stopped> {
         let Some(field) = self.field(name) else {
-            return Ok(Ranks { keys: vec![vec![ABSENT]], of_row: vec![0; self.rows()] });
+            return Ok(Ranks { keys: vec![SortKey::absent()], of_row: vec![0; self.rows()] });
         };
         let (mut keys, mut of_term) = (Vec::new(), vec![0; field.term_count()]);
-        for (key, place, _) in field.terms_by(rows, |value| sort_key(value, is_descending), stop)? {
+        for (key, place, _) in field.terms_by(rows, |term| SortKey::of(term, is_descending), stop)? {
             if keys.last() != Some(&key) {
                 keys.push(key);
             }
@@ -119,16 +171,15 @@ impl FieldsSegment {
         }
         let mut of_row = vec![keys.len() as u32; self.rows()];
         field.each_value(rows, |row, term| of_row[row] = of_row[row].min(of_term[term]));
-        keys.push(vec![ABSENT]);
+        keys.push(SortKey::absent());
         Ok(Ranks { keys, of_row })
     }
 }
 
 /// Numbers and dates are on one line, where a date follows the number of its year. So `1850` sorts among dates.
-fn sort_key(value: &Scalar, is_descending: bool) -> Vec<u8> {
-    let text = value.spelled();
-    let number = spelling::is_numeral(&text).then(|| (text.clone(), i128::MIN));
-    let Some((numeral, nanosecond)) = number.or_else(|| moment(&text)) else {
+fn sort_key(text: &str, is_descending: bool) -> Vec<u8> {
+    let number = spelling::is_numeral(text).then(|| (text.to_owned(), i128::MIN));
+    let Some((numeral, nanosecond)) = number.or_else(|| moment(text)) else {
         // No byte of UTF-8 is above 0xF4, so the last byte puts a text after the longer ones that begin with it.
         return match is_descending {
             true => [TEXT].into_iter().chain(text.bytes().map(|byte| 0xFE - byte)).chain([0xFF]).collect(),
@@ -156,8 +207,28 @@ fn moment(text: &str) -> Option<(String, i128)> {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
+    use tidemark_core::Scalar;
 
     use super::*;
+
+    fn sort_key(value: &Scalar, is_descending: bool) -> Vec<u8> {
+        SortKey::of(&term::of_scalar(value), is_descending).bytes().into()
+    }
+
+    #[test]
+    fn long_values_that_differ_only_at_their_ends_keep_their_order() {
+        for filler in ["x", "7"] {
+            let sizes = [0, KEPT_KEY_BYTES - 2, KEPT_KEY_BYTES - 1, KEPT_KEY_BYTES, 60_000];
+            let texts = sizes.into_iter().flat_map(|size| ["1", "2"].map(|end| filler.repeat(size) + end));
+            let terms = Vec::from_iter(texts.map(|text| term::of_scalar(&Scalar::Text(text))));
+            for is_descending in [false, true] {
+                let mut keys = Vec::from_iter(terms.iter().map(|term| SortKey::of(term, is_descending)));
+                keys.sort();
+                keys.dedup();
+                assert!(keys.len() == terms.len() && keys.iter().map(SortKey::bytes).is_sorted());
+            }
+        }
+    }
 
     #[test]
     fn values_sort_by_what_they_say() {

@@ -69,6 +69,10 @@ impl Commonest {
         next
     }
 
+    pub fn bytes(&self) -> usize {
+        self.values.iter().map(|(_, value)| value.len()).sum()
+    }
+
     pub fn into_counts(self) -> BTreeMap<String, u64> {
         self.values.into_iter().map(|(Reverse(count), value)| (value, count)).collect()
     }

@@ -1,9 +1,13 @@
 //! A partition's share of a search's total, facets and sorted page.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BinaryHeap},
+};
 
 use fixedbitset::FixedBitSet;
-use tidemark_fields::Ranks;
+use tidemark_core::{DocKey, limits::MAX_VALUE_BYTES};
+use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{Count, Counted, FacetPart, FacetWanted, PageWanted, ReadError, SortPlace};
 use tidemark_segment::Stopped;
 
@@ -26,14 +30,11 @@ impl Store {
             let parts = parts(reader, &selected.rows);
             let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, stop);
             let page = request.page.as_ref().map(|wanted| page(&parts, wanted, stop));
-            Ok(Counted {
-                total: selected.count() as u64,
-                left_out: selected.left_out,
-                facets: request.facets.iter().map(facet).collect::<Result<_, _>>()?,
-                page: page.transpose()?.unwrap_or_default(),
-                gaps: reader.oldest_gaps(request.gaps)?,
-            })
-        })
+            let page = page.transpose()?.unwrap_or_default();
+            let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
+            let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps)?);
+            Ok(places(&page).map(|page| Counted { total, left_out: selected.left_out, facets, page, gaps }))
+        })?
     }
 }
 
@@ -50,10 +51,10 @@ fn facet(
     stop: &dyn Fn() -> bool,
 ) -> Result<FacetPart, Stopped> {
     // `next` only ever falls, so each value that is left has been counted in every segment.
-    let (mut counts, mut bytes, mut next) = (BTreeMap::<String, u64>::new(), 0, None::<String>);
+    let (mut counts, mut bytes, mut next) = (BTreeMap::<Cow<'_, str>, u64>::new(), 0, None::<Cow<'_, str>>);
     for (segment, rows) in parts {
         let values = segment.format.fields.count_values(&wanted.field, rows, &|| check(stop))?;
-        for (value, count) in values.into_iter().skip_while(|(value, _)| *value < wanted.from) {
+        for (value, count) in values.into_iter().skip_while(|(value, _)| **value < *wanted.from) {
             if next.as_ref().is_some_and(|next| value >= *next) {
                 break;
             }
@@ -70,16 +71,37 @@ fn facet(
             }
         }
     }
-    Ok(FacetPart { values: counts.into_iter().collect(), next })
+    let values = counts.into_iter().map(|(value, count)| (value.into(), count));
+    Ok(FacetPart { values: values.collect(), next: next.map(Into::into) })
 }
 
-fn page(parts: &[Part<'_>], wanted: &PageWanted, stop: &dyn Fn() -> bool) -> Result<Vec<SortPlace>, Stopped> {
+fn places(page: &[(SortKey<'_>, DocKey)]) -> Result<Vec<SortPlace>, ReadError> {
+    let (mut places, mut bytes) = (Vec::with_capacity(page.len()), 0);
+    for (value, key) in page {
+        let value = value.bytes();
+        bytes += value.len();
+        if bytes > MAX_VALUE_BYTES {
+            return Err(ReadError::Invalid(format!(
+                "the page's values of the `sort` field have over {MAX_VALUE_BYTES} bytes; lower `limit`"
+            )));
+        }
+        places.push((value.into_owned(), *key));
+    }
+    Ok(places)
+}
+
+fn page<'a>(
+    parts: &[Part<'a>],
+    wanted: &PageWanted,
+    stop: &dyn Fn() -> bool,
+) -> Result<Vec<(SortKey<'a>, DocKey)>, Stopped> {
     let (mut page, limit) = (Vec::new(), wanted.limit as usize);
     for (segment, rows) in parts {
         let Ranks { keys, of_row } =
             segment.format.fields.ranks(&wanted.field, wanted.is_descending, rows, &|| check(stop))?;
         // The first rank that is wanted, and the last key that was given if the previous page ended within it.
-        let start = wanted.after.as_ref().map_or((0, None), |(value, key)| match keys.binary_search(value) {
+        let find = |value: &[u8]| keys.binary_search_by(|other| other.bytes().as_ref().cmp(value));
+        let start = wanted.after.as_ref().map_or((0, None), |(value, key)| match find(value) {
             Ok(rank) => (rank as u32, Some(*key)),
             Err(rank) => (rank as u32, None),
         });
@@ -99,8 +121,10 @@ fn page(parts: &[Part<'_>], wanted: &PageWanted, stop: &dyn Fn() -> bool) -> Res
                 *last = (rank, key);
             }
         }
-        page.extend(first.into_iter().map(|(rank, key)| (keys[rank as usize].clone(), key)));
-        page.sort_unstable();
+        page.extend(
+            first.into_sorted_vec().into_iter().map(|(rank, key)| (keys[rank as usize].clone(), key)),
+        );
+        page.sort();
         page.truncate(limit);
     }
     Ok(page)

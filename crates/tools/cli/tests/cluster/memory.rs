@@ -141,3 +141,27 @@ async fn a_rush_for_large_receipts_does_not_fill_the_gateway() {
     let peak = cluster.peak_bytes("gateway-1");
     assert!(peak < SEARCHERS * HITS * FIELD_BYTES / 2, "{peak}");
 }
+
+#[tokio::test]
+async fn long_values_sort_without_filling_a_shard_and_too_many_for_one_answer_are_refused() {
+    const FILINGS: usize = 300;
+    const SEARCHERS: usize = 100;
+    let mut cluster = Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, |_| {}).await;
+    let summary = |rank| json!({"summary": format!("{}{rank:03}", "a".repeat(60_000))});
+    let filings =
+        Vec::from_iter((0..FILINGS).map(|rank| Filing { fields: summary(rank), ..Filing::ranked(rank) }));
+    let all = json!({"session": cluster.load(&filings).await, "timeout_ms": 60_000});
+    let sorted = with(all.clone(), json!({"sort": {"summary": "desc"}, "limit": 2}));
+    let first = cluster.search(sorted.clone()).await;
+    let second = cluster.search(with(sorted.clone(), json!({"cursor": first["cursor"]}))).await;
+    assert_eq!([ids(&first), ids(&second)].concat(), names((FILINGS - 4..FILINGS).rev()));
+
+    let before = cluster.peak_bytes("shard-1");
+    join_all((0..SEARCHERS).map(|_| cluster.try_search(sorted.clone()))).await;
+    let added = cluster.peak_bytes("shard-1") - before;
+    assert!(added < 200 << 20, "{added}");
+
+    let refusal = async |search| cluster.try_search(search).await.map(drop).unwrap_err();
+    refusal(with(sorted, json!({"limit": 100}))).await.assert(400, "invalid_request", "lower `limit`");
+    refusal(with(all, json!({"facets": ["summary"]}))).await.assert(413, "too_large", "`facets`");
+}

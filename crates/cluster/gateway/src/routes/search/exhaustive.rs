@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join;
 use tidemark_api::{Direction, SearchResponse};
-use tidemark_core::{Index, PerIndex, View};
+use tidemark_core::{Index, PerIndex, View, limits::MAX_VALUE_BYTES};
 use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, PageWanted, Selection};
 
 use super::attempt::{Attempt, answer};
 use crate::{
+    error::check_at_most,
     ranking::{Commonest, Exhaustive, Place, Ranked},
     staleness::Evidence,
     view::Failure,
@@ -77,6 +78,8 @@ impl Attempt<'_> {
                 Some(FacetWanted { field, from })
             });
             count.facets = unfinished.collect();
+            let bytes = facets.values().map(Commonest::bytes).sum();
+            check_at_most("the list of `facets` values", bytes, MAX_VALUE_BYTES, "bytes")?;
             if count.facets.is_empty() {
                 return Ok(facets);
             }
@@ -99,8 +102,8 @@ impl Attempt<'_> {
         places.sort_unstable();
         let cursor = (places.len() > plan.limit)
             .then(|| plan.cursors.write(&(Place { view, offset: 0 }, &places[plan.limit - 1])));
-        let unscored = |&(_, key): &(_, _)| Ranked { key, score: 0.0, scores: PerIndex::default() };
-        let ranking = Vec::from_iter(places.iter().take(plan.limit).map(unscored));
+        let unscored = |(_, key)| Ranked { key, score: 0.0, scores: PerIndex::default() };
+        let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(unscored));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         Ok(SearchResponse { cursor, ..answer(hits, stages, view) })
