@@ -1,11 +1,22 @@
-# An erasure that took in later seals does not say what it waits for
+# An erasure that took in later seals did not say what it waited for
 
-**Open.** Found by an independent test of the fix that lets a held-up erasure take in later seals.
+## Found by
+An independent test of the fix that lets a held-up erasure take in later seals.
 
-**How it shows.** The hold-up ends while one of two replicas is down. Every live node is `erased`, and the phase stays `cleaning`. It claims too little, never too much.
+## How it showed
+The hold-up ended while one of two replicas was down. Every live node was `erased`, and the phase stayed `cleaning`. It claimed too little, never too much.
 
-**Cause.** The leader waits for the later goal, which only it knows. The gateway asks the nodes about the recorded one.
+## Cause
+The leader waited for the later goal, which only it knew. The gateway asks the nodes about the recorded one.
 
-**Fix.** None has been tried. The recorded erasure could finish as soon as its own goal is reached.
+## Fix
+The leader asks the nodes that lack the later goal about the recorded one too, and finishes once they have that. The next erasure is then due, and shows its own waits.
 
-**Test.** `extended_erasure_names_no_cause.py` is expected to fail.
+## Test
+`an_erasure_that_took_in_later_seals_finishes_once_its_own_are_gone` in the simulation.
+
+## Cost
+A second call to each such node, twice a second, while an erasure is extended.
+
+## What failed
+A second roll call for the recorded goal was dropped before it was written. It would wait twice for a silent node, and the shards' turns would run out.

@@ -12,7 +12,14 @@ A shard that is out of service when it is asked to clean notes that it owes the 
 It can't write a checkpoint, so `owes_erasure` stays true. A read-only disk already had this outage; a fix to erasure widened it to a lack of inodes or quota.
 
 ## Fix
-None has been tried yet. The idea is to take the debt back when the shard is the last replica and the erasure is known not to have finished without it.
+The shard keeps that debt apart from the erasures that have finished. It drops the debt when the log's leader, asked over 5 s after the shard last stood aside, says which erasure is required.
+A log node whose disk fails already did so.
 
 ## Test
-`unfinished_erasure_stops_last_replica.py`, which is expected to fail. It needs root.
+`a_replica_whose_disk_fails_serves_again_as_the_last_unless_an_erasure_has_finished_without_it` in the simulation.
+
+## Cost
+The last replica serves about 6 s later than with no erasure. If an erasure has finished without it, it still serves only once it has cleaned itself, as promised.
+
+## What failed
+Having no debt at all was dropped before it was written. A disk that recovered just as the erasure finished would be ready with its content for up to a second.

@@ -1,12 +1,15 @@
 //! Erasing sealed content: the keyword sequencer's record of it, and the calls that carry it out.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, SlotRange, Timestamp};
 pub use tidemark_requests::{FindSealed, SealedFound};
 
 use crate::{Call, Link, log::Hold};
+
+/// Longer than an erasure takes to finish after its last call to [`Clean`].
+pub const FINISH_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Erasures {

@@ -12,7 +12,7 @@ use tidemark_rpc::Router;
 use tidemark_store::{Erasing, Shelf, Store};
 use tidemark_wire::{
     Refusal,
-    erasure::{Clean, Cleanness, Goal, HasCopy, Survey},
+    erasure::{Clean, Cleanness, FINISH_TIME, Goal, HasCopy, Survey},
     map::NodeState,
 };
 use tokio::time::{Instant, sleep};
@@ -36,8 +36,10 @@ pub(crate) struct Duty(Mutex<Told>);
 #[derive(Clone, Copy, Default)]
 struct Told {
     newest: Option<Goal>,
-    /// The cut of the last one that is known to have finished, or to go on without this shard.
+    /// The cut of the last one that is known to have finished.
     required: Commits,
+    /// The cut of one that the shard has let go on without it, and when it last did. It is owed while it may be finishing.
+    excused: Option<(Commits, Instant)>,
     /// The cut that the last store had reached when it closed.
     erased: Commits,
     turn_ends: Option<Instant>,
@@ -54,6 +56,10 @@ enum Obstacle {
 }
 
 impl Told {
+    fn owed(&self) -> Commits {
+        self.excused.map_or(self.required, |(cut, _)| cut.merge(self.required))
+    }
+
     fn keeps_copy_before(&self, cut: Commits) -> bool {
         self.kept.is_some_and(|kept| !kept.reaches(&cut))
     }
@@ -69,6 +75,11 @@ impl Duty {
         self.note(goal);
         let required = &mut self.0.lock().required;
         *required = Commits::from_fn(|index| required[index].max(goal.cut[index]));
+    }
+
+    fn excuse(&self, goal: Goal) {
+        let told = &mut *self.0.lock();
+        told.excused = Some((told.owed().merge(goal.cut), Instant::now()));
     }
 
     pub fn note_closed(&self, store: &Store) {
@@ -93,8 +104,8 @@ impl Duty {
     }
 
     fn is_overdue(&self, store: &Store) -> bool {
-        let required = self.0.lock().required;
-        !store.erased().reaches(&required) || self.keeps_overdue_copy()
+        let told = *self.0.lock();
+        !store.erased().reaches(&told.owed()) || told.keeps_copy_before(told.owed())
     }
 }
 
@@ -102,8 +113,7 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, Clean { goal, has_turn }, _| {
         shard.erasure.note(goal);
         if is_out_of_service(&shard) {
-            // The erasure goes on without this shard, which therefore owes it.
-            shard.erasure.require(goal);
+            shard.erasure.excuse(goal);
             if let Ok(replica) = shard.open_replica() {
                 replica.update(|state| state.owes_erasure |= shard.erasure.is_overdue(&replica.store));
             }
@@ -137,10 +147,12 @@ fn is_out_of_service(shard: &Shard) -> bool {
 /// Asks the log which erasure must have been carried out, and stops the replica serving if it has missed that one.
 /// Returns false if the log did not answer.
 pub(crate) async fn look_up(shard: &Shard, replica: &Replica) -> bool {
-    let Ok(erasures) = shard.log.erasures(Instant::now() + CALL_TIME).await else { return false };
+    let asked = Instant::now();
+    let Ok(erasures) = shard.log.erasures(asked + CALL_TIME).await else { return false };
     if let Some(goal) = erasures.required {
         shard.erasure.require(goal);
     }
+    shard.erasure.0.lock().excused.take_if(|(_, when)| asked > *when + FINISH_TIME);
     replica.update(|state| state.owes_erasure = shard.erasure.is_overdue(&replica.store));
     true
 }
@@ -161,6 +173,9 @@ async fn watch_voters(shard: &Shard, replica: &Replica) -> Infallible {
         if let Some(goal) = shard.log.required_erasure(Instant::now() + CALL_TIME).await.goal {
             shard.erasure.require(goal);
             replica.update(|state| state.owes_erasure |= shard.erasure.is_overdue(&replica.store));
+        }
+        if shard.erasure.0.lock().excused.is_some() {
+            look_up(shard, replica).await;
         }
     }
 }

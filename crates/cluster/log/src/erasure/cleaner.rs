@@ -9,7 +9,7 @@ use std::{io, sync::Arc, time::Duration};
 use tidemark_core::{Commits, Index, PerIndex};
 use tidemark_env::{Disk, Env, Lane, disk::is_full, state_file};
 use tidemark_wire::{
-    erasure::{Clean, Cleanness, Goal},
+    erasure::{Clean, Cleanness, FINISH_TIME, Goal},
     map::TrimPoint,
 };
 use tokio::{
@@ -35,8 +35,6 @@ const CALL_TIME: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// An erasure finishes without a node that is paused or cut off. One that has not asked for this long may have missed one.
 const CHECK_LASTS: Duration = Duration::from_secs(10);
-/// Longer than an erasure takes to finish after its last call.
-const FINISH_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Progress {

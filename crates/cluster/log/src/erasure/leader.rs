@@ -77,13 +77,15 @@ struct Roll {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Finish,
-    /// For an [`Extension`]. Log nodes get turns too, so that a replica which stays behind keeps no archive for ever.
-    Extend,
+    /// For an [`Extension`] of this recorded goal. Log nodes get turns too, so that a replica which stays behind keeps no
+    /// archive for ever.
+    Extend(Goal),
     /// The erasure has finished, so only those are asked that have not been found clean.
     FollowUp,
 }
 
-/// A later goal than that of the recorded erasure, which some node holds up. It is recorded nowhere.
+/// A later goal than that of the recorded erasure, which some node holds up. It is recorded nowhere, and ends when that
+/// erasure finishes. The next one is then due.
 struct Extension {
     number: u64,
     /// The keyword index's `elapsed_ms` when it began.
@@ -170,7 +172,7 @@ impl Leader {
             Phase::Cleaning(goal) => {
                 let (asked, began_ms, purpose) = match extension {
                     None => (goal, erasure.began_ms, Purpose::Finish),
-                    Some(it) => (it.goal, it.began_ms, Purpose::Extend),
+                    Some(it) => (it.goal, it.began_ms, Purpose::Extend(goal)),
                 };
                 // It takes two clean calls in a row, since a node that was found clean may then have copied from one that
                 // was asked later.
@@ -271,7 +273,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Asks the nodes to reach a goal. Returns how many calls in a row have found them all clean or away.
+    /// Asks the nodes to reach a goal. Returns how many calls in a row have found that none holds up the recorded erasure.
     async fn call_roll(&self, goal: Goal, roll: &mut Roll, purpose: Purpose) -> u32 {
         if roll.goal != Some(goal) {
             *roll = Roll { goal: Some(goal), ..Roll::default() };
@@ -282,7 +284,7 @@ impl Leader {
         let replies = self.client.cleanness(goal, &nodes, |node| roll.turns.contains(node)).await;
         let is_rewriting = replies.contains(&Some(Cleanness::Rewriting));
         let mut taken = BTreeMap::<u16, usize>::new();
-        roll.clean_calls += 1;
+        let mut unclean_nodes = Vec::new();
         roll.turns.clear();
         for (node, reply) in nodes.into_iter().zip(replies) {
             if roll.is_cut_off(&node, reply.as_ref()) {
@@ -293,24 +295,40 @@ impl Leader {
                 (Some(Cleanness::Clean | Cleanness::HasOldCodebook(_)), _) => {
                     roll.clean.insert(node.address);
                 }
-                (Some(_), _) if node.role == Role::Log && purpose != Purpose::Extend => roll.clean_calls = 0,
                 (Some(unclean), partition) => {
-                    roll.clean_calls = 0;
+                    let takes_turns = node.role != Role::Log || matches!(purpose, Purpose::Extend(_));
                     let has_turn =
                         partition.filter(|_| unclean == Cleanness::Rewriting).is_none_or(|partition| {
                             let taken = taken.entry(partition).or_default();
                             *taken += 1;
                             *taken <= (map.replicas(partition).count() / REPLICAS_A_TURN).max(1)
                         });
-                    roll.turns.extend(has_turn.then_some(node.address));
+                    roll.turns.extend((takes_turns && has_turn).then(|| node.address.clone()));
+                    unclean_nodes.push((node, unclean));
                 }
             }
         }
+        let is_done = match purpose {
+            Purpose::Extend(recorded) => self.have_reached(recorded, unclean_nodes).await,
+            Purpose::Finish | Purpose::FollowUp => unclean_nodes.is_empty(),
+        };
+        roll.clean_calls = if is_done { roll.clean_calls + 1 } else { 0 };
         if is_rewriting || roll.clean_calls > 0 {
             roll.waiting_since = None;
         } else {
             roll.waiting_since.get_or_insert_with(Instant::now);
         }
         roll.clean_calls
+    }
+
+    /// Whether the nodes that gave these replies about a later goal have all reached this one.
+    async fn have_reached(&self, goal: Goal, unclean: Vec<(Member, Cleanness)>) -> bool {
+        // Waiting twice for a silent node would let the others' turns run out.
+        if unclean.iter().any(|(_, reply)| matches!(reply, Cleanness::Silent(_))) {
+            return false;
+        }
+        let nodes = Vec::from_iter(unclean.into_iter().map(|(node, _)| node));
+        let replies = self.client.cleanness(goal, &nodes, |_| false).await;
+        replies.iter().all(|reply| matches!(reply, Some(Cleanness::Clean | Cleanness::HasOldCodebook(_))))
     }
 }

@@ -549,6 +549,77 @@ fn a_node_that_holds_up_an_erasure_does_not_keep_later_seals_on_the_others() {
 }
 
 #[test]
+fn an_erasure_that_took_in_later_seals_finishes_once_its_own_are_gone() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { voters: 1, retention: seconds(5), ..small() }).await;
+        let shards = replicas(&cluster, 0).await;
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        cluster.bed.disk(&shards[0]).fill();
+        begin(&client).await;
+        cluster.erase_every(seconds(60));
+        sleep(seconds(100)).await;
+        // With one replica, the log can't let go of later batches.
+        shards[1..].iter().for_each(|shard| cluster.cut_power(shard));
+        sleep(seconds(100)).await;
+        assert_eq!(state_of(&client, &shards[0]).await, ErasureState::Waiting);
+
+        cluster.erase_every(seconds(3600));
+        cluster.bed.disk(&shards[0]).unfill();
+        assert_eq!(finished(&client).await.number, 1);
+    });
+}
+
+#[test]
+fn a_replica_whose_disk_fails_serves_again_as_the_last_unless_an_erasure_has_finished_without_it() {
+    for replica_count in [2, 3] {
+        block_on(async {
+            let (cluster, client) =
+                loaded(Shape { replicas: replica_count, voters: 1, retention: seconds(5), ..small() }).await;
+            let shards = replicas(&cluster, 0).await;
+            file(&client, SECRET).await;
+            seal(&client, Index::Keyword, SECRET).await;
+            cluster.bed.disk(&shards[0]).use_up_inodes();
+            begin(&client).await;
+            sleep(seconds(70)).await;
+            let has_finished = latest(&client).await.phase == ErasurePhase::Finished;
+            assert_eq!(has_finished, replica_count == 3);
+            assert!(!cluster.is_ready(&shards[0]));
+
+            shards[1..].iter().for_each(|shard| cluster.cut_power(shard));
+            sleep(seconds(15)).await;
+            assert_eq!(cluster.is_ready(&shards[0]), !has_finished);
+            assert_eq!(client.search(filings::query(1)).await.is_ok(), !has_finished);
+        });
+    }
+}
+
+#[test]
+fn an_erasure_does_not_finish_while_the_log_keeps_batches_for_a_replica_whose_disk_is_full() {
+    block_on(async {
+        let (cluster, client) =
+            loaded(Shape { replicas: 2, voters: 1, retention: seconds(5), ..small() }).await;
+        let disk = cluster.bed.disk(&replicas(&cluster, 0).await[0]);
+        disk.set_capacity(0);
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        begin(&client).await;
+        cluster.erase_every(seconds(60));
+        sleep(seconds(200)).await;
+        let held_up = latest(&client).await;
+        assert_eq!((held_up.number, held_up.phase), (1, ErasurePhase::Cleaning));
+        for log in cluster.with_role(Role::Log) {
+            assert_found(&cluster, &log, &[("batches/keyword", "the text")]);
+            assert_eq!(state_of(&client, &log).await, ErasureState::Waiting);
+        }
+        cluster.erase_every(seconds(3600));
+        disk.set_capacity(1 << 40);
+        finished(&client).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+    });
+}
+
+#[test]
 fn erasures_survive_the_faults_of_a_few_seeds() {
     // In seed 6, a log node returns with a file that has both erased batches and later ones.
     for seed in [1, 6] {
