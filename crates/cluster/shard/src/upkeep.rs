@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_core::{Commit, Index};
 use tidemark_env::{Lane, Space};
-use tidemark_store::{Store, StoreError, Tier};
+use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_wire::{
     map::{Member, NodeState, Report},
     shard::Room,
@@ -35,7 +35,8 @@ pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -
     let percent = 80 + shard.env.random() % 41;
     loop {
         let due = Instant::now() + CHECKPOINT_EVERY * percent as u32 / 100;
-        let is_large = || replica.store.unsaved_bytes(index) >= CHECKPOINT_BYTES * percent / 100;
+        let large_bytes = checkpoint_bytes(shard).await * percent / 100;
+        let is_large = || replica.store.unsaved_bytes(index) > large_bytes;
         // Only a checkpoint says which partition a folder holds, should it move to another address.
         let is_first = || replica.state().caught_up && replica.store.checkpointed()[index] == Commit::ZERO;
         sleep(POLL).await;
@@ -47,6 +48,13 @@ pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -
             return ended;
         }
     }
+}
+
+/// Less on a small disk, which must be able to rewrite the file. Half allows for what is applied before the next look.
+async fn checkpoint_bytes(shard: &Shard) -> u64 {
+    let disk = shard.env.disk();
+    let space = shard.env.run(Lane::Raft, move || disk.space()).await;
+    CHECKPOINT_BYTES.min(space.map_or(u64::MAX, |space| StoreConfig::rewritable_bytes(space.total_bytes) / 2))
 }
 
 pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index, tier: Tier) -> Ended {

@@ -64,6 +64,11 @@ impl StoreConfig {
         }
     }
 
+    /// The largest file that a disk of this size can still rewrite when it is nine tenths full, and puts are refused.
+    pub fn rewritable_bytes(disk_bytes: u64) -> u64 {
+        disk_bytes / 16
+    }
+
     pub(crate) fn file_cap_bytes(&self, store_bytes: u64) -> u64 {
         (store_bytes * self.file_cap_permille / 1000).max(self.min_file_cap_bytes).min(Self::MAX_FILE_BYTES)
     }

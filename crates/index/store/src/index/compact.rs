@@ -7,6 +7,7 @@ use std::{
 
 use parking_lot::MutexGuard;
 use tidemark_core::Commit;
+use tidemark_env::Space;
 use tidemark_segment::{SectionWriter, Sections};
 
 use super::{
@@ -106,8 +107,9 @@ impl<F: IndexFormat> IndexStore<F> {
             state.taken_through.map_or(0, |last| segments.partition_point(|it| it.span().last <= last));
         let (weights, StoreConfig { large_merge_bytes, max_garbage_percent, .. }) =
             (&weights[first..], self.config);
-        let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
-        let cap_bytes = self.config.file_cap_bytes(store_bytes);
+        let Space { free_bytes, total_bytes } = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
+        let cap_bytes =
+            self.config.file_cap_bytes(store_bytes).min(StoreConfig::rewritable_bytes(total_bytes));
         let turn = self.large_merge_turn.try_lock();
         let run = match turn {
             Some(_) => policy::on_disk(weights, F::GROWTH, cap_bytes, free_bytes, max_garbage_percent),

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::StdRng};
-use tidemark_api::{ErrorCode, HoldRequest, Op, SearchRequest, Session};
+use tidemark_api::{ErasurePhase, ErrorCode, HoldRequest, Op, SearchRequest, Session};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
 use tidemark_sim::{Client, Shape, filings, within};
@@ -83,6 +83,32 @@ async fn a_filling_shard_refuses_holds_then_puts_and_serves_again_once_deletes_h
     within(seconds(60), async || put_big(&client, saved.end).await).await.unwrap();
     within(seconds(60), async || hold(&client).await).await.unwrap();
     assert_repeats(&client, &query, &cited).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_disk_that_has_filled_itself_has_room_to_erase_and_to_free_rows_from_every_file() {
+    let shape = Shape { voters: 1, partitions: 1, gateways: 1, retention: seconds(5), ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.disk(shard).set_capacity(CAPACITY));
+    sleep(seconds(7)).await;
+    let mut next = FIRST_BIG;
+    // What has yet to be saved counts at its size in memory, so the first refusals pass.
+    while within(seconds(15), async || put_big(&client, next).await).await.is_ok() {
+        next += 1;
+        sleep(Duration::from_millis(200)).await;
+    }
+
+    delete(&client, FIRST_BIG).await.unwrap();
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let has_finished = async || {
+        let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
+        if erasure.phase == ErasurePhase::Finished { Ok(()) } else { Err(erasure) }
+    };
+    within(seconds(100), has_finished).await.unwrap();
+    for number in (FIRST_BIG..next).step_by(3) {
+        delete(&client, number).await.unwrap();
+    }
+    within(seconds(60), async || put_big(&client, next).await).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
