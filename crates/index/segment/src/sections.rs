@@ -22,8 +22,8 @@ use crate::{
 };
 
 /// All versions are laid out alike. Version 2 has a section that a program which reads only version 1 would lose in a
-/// merge, and 3 gives a meaning to a bit of each tombstone that was always clear.
-const VERSION: u32 = 3;
+/// merge. Versions 3 and 4 each give a meaning to a bit that was always clear: of a tombstone, and of a row's revision.
+const VERSION: u32 = 4;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;
 

@@ -114,12 +114,15 @@ impl Documents {
         index: Index,
         stamp: &CommitStamp,
         ordinal: Ordinal,
-        revision: Revision,
+        (revision, is_placeholder): (Revision, bool),
         oldest_saved: &Commits,
     ) -> Option<Born> {
         let mut document = self.table.lock(ordinal);
         let before = OpenGaps::of(&document);
-        let born = document.put(index, stamp, revision, oldest_saved)?;
+        let mut born = document.put(index, stamp, revision, oldest_saved)?;
+        if is_placeholder {
+            born.version = document.make_placeholder();
+        }
         self.gaps.after_put(ordinal, &document, &before, index, &born);
         Some(born)
     }

@@ -209,6 +209,7 @@ impl Store {
                 }
             });
         }
+        progress.placeholders = self.documents.table.unusual.count_awaiting_seal() as u64;
         progress
     }
 

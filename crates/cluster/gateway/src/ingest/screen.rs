@@ -1,16 +1,20 @@
-//! Saves keyword batches and sweeps under the seal rules. A put that matches one is not stored, and most often becomes a delete.
+//! Saves keyword batches and sweeps under the seal rules. A put that matches one is not stored, and becomes a delete or a
+//! [placeholder](tidemark_core::sealing), unless it has been replaced.
 //!
 //! The gateway uses the rules that it last read. If they are out of date the sequencer rejects the order, and the
 //! batch is tested again. So a write makes no extra call, unless the rules have changed or one matches.
+
+mod placeholders;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
 use tidemark_core::{
-    CommitStamp, DocKey, Index, Timestamp,
+    CommitStamp, Commits, DocKey, Index, Timestamp,
     record::{Delete, Put},
-    sealing::{Others, Replay, last_revision_to_seal, may_be_in_use},
+    sealing::{Others, Replay, last_revision_to_seal},
 };
+use tidemark_keyword::{is_placeholder, placeholder};
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::{
     seals::RuleId,
@@ -89,10 +93,15 @@ impl Ingest {
                 if !book.rules.is_empty() {
                     self.screen(book, &mut submission, &mut listed).await?;
                 }
-                if submission.puts.len() < original.puts.len() {
+                let has_placeholders = submission.puts.iter().any(|put| is_placeholder(&put.content));
+                if has_placeholders || submission.puts.len() < original.puts.len() {
                     submission.marks_as_sent = Some(original.marks());
                 }
-                self.save(Index::Keyword, submission, listed).await
+                let stamp = self.save(Index::Keyword, submission, listed).await?;
+                if has_placeholders {
+                    self.until_in_force(stamp).await?;
+                }
+                Ok(stamp)
             };
             match save.await {
                 Err(Unsaved::RulesChanged) if Instant::now() < deadline => {
@@ -101,6 +110,17 @@ impl Ingest {
                 outcome => return Ok(outcome?),
             }
         }
+    }
+
+    /// Unlike a delete, a placeholder hides nothing until it has been applied.
+    async fn until_in_force(&self, stamp: CommitStamp) -> Result<(), ApiError> {
+        let commits = Commits { keyword: stamp.commit, ..Commits::default() };
+        let readable = self.views.readable(commits, Instant::now() + LOOK_UP_TIMEOUT).await;
+        readable.map(drop).ok_or_else(|| {
+            unavailable(
+                "the batch is saved, but a filing that matches a seal rule is not hidden yet; send it again",
+            )
+        })
     }
 
     /// Saves a sweep's deletes, unless its rule has been lifted. They bypass the queue, so they never wait for puts.
@@ -170,15 +190,22 @@ impl Ingest {
             if submission.is_yielding && held.keyword == Some(put.revision) {
                 continue;
             }
-            if (is_replaced || held.keyword > Some(put.revision)) && may_be_in_use(put.revision, held) {
+            if is_replaced || held.keyword > Some(put.revision) {
                 continue;
             }
+            // A writer that has gone back may be repeating a draft, of which the index holds the correction.
+            let may_be_draft = held.keyword == Some(put.revision);
             let is_replay = rules.iter().all(|id| {
-                replay.may_predate_rule(book.rules[id].created, book.imported.contains(id), watermark)
+                let created = book.rules[id].created;
+                replay.may_predate_rule(created, book.imported.contains(id), watermark)
+                    || (may_be_draft && replay.is_behind(created, watermark))
             });
+            if is_replay && sealed < put.revision {
+                submission.puts.push(Put { content: placeholder(), ..put });
+                continue;
+            }
             let highest = held.keyword.unwrap_or_default().max(sealed);
-            let others = if is_replay { Others::MayBeLater } else { Others::UpTo(highest) };
-            let revision = last_revision_to_seal(put.revision, others);
+            let revision = last_revision_to_seal(put.revision, Others::UpTo(highest));
             listed.push(&put.id, revision);
             submission.deletes.push(Delete { key: put.key, revision });
         }

@@ -17,6 +17,7 @@ mod links;
 mod listing;
 mod missing;
 mod needs;
+mod placeholders;
 mod prepare;
 mod scarce;
 mod selection;

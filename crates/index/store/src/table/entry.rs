@@ -51,7 +51,7 @@ impl Default for Body {
     }
 }
 
-/// Two flags, two counts that stop at [`PACKED_PAST`] (earlier versions, then tombstones), and a third flag.
+/// Two flags, two counts that stop at [`PACKED_PAST`] (earlier versions, then tombstones), and two more flags.
 #[derive(Clone, Copy, Default)]
 struct Outline(u8);
 
@@ -61,6 +61,8 @@ impl Outline {
     const LATE_BIRTHS: u8 = 2;
     /// Some version has arrivals between its first and its own, so the body ends with those of every version.
     const BETWEEN: u8 = 64;
+    /// Some version is a placeholder.
+    const PLACEHOLDER: u8 = 128;
 
     fn of(document: &Document) -> Self {
         let latest = || Index::ALL.into_iter().filter_map(|index| document.latest(index));
@@ -72,7 +74,12 @@ impl Outline {
         let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
         let flags = flag(is_mixed, Self::MIXED_REVISIONS) | flag(is_late, Self::LATE_BIRTHS);
         let has_between = !is_long(document) && versions(document).any(|version| !version.between.is_empty());
-        Self(flags | counts | flag(has_between, Self::BETWEEN))
+        Self(
+            flags
+                | counts
+                | flag(has_between, Self::BETWEEN)
+                | flag(document.has_placeholder(), Self::PLACEHOLDER),
+        )
     }
 
     fn has(self, flag: u8) -> bool {
@@ -91,10 +98,10 @@ impl Outline {
         self.earlier() > 0 || self.has(Self::MIXED_REVISIONS)
     }
 
-    /// Whether each index holds its latest version from the birth that the line gives.
+    /// Whether each index holds its latest version from the birth that the line gives, and none is a placeholder.
     #[inline]
     fn is_plain(self) -> bool {
-        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS)
+        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::PLACEHOLDER)
     }
 }
 
@@ -106,6 +113,10 @@ pub struct Sighting {
     pub born: PerIndex<Option<Commit>>,
     /// Whether those versions differ in revision.
     pub has_mixed_revisions: bool,
+    /// The keyword index's is a placeholder, so the document is no candidate.
+    pub has_placeholder: bool,
+    /// Whether the keyword index's is under [any placeholder](Document::under_placeholder), a later one too.
+    pub is_hidden: bool,
 }
 
 impl Sighting {
@@ -116,6 +127,10 @@ impl Sighting {
             key: document.key,
             born: versions.map(|version| version.map(Version::born)),
             has_mixed_revisions: revisions().min() != revisions().max(),
+            has_placeholder: versions.keyword.is_some_and(Version::is_placeholder),
+            is_hidden: versions
+                .keyword
+                .is_some_and(|version| version.revision() <= document.under_placeholder(view)),
         }
     }
 }
@@ -179,6 +194,8 @@ impl Entry {
                 key: stored.key,
                 born,
                 has_mixed_revisions: stored.outline.has(Outline::MIXED_REVISIONS),
+                has_placeholder: false,
+                is_hidden: false,
             }
         } else {
             Sighting::of(&Locked::new(stored), view)
@@ -244,6 +261,9 @@ impl<'a> Locked<'a> {
         }
         if before.is_revised() != after.is_revised() {
             unusual.revised.set(ordinal, after.is_revised());
+        }
+        if before.has(Outline::PLACEHOLDER) || after.has(Outline::PLACEHOLDER) {
+            unusual.note_placeholders(ordinal, self);
         }
     }
 
@@ -468,7 +488,12 @@ mod tests {
                         }
                     }
                     1 => drop(document.prune(index, &keeping_from(at.commit))),
-                    _ => drop(document.put(index, &at, revision, &Commits::default())),
+                    _ => {
+                        let born = document.put(index, &at, revision, &Commits::default());
+                        if born.is_some() && index == Index::Keyword && action == 2 {
+                            document.make_placeholder();
+                        }
+                    }
                 };
                 change(&mut plain);
                 change(&mut entry.lock());

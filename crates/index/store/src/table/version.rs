@@ -20,6 +20,9 @@ const EXACT_ARRIVALS: usize = if cfg!(test) { 1 } else { 32 };
 /// every view of.
 const MOST_ARRIVALS: usize = EXACT_ARRIVALS + if cfg!(test) { 2 } else { 32 };
 
+/// Set in the stored revision of a [placeholder](tidemark_core::sealing). It is above any revision.
+const PLACEHOLDER: u64 = 1 << 55;
+
 /// The index got the revisions above the previous arrival's, up to this one, from this time on.
 #[derive(Clone, Copy)]
 struct Arrival {
@@ -31,6 +34,7 @@ struct Arrival {
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct FixedVersion {
+    /// With [`PLACEHOLDER`], if it is one.
     revision: PackedRevision,
     born: PackedCommit,
     /// When the index first got this revision.
@@ -75,7 +79,16 @@ impl Version {
 
     /// The same revision, put again.
     pub(super) fn repeated(&self, born: Commit) -> Self {
-        Self { fixed: FixedVersion { born: born.into(), ..self.fixed }, between: self.between.clone() }
+        let fixed = FixedVersion { revision: self.revision().into(), born: born.into(), ..self.fixed };
+        Self { fixed, between: self.between.clone() }
+    }
+
+    pub(super) fn make_placeholder(&mut self) {
+        self.fixed.revision = Revision(self.revision().0 | PLACEHOLDER).into();
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.fixed.revision.get().0 & PLACEHOLDER != 0
     }
 
     /// The put of a higher revision that replaces this one, which must not be deleted.
@@ -101,7 +114,7 @@ impl Version {
     }
 
     pub fn revision(&self) -> Revision {
-        self.fixed.revision.get()
+        Revision(self.fixed.revision.get().0 & !PLACEHOLDER)
     }
 
     pub fn born(&self) -> Commit {
@@ -133,10 +146,10 @@ impl Version {
 
     /// Oldest first, ending with its own.
     fn arrivals(&self) -> impl Iterator<Item = Arrival> {
-        let FixedVersion { revision, time, first_revision, first_time, .. } = self.fixed;
+        let (FixedVersion { time, first_revision, first_time, .. }, revision) = (self.fixed, self.revision());
         let (first, mut rest) =
             (Arrival { revision: first_revision.get(), time: first_time.get() }, &*self.between);
-        let past = std::iter::successors((first_revision != revision).then_some(first), move |last| {
+        let past = std::iter::successors((first_revision.get() != revision).then_some(first), move |last| {
             let (revisions, millis): (u64, i64);
             ((revisions, millis), rest) = postcard::take_from_bytes(rest).ok()?;
             Some(Arrival {
@@ -144,7 +157,7 @@ impl Version {
                 time: Timestamp(last.time.0 + millis),
             })
         });
-        past.chain([Arrival { revision: revision.get(), time: time.get() }])
+        past.chain([Arrival { revision, time: time.get() }])
     }
 
     /// Since when the index has had the document, if revisions up to `sealed` don't count.

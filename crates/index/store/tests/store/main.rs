@@ -10,6 +10,7 @@ mod layouts;
 mod left_out;
 mod missing_since;
 mod model;
+mod placeholders;
 mod queries;
 mod random;
 mod replays;

@@ -9,6 +9,7 @@ mod known_issues;
 mod meanwhile;
 mod outages;
 mod past_seals;
+mod placeholders;
 mod receipts;
 mod refusals;
 mod replays;
