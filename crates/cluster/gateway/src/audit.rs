@@ -6,8 +6,8 @@
 
 use std::fmt::{Arguments, Write};
 
-use tidemark_api::ApiError;
-use tidemark_core::{Index, Revision};
+use tidemark_api::{ApiError, Seal};
+use tidemark_core::{DocKey, Index, Revision, record::Delete};
 
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
 const EVENT_BYTES: usize = 8 << 10;
@@ -43,6 +43,7 @@ impl Audit {
     }
 
     fn announce(action: &'static str, subjects: Vec<String>) -> Self {
+        let subjects = Vec::from_iter(subjects.iter().map(|subject| on_one_line(subject)));
         for subject in &subjects {
             tracing::info!(target: "audit", subject = %subject, "about to {action}");
         }
@@ -50,7 +51,7 @@ impl Audit {
     }
 
     pub fn end(mut self, outcome: String) {
-        self.outcome = outcome;
+        self.outcome = on_one_line(&outcome);
     }
 
     pub async fn around<T>(
@@ -74,16 +75,36 @@ impl Drop for Audit {
 
 /// Records a read that only an admin may make.
 pub fn admin_read(path: &str) {
-    tracing::info!(target: "audit", subject = %path, outcome = %"allowed", "read as admin");
+    tracing::info!(target: "audit", subject = %on_one_line(path), outcome = %"allowed", "read as admin");
 }
 
-/// Every delete of a batch, as `"id"@revision`.
+/// Escapes what could end a line or change how it is shown. It does so as JSON does, so ids and filters keep their meaning.
+fn on_one_line(text: &str) -> String {
+    let mut line = String::with_capacity(text.len());
+    for character in text.chars() {
+        let is_break_or_direction = matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if character.is_control() || is_break_or_direction {
+            line += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            line.push(character);
+        }
+    }
+    line
+}
+
+/// Every delete of a batch, as `"id"@revision`, with the id in JSON.
 #[derive(Clone, Default)]
 pub struct DeleteList(Vec<String>);
 
 impl DeleteList {
+    /// Deletes are repeated by copying from the log, so an id that can't be written as it is gets its key too.
     pub fn push(&mut self, id: &str, revision: Revision) {
-        self.add(format_args!(" {id:?}@{revision}"));
+        let quoted = on_one_line(&serde_json::to_string(id).expect("text is plain data"));
+        self.add(format_args!(" {quoted}@{revision}"));
+        if quoted.contains('\\') {
+            let seal = Seal::new(Index::Keyword, Delete { key: DocKey::of(id), revision });
+            self.push_key(&seal.key, revision);
+        }
     }
 
     /// For a delete whose id is not known.
