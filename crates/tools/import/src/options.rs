@@ -30,6 +30,9 @@ pub struct Input {
     /// How a CSV file writes quotes [default: double, and a file that could be read otherwise is refused]
     #[arg(long)]
     pub quotes: Option<Quotes>,
+    /// What a backslash means in a CSV file [default: plain, and a file with tabs or bars that could be read otherwise is refused]
+    #[arg(long)]
+    pub backslashes: Option<Backslashes>,
     /// Put this before the id of each text file
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     pub id_prefix: String,
@@ -60,6 +63,14 @@ pub enum Quotes {
     Backslash,
     /// Quotes are plain text
     None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Backslashes {
+    /// \n is a line break, \t a tab and \\ a backslash, as in a database's dump. Quotes are then plain text, unless --quotes is given
+    Escape,
+    /// A backslash is plain text, as in a Windows path
+    Plain,
 }
 
 #[derive(Clone, Debug)]
@@ -110,6 +121,11 @@ fn column(written: &str) -> Result<String, &'static str> {
 impl Input {
     pub fn is_id(&self, column: &str) -> bool {
         self.id_column.as_ref().map_or(["id", "_id"].contains(&column), |name| name == column)
+    }
+
+    /// How quotes are written, if an option says so. A database that escapes its cells puts no quotes around them.
+    pub fn stated_quotes(&self) -> Option<Quotes> {
+        self.quotes.or((self.backslashes == Some(Backslashes::Escape)).then_some(Quotes::None))
     }
 
     pub fn is_text(&self, column: &str) -> bool {

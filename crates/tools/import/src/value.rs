@@ -109,6 +109,8 @@ fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
         None
     } else if is_within("[\"", "\"]") || is_within("['", "']") {
         Some(format!("a list; give --type {column}=list"))
+    } else if is_within("{", "}") && text.contains(',') && !text.contains(':') {
+        Some(format!("a database's list; part its items by semicolons and give --type {column}=list"))
     } else if is_within("'", "'") || is_within("=\"", "\"") {
         Some("whose quotes may not be part of the value; remove them".into())
     } else {
@@ -153,7 +155,8 @@ fn scientific(text: &str) -> Option<bool> {
     Some(digits.split_once('.').map_or(0, |(_, decimals)| decimals.len() as i64) >= exponent)
 }
 
-/// Refuses an id that other rows may have been given too, so that one filing would replace another.
+/// Refuses an id that other rows may have been given too, so that one filing would replace another. Also one that a
+/// data frame has respelled, which a seal of the source's id would miss.
 pub fn check_id(column: &str, id: &str, input: &Input) -> Result<(), String> {
     let id = id.trim();
     if matches!(input.kind(column), Some(CellKind::Text)) {
@@ -162,6 +165,8 @@ pub fn check_id(column: &str, id: &str, input: &Input) -> Result<(), String> {
         Err(unclear(column, id, "which stands for no value; give the row an id"))
     } else if scientific(id) == Some(false) {
         Err(unclear(column, id, ROUNDED))
+    } else if let Some(whole) = id.strip_suffix(".0").filter(|whole| is_digits(whole)) {
+        Err(unclear(column, id, &format!("as a data frame writes a whole number; write it as {whole}")))
     } else {
         Ok(())
     }

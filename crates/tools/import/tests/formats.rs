@@ -198,6 +198,42 @@ fn a_table_with_no_quoting_is_exact_or_refused() {
 }
 
 #[test]
+fn a_databases_escapes_are_read_only_by_option() {
+    for (cell, text) in [
+        (r"qualified\nimmunity.\r\n\tMiranda", "qualified\nimmunity.\n\tMiranda"),
+        (r"one page\fanother", "one page\x0canother"),
+        (r"C:\\new\\", r"C:\new\"),
+        (r#""Whole"\nand "part""#, "\"Whole\"\nand \"part\""),
+    ] {
+        for delimiter in ['\t', '|'] {
+            let table = format!("id{delimiter}text\nsmudged{delimiter}a \\ b\na{delimiter}{cell}\n");
+            assert_refused("f.tsv", &table, "--quotes none", "--backslashes escape");
+            assert_eq!(each("/text", "f.tsv", &table, "--backslashes escape"), json!(["a \\ b", text]));
+            assert_eq!(each("/text", "f.tsv", &table, "--backslashes plain --quotes none")[1], cell);
+        }
+    }
+    let dump = "id\ttext\tjudge\nCA1\\\\7\tx\t\\N\n";
+    assert_refused("f.tsv", dump, "--null \\N", "--backslashes escape");
+    let filings = json!([{"id": "CA1\\7", "revision": 1, "text": "x", "fields": {}}]);
+    assert_eq!(read("f.tsv", dump, &["--backslashes", "escape"]), Ok(filings));
+    assert_refused("f.tsv", dump, "--backslashes escape --quotes backslash", "can't be combined");
+    assert_refused("f.jsonl", JSONL, "--backslashes plain", "--backslashes is for CSV");
+}
+
+#[test]
+fn a_backslash_that_no_database_wrote_needs_no_option() {
+    for (name, row, options, text) in [
+        ("f.tsv", "a\tC:\\Users\\tom\t", "", "C:\\Users\\tom"),
+        ("f.tsv", "a\t\"See\nC:\\new\"\t", "", "See\nC:\\new"),
+        ("f.tsv", "a\tx\tC:\\new", "--ignore path", "x"),
+        ("f.csv", "a,C:\\new,", "", "C:\\new"),
+    ] {
+        let header = ["id", "text", "path"].join(&row[1..2]);
+        assert_eq!(each("/text", name, format!("{header}\n{row}\n"), options), json!([text]));
+    }
+}
+
+#[test]
 fn an_open_quote_never_swallows_rows() {
     assert_refused("f.csv", "id,text\nq1,\"unclosed\nq2,second\nq3,\"third\"\n", "", "line 2: a quoted cell");
     assert_refused("f.csv", "id,text\nq1,\"unclosed\nq2,second\nq3,a disk of 5\"\n", "", "look like rows");
@@ -421,7 +457,7 @@ fn another_programs_syntax_is_not_stored_as_a_value() {
     for cell in ["\"['Arden', 'Bell']\"", "\"{Arden,Bell}\""] {
         assert_refused("f.csv", judges(cell), "--type judge=list", "a list in another form");
     }
-    for cell in ["'Arden'", "=\"02134\"", "\\N"] {
+    for cell in ["'Arden'", "=\"02134\"", "\\N", "\"{Arden,Bell}\""] {
         assert_refused("f.csv", judges(cell), "", "--type judge=text");
     }
     assert_refused("f.csv", judges(" \"Arden\""), "", "--quotes double");
@@ -526,6 +562,31 @@ fn an_option_for_another_format_is_refused() {
     let mixed = |options: &[&str]| read_path(&text, &[&[rows.to_str().unwrap()], options].concat());
     assert!(mixed(&["--id-prefix", "B/"]).unwrap_err().contains("f.csv: --id-prefix"));
     assert!(mixed(&["--replace", "--quotes", "double", "--id-column", "id"]).is_ok());
+}
+
+#[test]
+fn a_data_frames_id_is_refused() {
+    assert_refused("f.csv", "id,text\n123.0,x\n", "", "write it as 123");
+    assert_eq!(each("/id", "f.csv", "id,text\n123.0,x\n", "--type id=text"), json!(["123.0"]));
+}
+
+#[test]
+fn a_column_that_only_a_folders_name_holds_is_not_dropped() {
+    let root = tempfile::tempdir().unwrap();
+    let read_in = |folder: &str, name, content, options: &[&str]| {
+        let folder = root.path().join(folder);
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join(name), content).unwrap();
+        read_path(&folder.join(name), options)
+    };
+    for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
+        assert_eq!(read_in("Court=ca1", name, content, &[]), Ok(clean()));
+        let refusal = read_in("docket=24-1138/court=ca1", name, content, &[]).unwrap_err();
+        assert!(refusal.contains("--ignore docket"), "{refusal}");
+        assert_eq!(read_in("docket=24-1138", name, content, &["--ignore", "docket"]), Ok(clean()));
+    }
+    assert!(read_in("docket=24-1138", "f.txt", "x", &[]).is_ok());
+    assert!(read_in("docket=24-1138", "vectors.jsonl", r#"{"id": "a", "vector": [1]}"#, &[]).is_ok());
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Reads each format into rows, one at a time.
 
 mod decoding;
+mod escapes;
+mod folders;
 mod jsonl;
 #[cfg(feature = "parquet")]
 mod parquet;
@@ -20,7 +22,11 @@ use tidemark_core::limits::MAX_BATCH_BYTES;
 use tokio::sync::mpsc;
 
 pub use self::{decoding::file_being_decoded, jsonl::parse_fields, text::other_files};
-use crate::{BadInput, Filing, Format, Input, Place, filing::Row};
+use crate::{
+    BadInput, Filing, Format, Input, Place,
+    filing::Row,
+    options::{Backslashes, Quotes},
+};
 
 /// No larger row could be sent. It bounds the memory that a file with no line ends takes.
 const MAX_ROW_BYTES: u64 = MAX_BATCH_BYTES as u64;
@@ -40,9 +46,10 @@ impl Input {
         self.files.iter().flat_map(move |path| {
             let is_whole_file = self.format_of(path) == Some(Format::Text);
             let rows = self.rows(path).unwrap_or_else(|bad| Box::new(iter::once(Err(bad))));
+            let in_folders = if is_whole_file { Vec::new() } else { folders::columns(path) };
             rows.map(move |row| {
                 let (place, row) = row?;
-                Ok(Filing { is_whole_file, ..Filing::new(row, self, place)? })
+                Ok(Filing { is_whole_file, ..folders::filing(row, &in_folders, self, place)? })
             })
         })
     }
@@ -92,6 +99,13 @@ impl Input {
             ),
             _ if self.quotes.is_some() && !formats.contains(&Format::Csv) => {
                 (0, "--quotes is for CSV, and no file is read as that; leave it out, or give --format csv")
+            }
+            _ if self.backslashes.is_some() && !formats.contains(&Format::Csv) => (
+                0,
+                "--backslashes is for CSV, and no file is read as that; leave it out, or give --format csv",
+            ),
+            _ if self.backslashes == Some(Backslashes::Escape) && self.quotes == Some(Quotes::Backslash) => {
+                (0, "--backslashes escape can't be combined with --quotes backslash; leave --quotes out")
             }
             _ => return Ok(()),
         };

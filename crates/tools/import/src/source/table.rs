@@ -6,12 +6,20 @@ use serde_json::Value;
 use tidemark_core::spelling::is_digits;
 
 use super::{
-    Rows, open,
+    Rows, escapes, open,
     records::{Record, Records},
 };
-use crate::{BadInput, Input, Place, error::excerpt, filing::Row, options::column_name, value};
+use crate::{
+    BadInput, Input, Place,
+    error::excerpt,
+    filing::Row,
+    options::{Backslashes, column_name},
+    value,
+};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+/// Files with these are often written with no quoting at all.
+const RARE_DELIMITERS: [u8; 2] = *b"\t|";
 const SUM_LABELS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 const QUOTES_ADVICE: &str =
     "Give --quotes none if quotes in this file are plain text, or --quotes double if they enclose cells";
@@ -19,7 +27,7 @@ const QUOTES_ADVICE: &str =
 pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let (mut no_id, mut unreadable) = (None, None);
     for delimiter in DELIMITERS {
-        let mut records = Records::new(file.clone(), open(&file)?, delimiter, input.quotes);
+        let mut records = Records::new(file.clone(), open(&file)?, delimiter, input.stated_quotes());
         let header = match records.next() {
             None => return Ok(Box::new(iter::empty())),
             Some(Ok(header)) => header,
@@ -31,7 +39,7 @@ pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
         };
         let names: Vec<_> = header.cells.iter().map(|name| column_name(name)).collect();
         if let Some(id_column) = names.iter().position(|name| input.is_id(name)) {
-            let is_settled = input.quotes.is_some() || !header.quoted.is_empty();
+            let is_settled = input.stated_quotes().is_some() || !header.quoted.is_empty();
             let quoting = Quoting { delimiter, columns: names.len(), id_column, is_settled, doubtful: None };
             return Ok(Box::new(Table { input, names, records, quoting }));
         }
@@ -58,7 +66,7 @@ impl Iterator for Table<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         let Some(record) = self.records.next() else { return self.quoting.finish().map(Err) };
         Some(record.and_then(|record| {
-            if self.input.quotes.is_none() {
+            if self.input.stated_quotes().is_none() {
                 self.quoting.check(&record)?;
             }
             let row = row(&self.names, record.cells, self.quoting.delimiter, self.input);
@@ -84,7 +92,7 @@ impl Quoting {
         if record.quoted.is_empty() {
             return Ok(());
         }
-        let (delimiter, is_rare) = (char::from(self.delimiter), b"\t|".contains(&self.delimiter));
+        let (delimiter, is_rare) = (char::from(self.delimiter), RARE_DELIMITERS.contains(&self.delimiter));
         let spans_lines = record.cells.iter().any(|cell| cell.contains('\n'));
         if !is_rare && !spans_lines {
             return Ok(());
@@ -143,10 +151,27 @@ fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Re
     }
     let value = |name: &str, cell: String| match input.is_ignored(name) {
         true => Ok(Value::Null),
-        false => value::of_cell(name, &cell, delimiter, input),
+        false => value::of_cell(name, &meant(name, cell, delimiter, input)?, delimiter, input),
     };
     let named = names.iter().zip(cells).filter(|(name, _)| !name.is_empty());
     named.map(|(name, cell)| Ok((name.clone(), value(name, cell)?))).collect()
+}
+
+/// The cell with its escapes read. As plain text, `\n` would join the word after it.
+fn meant(name: &str, cell: String, delimiter: u8, input: &Input) -> Result<String, String> {
+    match input.backslashes {
+        Some(Backslashes::Escape) => Ok(escapes::unescaped(&cell)),
+        None if RARE_DELIMITERS.contains(&delimiter)
+            && name != "fields"
+            && escapes::may_have_escapes(&cell) =>
+        {
+            Err(format!(
+                "`{name}` has a backslash that may be a database's escape. Give --backslashes escape if the file writes \
+             a line break as \\n, or --backslashes plain if backslashes are part of the text"
+            ))
+        }
+        _ => Ok(cell),
+    }
 }
 
 /// Whether the id is a label such as `Total` or `ca1 Total`, with at most a count where the text should be.
