@@ -120,7 +120,10 @@ pub(crate) fn administer(
             roster.member_mut(address).draining = action == NodeAction::Drain
         }
         NodeAction::Forget if node.is_up() => {
-            return Err(format!("{address} is running; drain it and then stop it"));
+            return Err(format!(
+                "{address} is running, or was in the last {} s; drain it and stop it if it still is, and then try again",
+                DOWN_AFTER.as_secs()
+            ));
         }
         NodeAction::Forget if node.member.voter => {
             return Err(format!("{address} is a voter; start another log node to take its place first"));
