@@ -35,3 +35,15 @@ Each has a test in `backup::known_issues`.
 - An import can't search by a hashed filter, so it binds receipts only, and not a hold on the new cluster. Shards would have to test every kept revision's fields.
 - A covered revision that writers deliver to the new cluster is shown until its replacement arrives, and a receipt keeps it. A past seal does not say which filings
   it met, and one that arrived after it is public, so testing the arrivals would seal those.
+
+No fix of either can be right for every input. Take a filing whose first revision is in the docket and whose second is not. It may have been filed and moved
+before the seal, or after it. The old cluster has no delete in either case, so the exports are the same, and so are the puts that the new cluster gets.
+Its first revision must be hidden in one case, and shown in the other. Three ways round that were worked through on paper:
+
+| Idea | Why not |
+| --- | --- |
+| A [placeholder](rule-seals-what-a-correction-uses.md) for each covered put | It has no content, so a public filing that stays in the docket would be lost. One with content would hide such filings until an admin ends the replay |
+| Export the public filings that match | Those that arrive after the export are public too, and so are the ones that have since been edited |
+| Seal the held revisions that the new cluster got before the seal's time | It compares two clusters' clocks for a delete that can't be undone, and covers nothing that was delivered later |
+
+A fix needs each put's time at its source, which writers do not send.
