@@ -17,6 +17,7 @@ The log's 30 s of slack and its archive would usually hide that, and full disks 
 A partition's points form a chain. The old point is now only the next aim, and is allowed once two replicas have each reached it in all three indexes. Drains and moves wait for two such replicas.
 
 A new leader does not know the last point. It is at most the second newest checkpoint of each index, with a silent replica counted as the newest, so the chain starts there.
+If too many are silent for that, it waits 30 s for earlier points to have had their effect, and starts no lower than the log nodes report having trimmed.
 
 `forget` and the removal of kept copies count ready replicas, and an erasure takes the least of all checkpoints, so they did not have this mistake.
 
@@ -25,12 +26,9 @@ A new leader does not know the last point. It is at most the second newest check
 
 ## Cost
 With three or more replicas, the log is trimmed up to one checkpoint later, about 5 s. Trimming pauses when a replica that had reached the point is lost, until another reaches it.
-After a change of leader it pauses for 30 s if two replicas of a partition are silent (one, if `replicas` is 1).
-
-## What remains
-Those 30 s are a judgement, not a proof. If the silent replicas were further on in one index than the ready ones are by then, and behind them in another, only the
-archive serves the ready ones after a restart. A proof would need the point in the map's Raft log, which would then get several entries a second.
+After a change of leader it pauses for 30 s if two replicas of a partition are silent (one, if `replicas` is 1). Heartbeats have one more field.
 
 ## What failed
 Taking the best pair at each moment was dropped before it was written. Pairs that are up in turn allow 10.10.90, 90.10.10 and 10.90.10, and the log is trimmed to 90.90.90.
 Allowing the old point only at moments when two replicas reach it would never trim while each trails in another index.
+The first fix trusted the ready replicas' checkpoints after those 30 s. Two that stayed behind in one index could then still strand all four.

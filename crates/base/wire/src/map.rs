@@ -134,6 +134,8 @@ pub struct Report {
     pub disk: ShardDisk,
     /// The log has trimmed nothing, so it can fill a replica. A shard says so only while a partition has no ready one.
     pub log_is_whole: bool,
+    /// How far a log node knows the log to have been trimmed.
+    pub trimmed: Commits,
 }
 
 /// What a shard knows of its disk, whether or not it has a store open.

@@ -211,7 +211,8 @@ impl LogNode {
             let disk_works = self.voter.disk_works() && !health.is_failing();
             let ready = has_batches && cleaner.has_caught_up() && disk_works && self.votes_if_it_should(&map);
             let stored_bytes = caretakers.values().map(|caretaker| caretaker.status().disk_bytes).sum();
-            let mut report = Report { ready, stored_bytes, ..Report::default() };
+            let trimmed = caretakers.map(Caretaker::trimmed);
+            let mut report = Report { ready, stored_bytes, trimmed, ..Report::default() };
             report.disk.is_failing = !disk_works;
             self.map.set_report(report);
             sleep(CHECK_INTERVAL).await;

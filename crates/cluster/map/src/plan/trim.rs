@@ -54,17 +54,15 @@ pub(crate) fn follow_checkpoints(roster: &Roster, seen: &mut Observations) {
         replicas[usize::from(partition)] += 1;
     }
     let copies = Copies::count(roster, seen);
+    let trimmed = seen.recent().map(|it| it.report.trimmed).fold(Commits::default(), Commits::merge);
     for (number, checkpoints) in checkpoints(&copies).enumerate() {
         // Those that reached an earlier leader's point may be among the silent ones.
         let silent = replicas[number] - checkpoints.len();
         if silent < needed {
             chains[number].start_from(reached_by(&checkpoints, needed - silent));
-        } else if seen.listened() >= REPLACE_AFTER
-            && copies.has_ready(number as u16)
-            && !checkpoints.is_empty()
-        {
-            // They may never return. By now, one that follows the log has saved what they had.
-            chains[number].start_from(reached_by(&checkpoints, 1));
+        } else if seen.listened() >= REPLACE_AFTER && copies.has_ready(number as u16) {
+            // They may never return. By now the log has done all the trimming that earlier leaders allowed.
+            chains[number].start_from(trimmed.merge(reached_by(&checkpoints, 1)));
         }
         chains[number].advance(&checkpoints, needed);
     }

@@ -25,6 +25,7 @@ impl Trimmed {
     }
 
     fn wait(&mut self, seconds: u64) {
+        self.cluster.running.get_mut("a-log").unwrap().report.trimmed = self.log;
         self.cluster.wait(seconds);
         self.log = self.log.merge(trim_point(&self.cluster.roster, &self.cluster.seen).checkpointed);
         let able = self.saved.values().filter(|saved| saved.reaches(&self.log)).count();
@@ -90,6 +91,18 @@ fn a_new_leader_waits_before_it_trims_without_all_that_an_earlier_one_may_have_c
     ["c1", "d1"].into_iter().for_each(|name| trimmed.checkpoint(name, "99.99.99"));
     trimmed.wait(30);
     assert_eq!(trimmed.log.to_string(), "99.99.99");
+}
+
+#[test]
+fn a_new_leader_does_not_trim_by_replicas_that_are_behind_the_log_in_one_index() {
+    let mut trimmed = Trimmed::new(4, "a1 b1 c1 d1");
+    ["a1", "b1"].into_iter().for_each(|name| trimmed.checkpoint(name, "10.10.90"));
+    ["a1", "b1"].into_iter().for_each(|name| trimmed.stop(name));
+    trimmed.change_leader();
+    ["c1", "d1"].into_iter().for_each(|name| trimmed.checkpoint(name, "90.90.10"));
+    trimmed.wait(30);
+    ["c1", "d1"].into_iter().for_each(|name| trimmed.checkpoint(name, "90.90.90"));
+    assert_eq!(trimmed.log.to_string(), "90.90.90");
 }
 
 #[test]
