@@ -22,10 +22,13 @@ Segments have format version 3. The mark is the top bit of a tombstone's revisio
 ## What failed
 A rule with no new mark works only while the delete stays out of the lacking index, and `tidemark seal` sends it to all three.
 
-A filing that the index once held still loses its waiver at any further seal. To do better, a tombstone would need the last revision held, and the tombstones from
-before the waiver would have to be kept. It only overstates, and a new waiver ends it. `seal_ends_waiver_of_once_held.py` shows it.
-
 An independent test of this fix found that it made staleness too low. After 70 edits, or an upgrade from 0.2.0, a waiver outlived a seal that left only later revisions.
-The rule rested on `since`, which joined arrivals make too early. Now an index must still hold an unsealed version whose own time, which is exact, is within the waiver.
-So a filing that was edited since loses its waiver at any further seal, as it did before.
+The rule rested on `since`, which joined arrivals make too early. It now rests on [a time that is never too early](waiver-after-far-seal.md).
 The test is `a_waiver_ends_with_the_seal_of_all_that_it_covered_however_many_edits_followed`.
+
+## A filing that the index once held
+At first it still lost its waiver at any further seal. From version 4 the mark says that the index held nothing just before the delete, and the last tombstone without it
+is never dropped. A waiver outlasts a seal if all the index's tombstones since have the mark. That costs 31 bytes for a filing that is sealed again while an index lacks it.
+
+One case is left, which only overstates. If a revision was deleted in other indexes alone before the waiver, and in this one only after, a further seal ends the waiver. Telling
+that apart would need the other indexes' old tombstones too. `seal_ends_waiver_of_undeleted_revision.py` shows it.

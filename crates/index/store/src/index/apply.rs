@@ -117,11 +117,11 @@ impl<F: IndexFormat> IndexStore<F> {
             if document.deleted(F::INDEX, previous) >= delete.revision {
                 return;
             }
-            let never_held = document.never_held(F::INDEX, previous);
-            if never_held {
-                document.note_never_held(F::INDEX, commit);
+            let held_nothing = document.held(F::INDEX, previous).is_none();
+            if held_nothing {
+                document.note_held_nothing(F::INDEX, commit);
             }
-            let (key, revision) = (delete.key.0, DeletedRevision::new(delete.revision, never_held));
+            let (key, revision) = (delete.key.0, DeletedRevision::new(delete.revision, held_nothing));
             outcome.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
             outcome.superseded.push((commit, ordinal));
             if let Some(held) =

@@ -69,7 +69,7 @@ impl Reader<'_> {
         let mut check = |since, ordinal| {
             let document = self.documents.table.lock(ordinal);
             if document.missing_since(index, &self.view) == Some(since)
-                && !self.is_waived(&document, index, since, waiver)
+                && !self.is_waived(&document, index, waiver)
             {
                 oldest.insert((since, ordinal));
             }
@@ -88,22 +88,16 @@ impl Reader<'_> {
         oldest
     }
 
-    /// A later seal may be what made the document missing, unless the index had no revision for it to take. It may also
-    /// leave only revisions from after the waiver. `since` can be too early to show that, so a version's own time must.
-    fn is_waived(
-        &self,
-        document: &Document,
-        lacking: Index,
-        since: Timestamp,
-        waiver: Option<Waiver>,
-    ) -> bool {
-        waiver.is_some_and(|waiver| {
-            let is_sealed_further = document.sealed(&self.view.seals) > document.sealed(&waiver.granted_at);
-            let outlasts_seal = || {
-                document.never_held(lacking, self.view.at[lacking])
-                    && document.unsealed(&self.view).values().flatten().any(|it| it.time() <= waiver.through)
-            };
-            since <= waiver.through && (!is_sealed_further || outlasts_seal())
+    /// `since` can be too early to show that a seal has left only revisions from after the waiver. And a seal after the
+    /// waiver may be what made the document missing, unless the index had no revision for it to take.
+    fn is_waived(&self, document: &Document, lacking: Index, waiver: Option<Waiver>) -> bool {
+        waiver.is_some_and(|Waiver { through, granted_at }| {
+            let (sealed, versions) = (document.sealed(&self.view.seals), document.unsealed(&self.view));
+            let came_in_time =
+                versions.values().flatten().any(|it| it.since_at_the_latest(sealed) <= through);
+            let was_lacking = sealed <= document.sealed(&granted_at)
+                || document.held_nothing(lacking, granted_at[lacking], self.view.at[lacking]);
+            came_in_time && was_lacking
         })
     }
 
@@ -129,10 +123,7 @@ impl Store {
                 if request.after < Some(place)
                     && document.missing_since(request.index, &reader.view) == Some(since)
                 {
-                    page.insert(
-                        place,
-                        (ordinal, reader.is_waived(&document, request.index, since, request.waiver)),
-                    );
+                    page.insert(place, (ordinal, reader.is_waived(&document, request.index, request.waiver)));
                 }
                 if page.len() > limit {
                     page.pop_last();

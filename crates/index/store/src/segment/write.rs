@@ -116,13 +116,15 @@ impl<'a, F: Format> Merge<'a, F> {
         out.finish()
     }
 
-    /// A tombstone goes only when a higher one has been in force at every readable commit and ever since.
+    /// A tombstone goes only when a higher one has been in force at every readable commit and ever since. The
+    /// last before which its index held something stays, to show since when the index has lacked the document.
     fn tombstones(&self) -> impl Iterator<Item = StoredTombstone> {
         let (inputs, oldest) = (self.inputs.iter(), self.retention.oldest());
         let all = inputs.map(|input| input.catalog.tombstones.all()).kmerge_by(|a, b| a.order() < b.order());
         all.copied().coalesce(move |earlier, later| {
             let supersedes = later.key == earlier.key && later.commit.get() <= oldest;
-            if supersedes { Ok(later) } else { Err((earlier, later)) }
+            let is_last_to_take = later.revision.held_nothing() && !earlier.revision.held_nothing();
+            if supersedes && !is_last_to_take { Ok(later) } else { Err((earlier, later)) }
         })
     }
 

@@ -18,9 +18,9 @@ pub struct Tombstone {
     pub index: Index,
     pub commit: PackedCommit,
     pub revision: PackedRevision,
-    /// The index had held no revision of the document by then, which nothing else shows once dead versions are
-    /// forgotten. It is set when the commit is applied.
-    pub never_held: bool,
+    /// The index held no revision of the document just before, which nothing else shows once dead versions are
+    /// forgotten. It is set when the commit is applied. An index's last tombstone without it is never forgotten.
+    pub held_nothing: bool,
 }
 
 /// The result of a put that won.
@@ -148,15 +148,17 @@ impl Document {
         self.version_at(index, commit).filter(|version| version.revision() > self.deleted(index, commit))
     }
 
-    /// Whether the index is known to have held no revision up to `commit`, which it must have applied.
-    pub fn never_held(&self, index: Index, commit: Commit) -> bool {
-        self.version_at(index, commit).is_none()
-            && self.tombstone_at(index, commit).is_none_or(|tombstone| tombstone.never_held)
+    /// Whether the index is known to have held no revision from `first`, however old, up to the readable commit `last`.
+    pub fn held_nothing(&self, index: Index, first: Commit, last: Commit) -> bool {
+        let is_between =
+            |it: &&Tombstone| it.index == index && (first.next()..=last).contains(&it.commit.get());
+        self.held(index, last).is_none()
+            && self.tombstones.iter().filter(is_between).all(|it| it.held_nothing)
     }
 
-    pub fn note_never_held(&mut self, index: Index, commit: Commit) {
+    pub fn note_held_nothing(&mut self, index: Index, commit: Commit) {
         let noted = self.tombstones.iter_mut().find(|it| it.index == index && it.commit.get() == commit);
-        noted.expect("a delete is noted before it is applied").never_held = true;
+        noted.expect("a delete is noted before it is applied").held_nothing = true;
     }
 
     /// The unsealed version that each pinned view holds.
@@ -237,7 +239,7 @@ impl Document {
             index,
             commit: commit.into(),
             revision: revision.into(),
-            never_held: false,
+            held_nothing: false,
         });
     }
 
@@ -317,7 +319,14 @@ impl Document {
             (through(Commit::ZERO), through(retention.oldest()), through(retention.floor));
         let first_kept = needed.saturating_sub(1).max(start);
         held |= recent > first_kept + 1;
-        self.tombstones.drain(start..first_kept);
+        let last_to_take = self.tombstones[start..needed].iter().rposition(|it| !it.held_nothing);
+        match last_to_take.map(|place| start + place).filter(|&place| place < first_kept) {
+            Some(place) => {
+                self.tombstones.swap(start, place);
+                self.tombstones.drain(start + 1..first_kept);
+            }
+            None => drop(self.tombstones.drain(start..first_kept)),
+        }
 
         if self.earlier.len() < self.earlier.capacity() / 4 {
             self.earlier.shrink_to_fit();

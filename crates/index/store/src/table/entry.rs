@@ -394,10 +394,10 @@ fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
         out.write([*index as i64, (latest.born().0 - version.born().0) as i64]);
         out.write(differences(version, Some(latest)));
     }
-    for &Tombstone { index, commit, revision, never_held } in &document.tombstones {
+    for &Tombstone { index, commit, revision, held_nothing } in &document.tombstones {
         let latest = &document.latest[index];
         let later = commit.get().0 as i64 - latest.born().0 as i64;
-        let kind = (index as i64) << 1 | i64::from(never_held);
+        let kind = (index as i64) << 1 | i64::from(held_nothing);
         out.write([kind, later, revision.get().0 as i64 - latest.revision().0 as i64]);
     }
     if outline.has(Outline::BETWEEN) {
@@ -426,11 +426,11 @@ fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
     }
     for _ in 0..stored.outline.tombstones() {
         let [kind, later, higher] = read(bytes);
-        let (index, never_held) = (Index::ALL[kind as usize >> 1], kind & 1 == 1);
+        let (index, held_nothing) = (Index::ALL[kind as usize >> 1], kind & 1 == 1);
         let latest = &document.latest[index];
         let commit = Commit(latest.born().0.strict_add_signed(later)).into();
         let revision = Revision(latest.revision().0.strict_add_signed(higher)).into();
-        document.tombstones.push(Tombstone { index, commit, revision, never_held });
+        document.tombstones.push(Tombstone { index, commit, revision, held_nothing });
     }
     if stored.outline.has(Outline::BETWEEN) {
         unpack_between(bytes, document);
@@ -484,7 +484,7 @@ mod tests {
                     0 if revision > document.deleted(index, at.commit) => {
                         document.insert_tombstone(index, at.commit, revision);
                         if commit % 2 == 0 {
-                            document.note_never_held(index, at.commit);
+                            document.note_held_nothing(index, at.commit);
                         }
                     }
                     1 => drop(document.prune(index, &keeping_from(at.commit))),

@@ -23,6 +23,10 @@ const MOST_ARRIVALS: usize = EXACT_ARRIVALS + if cfg!(test) { 2 } else { 32 };
 /// Set in the stored revision of a [placeholder](tidemark_core::sealing). It is above any revision.
 const PLACEHOLDER: u64 = 1 << 55;
 
+/// Set in the first revision of an edited version if no view can tell that any of its arrivals were joined. Before version 4
+/// it is clear, which claims nothing.
+const EXACT: u64 = 1 << 55;
+
 /// The index got the revisions above the previous arrival's, up to this one, from this time on.
 #[derive(Clone, Copy)]
 struct Arrival {
@@ -39,7 +43,7 @@ pub struct FixedVersion {
     born: PackedCommit,
     /// When the index first got this revision.
     time: PackedTime,
-    /// The first arrival since which the index has held the document without a break.
+    /// The first arrival since which the index has held the document without a break, with [`EXACT`].
     first_revision: PackedRevision,
     first_time: PackedTime,
 }
@@ -98,6 +102,7 @@ impl Version {
         while past.get(1).is_some_and(|second| second.revision <= cuts.settled) {
             past[0].revision = past.remove(1).revision;
         }
+        let is_exact = self.is_exact() && past.len() <= MOST_ARRIVALS;
         if past.len() > MOST_ARRIVALS {
             let place = least_missed(&past[..past.len() - EXACT_ARRIVALS], stamp.time, cuts.sealed);
             past[place].revision = past.remove(place + 1).revision;
@@ -108,7 +113,7 @@ impl Version {
             let step = (next.revision.0 - last.revision.0, next.time.0 - last.time.0);
             between = postcard::to_extend(&step, between).expect("writing to memory cannot fail");
         }
-        let (first_revision, first_time) = (past[0].revision.into(), past[0].time.into());
+        let (first_revision, first_time) = (marked(past[0].revision, is_exact), past[0].time.into());
         let fixed = FixedVersion { first_revision, first_time, ..Self::first(stamp, revision).fixed };
         Self { fixed, between: between.into() }
     }
@@ -121,24 +126,30 @@ impl Version {
         self.fixed.born.get()
     }
 
-    /// When the index first got this revision. No joining moves it.
-    pub fn time(&self) -> Timestamp {
-        self.fixed.time.get()
+    fn first_revision(&self) -> Revision {
+        Revision(self.fixed.first_revision.get().0 & !EXACT)
     }
 
-    /// The revision and time, and then those of the first arrival.
+    fn is_exact(&self) -> bool {
+        self.fixed.first_revision.get().0 & EXACT != 0 || self.first_revision() == self.revision()
+    }
+
+    /// The revision and time, and then those of the first arrival. Its revision is negated unless it is [`EXACT`].
     pub(super) fn numbers(&self) -> [i64; 4] {
-        let FixedVersion { revision, time, first_revision, first_time, .. } = self.fixed;
-        [revision.get().0 as i64, time.get().0, first_revision.get().0 as i64, first_time.get().0]
+        let FixedVersion { revision, time, first_time, .. } = self.fixed;
+        let sign = if self.is_exact() { 1 } else { -1 };
+        [revision.get().0 as i64, time.get().0, sign * self.first_revision().0 as i64, first_time.get().0]
     }
 
     /// It has nothing between.
     pub(super) fn from_numbers(born: Commit, [revision, time, first_revision, first_time]: [i64; 4]) -> Self {
+        let first = Revision(first_revision.unsigned_abs());
+        let is_edited = first.0 != revision as u64 & !PLACEHOLDER;
         let fixed = FixedVersion {
             revision: Revision(revision as u64).into(),
             born: born.into(),
             time: Timestamp(time).into(),
-            first_revision: Revision(first_revision as u64).into(),
+            first_revision: marked(first, is_edited && first_revision > 0),
             first_time: Timestamp(first_time).into(),
         };
         Self { fixed, between: Box::default() }
@@ -146,10 +157,10 @@ impl Version {
 
     /// Oldest first, ending with its own.
     fn arrivals(&self) -> impl Iterator<Item = Arrival> {
-        let (FixedVersion { time, first_revision, first_time, .. }, revision) = (self.fixed, self.revision());
+        let (FixedVersion { time, first_time, .. }, revision) = (self.fixed, self.revision());
         let (first, mut rest) =
-            (Arrival { revision: first_revision.get(), time: first_time.get() }, &*self.between);
-        let past = std::iter::successors((first_revision.get() != revision).then_some(first), move |last| {
+            (Arrival { revision: self.first_revision(), time: first_time.get() }, &*self.between);
+        let past = std::iter::successors((first.revision != revision).then_some(first), move |last| {
             let (revisions, millis): (u64, i64);
             ((revisions, millis), rest) = postcard::take_from_bytes(rest).ok()?;
             Some(Arrival {
@@ -162,12 +173,28 @@ impl Version {
 
     /// Since when the index has had the document, if revisions up to `sealed` don't count.
     pub fn since(&self, sealed: Revision) -> Timestamp {
-        if self.fixed.first_revision.get() > sealed {
+        if self.first_revision() > sealed {
             return self.fixed.first_time.get();
         }
         let unsealed = self.arrivals().find(|arrival| arrival.revision > sealed);
         unsealed.map_or(self.fixed.time.get(), |arrival| arrival.time)
     }
+
+    /// As [`Self::since`], but never too early. If the seal may cut into joined arrivals, it is the time of the next.
+    pub fn since_at_the_latest(&self, sealed: Revision) -> Timestamp {
+        if self.is_exact()
+            || sealed == Revision(0)
+            || self.arrivals().any(|arrival| arrival.revision == sealed)
+        {
+            return self.since(sealed);
+        }
+        let next = self.arrivals().filter(|arrival| arrival.revision > sealed).nth(1);
+        next.map_or(self.fixed.time.get(), |arrival| arrival.time)
+    }
+}
+
+fn marked(first: Revision, is_exact: bool) -> PackedRevision {
+    Revision(first.0 | if is_exact { EXACT } else { 0 }).into()
 }
 
 /// The arrival that is best joined with the next: the one for which that adds the smallest share to an age. The present seal
@@ -187,8 +214,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_version_from_an_old_file_is_never_dated_too_late() {
-        let old = Version::with_unknown_between(Version::from_numbers(Commit(9), [7, 700, 2, 200]).fixed);
+    fn a_version_from_an_old_file_is_dated_between_its_first_time_and_its_own() {
+        let old = Version::with_unknown_between(Version::from_numbers(Commit(9), [7, 700, -2, 200]).fixed);
+        assert_eq!(
+            [0, 2, 5, 6].map(|sealed| old.since_at_the_latest(Revision(sealed)).0),
+            [200, 700, 700, 700]
+        );
         assert_eq!([1, 2, 5, 6].map(|sealed| old.since(Revision(sealed)).0), [200, 200, 200, 700]);
     }
 }

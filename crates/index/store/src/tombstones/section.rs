@@ -28,27 +28,31 @@ pub struct StoredTombstone {
     pub revision: DeletedRevision,
 }
 
-/// A revision, with [`Tombstone::never_held`] in its top bit. Before version 3 that is clear, which claims nothing.
+/// A revision, with [`Tombstone::held_nothing`] in its top bit. A clear bit claims nothing.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(transparent)]
 pub struct DeletedRevision(PackedRevision);
 
-const NEVER_HELD: u64 = 1 << 55;
+const HELD_NOTHING: u64 = 1 << 55;
 
 impl DeletedRevision {
-    pub fn new(revision: Revision, never_held: bool) -> Self {
-        Self(Revision(revision.0 | if never_held { NEVER_HELD } else { 0 }).into())
+    pub fn new(revision: Revision, held_nothing: bool) -> Self {
+        Self(Revision(revision.0 | if held_nothing { HELD_NOTHING } else { 0 }).into())
     }
 
     pub fn get(self) -> Revision {
-        Revision(self.0.get().0 & !NEVER_HELD)
+        Revision(self.0.get().0 & !HELD_NOTHING)
+    }
+
+    pub fn held_nothing(self) -> bool {
+        self.0.get().0 & HELD_NOTHING != 0
     }
 }
 
 impl StoredTombstone {
     pub fn of_index(&self, index: Index) -> Tombstone {
-        let never_held = self.revision.0.get().0 & NEVER_HELD != 0;
-        Tombstone { index, commit: self.commit, revision: self.revision.get().into(), never_held }
+        let held_nothing = self.revision.held_nothing();
+        Tombstone { index, commit: self.commit, revision: self.revision.get().into(), held_nothing }
     }
 
     /// Its place in a section.

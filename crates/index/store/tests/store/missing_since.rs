@@ -20,55 +20,94 @@ fn edit(history: &mut History, revision: u64) -> Timestamp {
     history.commit(Index::Dense, [put(0, revision)]).time
 }
 
-/// Whether a waiver from before them covers the document after each of two seals of earlier revisions, and again once
-/// all that the store may forget is gone.
-fn waived_after_seals(token_has_held_it: bool) -> Vec<bool> {
+fn is_waived(store: &Store, view: View, waiver: Waiver) -> bool {
+    let request = Missing { view, index: Index::Token, waiver: Some(waiver), after: None, limit: 10 };
+    store.missing(&request).unwrap()[0].is_waived
+}
+
+/// Whether a waiver of revision 5 covers the document after each of three seals of earlier revisions, and again once all
+/// that the store may forget is gone. `before` comes before the waiver, and `after` before the seals.
+fn waived_after_seals(before: fn(&mut History), after: fn(&mut History)) -> Vec<bool> {
     let (disk, mut history) = (MemoryDisk::new(0), History::new());
     let mut store = open(&disk);
-    if token_has_held_it {
-        history.commit_to_all([put(0, 1)]);
-    }
-    let waiver = Some(Waiver { through: edit(&mut history, 5), granted_at: history.view().at });
-    let is_waived = |store: &Store, view| {
-        let request = Missing { view, index: Index::Token, waiver, after: None, limit: 10 };
-        store.missing(&request).unwrap()[0].is_waived
-    };
+    before(&mut history);
+    let waiver = Waiver { through: edit(&mut history, 5), granted_at: history.view().at };
+    after(&mut history);
     let mut verdicts = Vec::new();
-    for sealed in [1, 2] {
+    for sealed in [2, 3, 4] {
         history.commit_to_all([Op::Delete(0, sealed)]);
         history.feed(&store);
-        verdicts.push(is_waived(&store, history.view()));
+        verdicts.push(is_waived(&store, history.view(), waiver));
         history.expire();
         history.feed(&store);
+        verdicts.push(is_waived(&store, history.view(), waiver));
         compact(&store);
         store = restart(store, &disk);
-        verdicts.push(is_waived(&store, history.view()));
+        verdicts.push(is_waived(&store, history.view(), waiver));
     }
     history.now = history.now.plus_millis(1000);
-    history.commit(Index::Keyword, [Op::Delete(0, 5), put(0, 6)]);
+    history.commit_to_all([Op::Delete(0, 5)]);
+    edit(&mut history, 9);
     history.feed(&store);
-    assert!(!is_waived(&store, history.view()), "revision 6 came after the waiver");
+    assert!(!is_waived(&store, history.view(), waiver), "only revisions from after the waiver are left");
     verdicts
 }
 
 #[test]
 fn sealing_an_earlier_revision_ends_a_waiver_only_if_it_may_have_made_the_document_missing() {
-    assert_eq!(waived_after_seals(false), [true; 4]);
-    assert_eq!(waived_after_seals(true), [false; 4]);
+    fn nothing(_: &mut History) {}
+    fn put_in_all(history: &mut History) {
+        history.commit_to_all([put(0, 1)]);
+    }
+    fn put_and_seal(history: &mut History) {
+        put_in_all(history);
+        history.commit_to_all([Op::Delete(0, 1)]);
+    }
+    fn edit_twice(history: &mut History) {
+        edit(history, 6);
+        edit(history, 7);
+    }
+    fn put_in_token(history: &mut History) {
+        history.commit(Index::Token, [put(0, 2)]);
+    }
+    assert_eq!(waived_after_seals(nothing, nothing), [true; 9]);
+    assert_eq!(waived_after_seals(put_and_seal, nothing), [true; 9]);
+    assert_eq!(waived_after_seals(put_and_seal, edit_twice), [true; 9]);
+    assert_eq!(waived_after_seals(put_in_all, nothing), [false; 9]);
+    assert_eq!(waived_after_seals(put_and_seal, put_in_token), [false; 9]);
+}
+
+#[test]
+fn a_waiver_that_follows_a_seal_covers_no_revision_from_after_its_time() {
+    for (revisions, sealed) in [20, 70, 200].into_iter().flat_map(|count| [1, 2, 5, 18].map(|it| (count, it)))
+    {
+        let (disk, mut history) = (MemoryDisk::new(0), History::new());
+        let times = Vec::from_iter((1..=revisions).map(|revision| edit(&mut history, revision)));
+        history.commit(Index::Keyword, [Op::Delete(0, sealed as u64)]);
+        let store = open(&disk);
+        history.feed(&store);
+        let (store, view) = (restart(store, &disk), history.view());
+        history.feed(&store);
+        let covers = |through| is_waived(&store, view, Waiver { through, granted_at: view.at });
+        assert!(!covers(times[sealed - 1]), "{sealed} of {revisions}");
+        assert!(
+            covers(times[if revisions < 64 { sealed } else { times.len() - 33 }]),
+            "{sealed} of {revisions}"
+        );
+    }
 }
 
 #[test]
 fn a_waiver_ends_with_the_seal_of_all_that_it_covered_however_many_edits_followed() {
     for last in [3, 100] {
         let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
-        let waiver = Some(Waiver { through: edit(&mut history, 1), granted_at: history.view().at });
+        let waiver = Waiver { through: edit(&mut history, 1), granted_at: history.view().at };
         for revision in 2..=last {
             edit(&mut history, revision);
         }
         history.commit_to_all([Op::Delete(0, 1)]);
         history.feed(&store);
-        let request = Missing { view: history.view(), index: Index::Token, waiver, after: None, limit: 10 };
-        assert!(!store.missing(&request).unwrap()[0].is_waived, "{last} revisions");
+        assert!(!is_waived(&store, history.view(), waiver), "{last} revisions");
     }
 }
 
