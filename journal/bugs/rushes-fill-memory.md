@@ -30,8 +30,21 @@ An independent test of the limits sent 600 searches at once for a receipt of 12 
 taken only after the receipt was made, which is slower. Answers in between are now bounded at 128 MiB, past which they get 429. Holding the page's turn for the whole search was rejected: four
 searches that wait for a session would have stopped every receipt. The test is `a_rush_for_large_receipts_does_not_fill_the_gateway`.
 
-## Still open: extreme content
+## Extreme content
 
-The same test took a shard to 2.5 GB with one legal batch of 61 MiB that had 6 million field names, and to 1.8 GB with as many distinct words. A commit is built whole, at 30-40 bytes
-for each byte of such content, so a bound needs a commit that is built in parts. That was not tried. 400 searches that sorted by values of 60 KB took it to 3.9 GB, once.
-`extreme_batch_fills_memory.py` is expected to fail.
+The same test took a shard to 2.5 GB with one legal batch of 61 MiB that had 6 million field names, and to 1.8 GB with as many distinct words. A commit was built whole, at 30-40 bytes
+for each byte of such content, and fields did not count towards the size of a commit or a step.
+
+Fields now count, and over 16 MiB is built in parts that are then merged, which gives the same bytes. A merge reads its inputs' fields in turn, without listing them all.
+
+| One batch of about 55 MB | Peak before | After |
+|-|-|-|
+| 9 million distinct words | 1.6 GB | 1.1 GB, much of it the table of words, which sizing.md now counts |
+| Lists of empty strings | 1.2 GB | 0.5 GB |
+| 4.5 million field names | 1.7 GB | 1.5 GB |
+
+Parts were not enough for names, since each costs memory in every segment that has it. So a batch may now have 100,000 different ones. A commit over 16 MiB pays for one more merge.
+Many such batches together are not bounded: a shard's memory grows with its distinct words and names.
+
+The tests are `a_segment_is_the_same_whether_it_is_built_whole_or_in_parts` and a row of `each_limit_takes_its_value_and_refuses_more`.
+[Long values](long-values-fill-memory.md) had another cause.

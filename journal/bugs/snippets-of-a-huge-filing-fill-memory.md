@@ -20,8 +20,9 @@ opinions were compared before and after, and all were the same.
 A snippet that lies past about 400 KB of text takes up to twice as long.
 
 ## What failed
-The rest still grows with the cores, by 40 to 100 MB each while all read such a filing: its text, and the places of the query's own words. Letting only a few cores read huge
-filings would bound it, but the others would wait inside their turns, and hold up every other search for longer.
+That fix left 40 to 100 MB for each search: the text, and the places of the query's own words. Up to 256 searches keep that while they wait for a turn, and a later rush took 4.7 GB.
+Making the others wait for room would hold up every other search. So a shard now makes snippets of 48 MiB of long texts at once, and a search past that goes to another replica or gets 429.
+That rush peaks at 0.6 GB, and 6 of its 200 searches are answered, against 149. The test is `a_rush_for_snippets_of_a_huge_filing_does_not_fill_a_shard`.
 
 One batch of seven such filings, 55 MB, was once seen to take a shard to 1.9 GB. It now took 0.35 GB for real text, 0.7 GB for zeros, 0.9 GB for `a[]` and 1.2 GB for words
 that all differ. That is within the spare memory that [sizing](../../docs/sizing.md) asks for, so nothing was changed.

@@ -10,6 +10,8 @@ pub const MAX_DIMS: usize = 4096;
 pub const MAX_DOCUMENT_TOKENS: usize = 4096;
 pub const MAX_BATCH_OPS: usize = 10_000;
 pub const MAX_BATCH_BYTES: usize = 64 << 20;
+/// Each different name costs a shard some 300 bytes while it is indexed. Nine times what one document can have.
+pub const MAX_BATCH_FIELD_NAMES: usize = 100_000;
 pub const MAX_QUERY_WORDS: usize = 1024;
 /// 256 for each word. The rules for citations may look at a word, or at the signs before it, once for every other word.
 pub const MAX_QUERY_TEXT_BYTES: usize = 256 * MAX_QUERY_WORDS;

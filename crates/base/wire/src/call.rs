@@ -67,6 +67,7 @@ impl From<ReadError> for Refusal {
             ReadError::Behind { index, wanted, reached } => Self::Behind { index, wanted, reached },
             ReadError::Expired { index, wanted, oldest } => Self::Expired { index, wanted, oldest },
             ReadError::Stopped => Self::DeadlinePassed,
+            ReadError::Overloaded => Self::Overloaded,
             ReadError::Unsound(cause) => Self::NotReady(cause),
             ReadError::Invalid(cause) => Self::Invalid(cause),
         }

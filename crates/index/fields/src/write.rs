@@ -67,19 +67,18 @@ impl FieldsSegment {
             origin.inspect(|origin| taken[origin.segment as usize].push((origin.row, new_row)));
         }
         let taken = Vec::from_iter(taken.into_iter().map(|rows| Taken { rows, new_rows: OnceCell::new() }));
-        let mut parts: Vec<(Field<'_>, &Taken)> = (inputs.iter().zip(&taken))
+        let mut unread: Vec<_> = (inputs.iter().zip(&taken))
             .filter(|(_, taken)| !taken.rows.is_empty())
-            .flat_map(|(input, taken)| input.fields().map(move |field| (field, taken)))
-            .filter(|(field, _)| wanted(field.name))
+            .map(|(input, taken)| (input.fields().filter(|field| wanted(field.name)).peekable(), taken))
             .collect();
-        parts.sort_by_key(|(field, _)| field.name);
 
         let mut writer = Writer::new(rows, out)?;
-        for parts in parts.chunk_by(|(a, _), (b, _)| a.name == b.name) {
+        while let Some(name) = unread.iter_mut().filter_map(|(fields, _)| Some(fields.peek()?.name)).min() {
             let (mut values, mut used_terms) = (Vec::new(), Vec::new());
-            for (field, taken) in parts {
+            for (fields, taken) in &mut unread {
+                let Some(field) = fields.next_if(|field| field.name == name) else { continue };
                 let first = values.len();
-                taken.append_values(field, &mut values);
+                taken.append_values(&field, &mut values);
                 let mut places = vec![DROPPED; field.term_count()];
                 values[first..].iter().for_each(|&(_, term)| places[term as usize] = 0);
                 for (term, place) in places.iter_mut().enumerate().filter(|(_, place)| **place != DROPPED) {
@@ -90,7 +89,7 @@ impl FieldsSegment {
             }
             let (terms, places) = dictionary(used_terms);
             values.iter_mut().for_each(|(_, term)| *term = places[*term as usize]);
-            writer.field(parts[0].0.name, &terms, &values)?;
+            writer.field(name, &terms, &values)?;
         }
         writer.finish()
     }

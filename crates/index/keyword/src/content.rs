@@ -142,9 +142,11 @@ pub(crate) fn rules_of(stored: &[u8]) -> (Rules, &[u8]) {
     }
 }
 
-/// The size of a put's text once unpacked, which is what indexing it costs. Zero if the content is malformed.
+/// The size of a put's fields and unpacked text, which is what indexing it costs. Zero if the content is malformed.
 pub fn text_bytes(content: &[u8]) -> usize {
-    split(content).and_then(|(_, stored)| unpacked_bytes(rules_of(stored).1)).unwrap_or(0)
+    split(content)
+        .and_then(|(fields, stored)| Ok(fields.len() + unpacked_bytes(rules_of(stored).1)?))
+        .unwrap_or(0)
 }
 
 fn unpacked_bytes(frame: &[u8]) -> Result<usize, Damaged> {

@@ -10,6 +10,8 @@ pub enum ReadError {
     Expired { index: Index, wanted: Commit, oldest: Commit },
     #[error("the caller asked for a stop")]
     Stopped,
+    #[error("the searches under way have taken all the memory that they may")]
+    Overloaded,
     /// A file is damaged, so only another copy can answer.
     #[error("{0}")]
     Unsound(String),

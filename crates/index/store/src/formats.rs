@@ -1,6 +1,6 @@
 //! The segment format of each index.
 
-use std::io;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use tidemark_core::Index;
@@ -39,12 +39,65 @@ pub struct KeywordFormat {
     fields_bytes: usize,
 }
 
-impl Format for KeywordFormat {
-    fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
+/// Building takes up to 40 times the size of the texts and fields, if all their words or names differ. Merging takes
+/// little more than its result. So more than this is built in parts.
+const PART_BYTES: usize = 16 << 20;
+
+impl KeywordFormat {
+    fn build_whole(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
         let order = KeywordSegment::build(contents, out)?;
         let fields = order.iter().map(|&place| tidemark_keyword::fields_of(&contents[place as usize]));
         FieldsSegment::build(fields.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?, out)?;
         Ok(order)
+    }
+
+    fn build_in_parts(
+        contents: &[Bytes],
+        part_bytes: usize,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<Vec<u32>> {
+        let ranges = cut(contents, part_bytes);
+        if ranges.len() <= 1 {
+            return Self::build_whole(contents, out);
+        }
+        let mut parts = Vec::new();
+        for range in &ranges {
+            let mut bytes = Vec::new();
+            let mut part = SectionWriter::new(&mut bytes);
+            let order = Self::build_whole(&contents[range.clone()], &mut part)?;
+            part.finish()?;
+            let opened = Sections::open(bytes.into_boxed_slice().into()).and_then(|it| Self::open(&it));
+            parts.push((opened.map_err(io::Error::other)?, Vec::from_iter(0..order.len() as u32), order));
+        }
+        let origins =
+            Self::merge(&Vec::from_iter(parts.iter().map(|(part, rows, _)| (part, &rows[..]))), out)?;
+        let place = |Origin { segment, row }| {
+            let (_, _, order) = &parts[segment as usize];
+            ranges[segment as usize].start as u32 + order[row as usize]
+        };
+        Ok(origins.into_iter().map(place).collect())
+    }
+}
+
+/// Runs of puts that each have at most `part_bytes`, or only one put.
+fn cut(contents: &[Bytes], part_bytes: usize) -> Vec<Range<usize>> {
+    let (mut parts, mut bytes) = (Vec::<Range<usize>>::new(), 0);
+    for (place, content) in contents.iter().enumerate() {
+        let size = tidemark_keyword::text_bytes(content);
+        match parts.last_mut() {
+            Some(part) if bytes + size <= part_bytes => (part.end, bytes) = (place + 1, bytes + size),
+            _ => {
+                parts.push(place..place + 1);
+                bytes = size;
+            }
+        }
+    }
+    parts
+}
+
+impl Format for KeywordFormat {
+    fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
+        Self::build_in_parts(contents, PART_BYTES, out)
     }
 
     fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
@@ -147,6 +200,25 @@ mod tests {
         let segment = KeywordFormat::open(&Sections::open(file.into()).unwrap()).unwrap();
         let accounted: u64 = (0..100).map(|row| segment.row_bytes(row)).sum();
         assert!((bytes * 95 / 100..=bytes).contains(&accounted), "{accounted} of {bytes}");
+    }
+
+    #[test]
+    fn a_segment_is_the_same_whether_it_is_built_whole_or_in_parts() {
+        let content = |row: usize| {
+            let fields = format!(r#"{{"all": {}, "own{row}": ["a", "{row}"]}}"#, row % 3);
+            tidemark_keyword::encode(&format!("w{row} {}", "lien ".repeat(row * 7 % 10)), &fields)
+        };
+        let contents = Vec::from_iter((0..100).map(content));
+        assert!(cut(&contents, 500).len() > 5);
+        let [whole, in_parts] = [usize::MAX, 500].map(|part_bytes| {
+            let mut file = Vec::new();
+            let mut out = SectionWriter::new(&mut file);
+            let order = KeywordFormat::build_in_parts(&contents, part_bytes, &mut out).unwrap();
+            out.finish().unwrap();
+            (order, file)
+        });
+        assert_eq!(whole.0, in_parts.0);
+        assert!(whole.1 == in_parts.1);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::{
     formats::KeywordFormat,
     index::{self, IndexStore, Reopened, Shared},
     projection::Projector,
-    read::{Links, RecentViews},
+    read::{Links, LongTexts, RecentViews},
 };
 
 /// Runs the same code on whichever index is named.
@@ -73,6 +73,7 @@ pub struct Store {
     /// Held through the tally's upkeep, so that a second caller does not repeat it.
     pub(crate) tally_upkeep: Mutex<()>,
     pub(crate) recent_views: RecentViews,
+    pub(crate) long_texts: LongTexts,
     pub(crate) projector: Projector,
     pub(crate) links: Links,
     /// The path of the file last scrubbed.
@@ -107,6 +108,7 @@ impl Store {
             tally_upkeep: Mutex::default(),
             projector: Projector::new(has_rows),
             recent_views: RecentViews::default(),
+            long_texts: LongTexts::default(),
             links: Links::default(),
             scrubbed: Mutex::default(),
             verified_writes: AtomicU64::new(0),

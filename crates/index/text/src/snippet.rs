@@ -71,6 +71,11 @@ impl<'q> Snippets<'q> {
         Self { query, parts: parts_of(query), scan: Scan::for_query(query) }
     }
 
+    /// Another for the same query, with working memory of its own.
+    pub fn fresh(&self) -> Self {
+        Self::new(self.query)
+    }
+
     /// As [`snippet`], for a filing that was split into words by `rules`.
     pub fn of<E>(
         &mut self,

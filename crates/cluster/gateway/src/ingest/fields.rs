@@ -8,7 +8,8 @@ use serde::{
 };
 use tidemark_api::ApiError;
 
-pub fn check(json: &str) -> Result<(), ApiError> {
+/// Returns their names.
+pub fn check(json: &str) -> Result<Vec<Cow<'_, str>>, ApiError> {
     serde_json::Deserializer::from_str(json)
         .deserialize_map(Object)
         .map_err(|error| ApiError::invalid(format!("`fields`: {}", tidemark_api::json_problem(&error))))
@@ -20,13 +21,13 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 struct Object;
 
 impl<'de> Visitor<'de> for Object {
-    type Value = ();
+    type Value = Vec<Cow<'de, str>>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an object")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
         let mut names = Vec::new();
         while let Some(Text(name)) = entries.next_key()? {
             entries
@@ -37,7 +38,7 @@ impl<'de> Visitor<'de> for Object {
         names.sort_unstable();
         match names.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => Err(Error::custom(format_args!("field {:?} appears twice", pair[0]))),
-            None => Ok(()),
+            None => Ok(names),
         }
     }
 }

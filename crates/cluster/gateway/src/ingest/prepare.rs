@@ -1,13 +1,14 @@
 //! Checks a batch, and encodes its puts once for all the replicas that will store them.
 
-use std::sync::Arc;
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, MadeBy, Op, OpKind, WriteRequest};
 use tidemark_core::{
     DocKey, Index, Models, Timestamp,
     limits::{
-        MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES, MAX_REVISION, MAX_TEXT_BYTES,
+        MAX_BATCH_FIELD_NAMES, MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES,
+        MAX_REVISION, MAX_TEXT_BYTES,
     },
     record::{Delete, Put},
 };
@@ -21,6 +22,9 @@ use crate::error::check_at_most;
 const MAX_WRITER_BYTES: usize = 256;
 /// How far in the future a watermark may be. This allows for wrong clocks, but not for a wrong time zone.
 const MAX_WATERMARK_LEAD_MS: u64 = 10 * 60 * 1000;
+
+/// The distinct names of a batch's fields.
+type Names<'a> = BTreeSet<Cow<'a, str>>;
 
 /// What one index takes.
 pub struct Target {
@@ -76,11 +80,14 @@ impl Target {
         if request.ops.iter().any(|op| op.op == OpKind::Put) {
             MadeBy::check(request.models.as_ref(), self.index, self.models.as_ref())?;
         }
-        let mut ops = request.ops.iter().enumerate();
-        ops.try_for_each(|(place, op)| self.check_op(op).map_err(|error| error.in_op(place, &op.id)))
+        let mut names = Names::new();
+        for (place, op) in request.ops.iter().enumerate() {
+            self.check_op(op, &mut names).map_err(|error| error.in_op(place, &op.id))?;
+        }
+        Ok(())
     }
 
-    fn check_op(&self, op: &Op) -> Result<(), ApiError> {
+    fn check_op<'a>(&self, op: &'a Op, names: &mut Names<'a>) -> Result<(), ApiError> {
         if op.id.is_empty() {
             return Err(ApiError::invalid("`id` is empty"));
         }
@@ -107,10 +114,10 @@ impl Target {
                 )));
             }
         }
-        if op.op == OpKind::Put { self.check_content(op) } else { Ok(()) }
+        if op.op == OpKind::Put { self.check_content(op, names) } else { Ok(()) }
     }
 
-    fn check_content(&self, op: &Op) -> Result<(), ApiError> {
+    fn check_content<'a>(&self, op: &'a Op, names: &mut Names<'a>) -> Result<(), ApiError> {
         let needs = |name| ApiError::invalid(format!("a put to the {} index needs `{name}`", self.index));
         let (values, dims) = match self.index {
             Index::Keyword => {
@@ -122,7 +129,13 @@ impl Target {
                 )?;
                 return op.fields.as_ref().map_or(Ok(()), |fields| {
                     check_at_most("`fields`", fields.json().len(), MAX_FIELDS_BYTES, "bytes")?;
-                    fields::check(fields.json())
+                    names.extend(fields::check(fields.json())?);
+                    check_at_most(
+                        "the batch so far",
+                        names.len(),
+                        MAX_BATCH_FIELD_NAMES,
+                        "different field names",
+                    )
                 });
             }
             Index::Dense => (
@@ -141,7 +154,10 @@ impl Target {
     pub fn encode(&self, request: WriteRequest) -> Result<Submission, ApiError> {
         let (puts, deletes): (Vec<_>, Vec<_>) = request.ops.into_iter().partition(|op| op.op == OpKind::Put);
         let contents = self.contents(&puts).map_err(invalid_vector)?;
-        let text_bytes = puts.iter().filter_map(|op| op.text.as_ref()).map(String::len).sum();
+        let text_bytes = match self.index {
+            Index::Keyword => contents.iter().map(|content| tidemark_keyword::text_bytes(content)).sum(),
+            Index::Dense | Index::Token => 0,
+        };
         let puts = puts.into_iter().zip(contents);
         Ok(Submission {
             text_bytes,

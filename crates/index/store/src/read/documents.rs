@@ -102,17 +102,31 @@ impl Store {
                 found.iter().flatten().for_each(|found| found.prefetch_ends(snippets.is_some()));
                 found.iter().flatten().for_each(|found| found.prefetch(snippets.is_some()));
                 for found in found {
-                    let snippet = found.as_ref().zip(snippets.as_mut()).map(|(found, snippets)| {
-                        check(stop)?;
-                        let rules = found.segment.format.text.rules(found.row);
-                        snippets.of(&found.text(), rules, &mut || check(stop))
-                    });
+                    let snippet = found
+                        .as_ref()
+                        .zip(snippets.as_mut())
+                        .map(|(found, snippets)| self.snippet(found, snippets, stop));
                     let snippet = snippet.transpose()?;
                     fetched.push(found.map(|found| found.fetched(snippet)));
                 }
             }
             Ok(fetched)
         })
+    }
+
+    fn snippet(
+        &self,
+        found: &Found<'_>,
+        snippets: &mut Snippets<'_>,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Snippet, Halt> {
+        check(stop)?;
+        let (text, rules) = (found.text(), found.segment.format.text.rules(found.row));
+        let Some(_room) = self.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)? else {
+            return Ok(snippets.of(&text, rules, &mut || check(stop))?);
+        };
+        // Its working memory must go with the room, and not stay for the next hit.
+        Ok(snippets.fresh().of(&text, rules, &mut || check(stop))?)
     }
 
     pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, ReadError> {

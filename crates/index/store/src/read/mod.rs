@@ -15,6 +15,7 @@ mod gone;
 mod keyword;
 mod links;
 mod listing;
+mod long_texts;
 mod missing;
 mod needs;
 mod placeholders;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use arc_swap::Guard;
 pub use gone::Gone;
 pub use links::Links;
+pub use long_texts::LongTexts;
 pub use missing::RecentViews;
 use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;
@@ -46,6 +48,7 @@ use crate::{
 /// Why a request ended without an answer.
 enum Halt {
     Stopped,
+    Overloaded,
     /// The table named a version that has no row, which can only be because a commit expired.
     RowGone,
 }
@@ -60,6 +63,7 @@ impl From<Halt> for ReadError {
     fn from(halt: Halt) -> Self {
         match halt {
             Halt::Stopped => Self::Stopped,
+            Halt::Overloaded => Self::Overloaded,
             Halt::RowGone => panic!("a version that a readable commit holds has no row"),
         }
     }

@@ -23,6 +23,14 @@ fn put(index: &str, change: Value) -> Value {
     json!({"ops": [with(Filing::ranked(1).put(index), change)]})
 }
 
+fn batch_with_field_names(count: usize) -> Value {
+    let put = |first: usize| {
+        let fields = Value::from_iter((first..count.min(first + 4000)).map(|name| (name.to_string(), 1)));
+        json!({"op": "put", "id": format!("names-{first}"), "revision": 1, "text": "a", "fields": fields})
+    };
+    json!({"ops": Vec::from_iter((0..count).step_by(4000).map(put))})
+}
+
 /// Deletes, padded with spaces to a size in bytes.
 fn padded_batch(bytes: usize) -> String {
     let batch = json!({"ops": deletes([9], 1)}).to_string();
@@ -52,6 +60,7 @@ async fn each_limit_takes_its_value_and_refuses_more() {
         (keyword, 512, MIB, |n| put("keyword", json!({"id": "i".repeat(n)}))),
         (keyword, 8 * MIB, 32 * MIB, |n| put("keyword", json!({"text": &"word ".repeat(n / 4)[..n]}))),
         (keyword, 64 << 10, 8 * MIB, |n| put("keyword", json!({"fields": {"f": "v".repeat(n - 8)}}))),
+        (keyword, 100_000, MIB, batch_with_field_names),
         (token, 4096, 400_000, |n| put("token", json!({"tokens": vec![[1, 0, 0, 0]; n]}))),
         (token, 10_000, 200_000, |n| json!({"ops": deletes(100..100 + n, 1)})),
         (search, 1024, MIB, |n| json!({"text": "immunity".to_owned() + &" a".repeat(n - 1)})),

@@ -156,12 +156,35 @@ async fn long_values_sort_without_filling_a_shard_and_too_many_for_one_answer_ar
     let second = cluster.search(with(sorted.clone(), json!({"cursor": first["cursor"]}))).await;
     assert_eq!([ids(&first), ids(&second)].concat(), names((FILINGS - 4..FILINGS).rev()));
 
+    let refusal = async |search| cluster.try_search(search).await.map(drop).unwrap_err();
+    refusal(with(sorted.clone(), json!({"limit": 100}))).await.assert(
+        400,
+        "invalid_request",
+        "lower `limit`",
+    );
+    refusal(with(all, json!({"facets": ["summary"]}))).await.assert(413, "too_large", "`facets`");
+
+    // Last, since a gateway goes on shedding for a while after a rush.
     let before = cluster.peak_bytes("shard-1");
     join_all((0..SEARCHERS).map(|_| cluster.try_search(sorted.clone()))).await;
     let added = cluster.peak_bytes("shard-1") - before;
     assert!(added < 200 << 20, "{added}");
+}
 
-    let refusal = async |search| cluster.try_search(search).await.map(drop).unwrap_err();
-    refusal(with(sorted, json!({"limit": 100}))).await.assert(400, "invalid_request", "lower `limit`");
-    refusal(with(all, json!({"facets": ["summary"]}))).await.assert(413, "too_large", "`facets`");
+#[tokio::test]
+async fn a_rush_for_snippets_of_a_huge_filing_does_not_fill_a_shard() {
+    const SEARCHERS: usize = 100;
+    let mut cluster = Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, |_| {}).await;
+    let session = cluster.load(&[Filing { text: "0 ".repeat(3 << 20), ..Filing::ranked(0) }]).await;
+    let query = json!({"text": "0", "snippets": true, "session": session, "timeout_ms": 60_000});
+    cluster.search(query.clone()).await;
+    for answer in join_all((0..SEARCHERS).map(|_| cluster.try_search(query.clone()))).await {
+        answer.map_or_else(
+            |refused| assert!([429, 503].contains(&refused.status), "{refused:?}"),
+            |found| assert_eq!(ids(&found), names([0])),
+        );
+    }
+    let peak = cluster.peak_bytes("shard-1");
+    assert!(peak < 1500 << 20, "{peak}");
+    eventually("there is room again", async || cluster.try_search(query.clone()).await.ok()).await;
 }
