@@ -72,3 +72,7 @@ bytes of a second correction, which moves the filing into the docket, and no lat
 
 A dropped put leaves the vectors of its revision readable for as long as the filing uses them or a hold keeps them. That was looked into and left: nothing
 says whether they were made for that revision alone, and a delete would take the public revisions below it too.
+
+A sweep that runs before the writers have caught up, as that of an early `seals import`, still deletes through a revision that the index holds and that is about
+to be corrected: `early_import_seals_moved_filing.py`. A placeholder is not enough there. The matching row is already stored, so holds and recent commits would show it
+again once the correction had replaced the placeholder. No fix was built.
