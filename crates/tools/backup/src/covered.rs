@@ -1,14 +1,14 @@
 //! The backup's keyword puts that a seal by filter covers, and that no delete hides.
 //!
 //! The old cluster's sweep passed over such a put, so it had been replaced there. It must not be shown. But a delete binds its
-//! revision in every index, and the replacement may have the same revision, or still use its vectors. So the put is deleted only
-//! if the old cluster has no use for its revision. Otherwise it is left out, or replaced if it has been restored already.
+//! revision in every index, and the replacement may have the same revision, or still use its vectors. It also binds the lower
+//! revisions, which receipts may cite. So the put is left out, or replaced by what the old cluster has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_core::{
-    Commit, DocKey, Index, Revision, View,
+    Commit, DocKey, Index, View,
     record::{Delete, Put},
     sealing::may_be_in_use,
 };
@@ -18,7 +18,10 @@ use tidemark_wire::{
     shard::{Content, ExportPuts, GetStandings, Held, Read, ShardCall, Standing},
 };
 
-use crate::{Backup, Cluster, cluster::Failure, error::Result};
+use crate::{Backup, Cluster, cluster::Failure, error::Result, restore::submissions};
+
+/// Those that are replaced together share commits.
+const REPLACEMENTS_AT_ONCE: usize = 16;
 
 pub(crate) struct Cover<'a> {
     pub seals: Vec<PastSeal>,
@@ -33,8 +36,13 @@ impl Cover<'_> {
         let covered = self.covered(puts).await?;
         if let Some(old_cluster) = self.old_cluster {
             let standings = old_cluster.standings(&covered).await?;
-            let unused = covered.iter().filter(|put| !is_in_use(put.revision, &standings[&put.key]));
-            self.delete(unused.map(|put| delete(put)).collect()).await?;
+            let is_unused = |put: &&Put| !may_be_in_use(put.revision, standings[&put.key].held);
+            // Later revisions keep it out of sight if a writer delivers it again, and replace its vectors.
+            let replacements = covered.iter().copied().filter(is_unused).map(|put| self.replace(put));
+            stream::iter(replacements)
+                .buffer_unordered(REPLACEMENTS_AT_ONCE)
+                .try_for_each(async |_| Ok(()))
+                .await?;
         }
         let keys = BTreeSet::from_iter(covered.iter().map(|put| put.key));
         puts.retain(|put| !keys.contains(&put.key));
@@ -59,20 +67,22 @@ impl Cover<'_> {
         Ok(())
     }
 
-    /// Puts what the old cluster has in its place, unless a delete would do no harm.
+    /// Puts what the old cluster has in its place, unless that has sealed or lost it.
     async fn replace(&self, put: &Put) -> Result<bool> {
         let Some(old_cluster) = self.old_cluster else { return Ok(false) };
         let standing = old_cluster.standings(&[put]).await?[&put.key];
-        if !is_in_use(put.revision, &standing) || standing.held.keyword < Some(put.revision) {
+        if standing.sealed >= put.revision || standing.held.keyword < Some(put.revision) {
             return Ok(false);
         }
-        let export =
-            |view: View| ExportPuts { index: Index::Keyword, at: view.at.keyword, keys: vec![put.key] };
-        let puts = old_cluster.ask_about(put.key, export).await?;
-        let is_yielding = puts.iter().all(|newer| newer.revision > put.revision);
-        let text_bytes = puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content)).sum();
-        let submission = Submission { puts, is_yielding, text_bytes, ..Submission::default() };
-        self.cluster.submit(Index::Keyword, submission).await?;
+        let is_wanted = |&index: &Index| index == Index::Keyword || standing.held[index] > Some(put.revision);
+        for index in Index::ALL.into_iter().filter(is_wanted) {
+            let export = |view: View| ExportPuts { index, at: view.at[index], keys: vec![put.key] };
+            let puts = old_cluster.ask_about(put.key, export).await?;
+            let is_yielding = puts.iter().all(|newer| newer.revision > put.revision);
+            for submission in submissions(index, puts) {
+                self.cluster.submit(index, Submission { is_yielding, ..submission }).await?;
+            }
+        }
         Ok(true)
     }
 
@@ -90,10 +100,6 @@ impl Cover<'_> {
         }
         Ok(())
     }
-}
-
-fn is_in_use(revision: Revision, standing: &Standing) -> bool {
-    standing.sealed < revision && may_be_in_use(revision, standing.held)
 }
 
 fn fields(put: &Put) -> &str {

@@ -223,7 +223,7 @@ fn check_vectors(backup: &Settings, cluster: &Settings) -> Result<()> {
 }
 
 /// Cuts a file's puts by the unpacked size of their texts, since a shard indexes each submission all at once.
-fn submissions(index: Index, puts: Vec<Put>) -> Vec<Submission> {
+pub(crate) fn submissions(index: Index, puts: Vec<Put>) -> Vec<Submission> {
     const FULL_TEXT_BYTES: usize = 32 << 20;
     let mut submissions = vec![Submission::default()];
     for put in puts {

@@ -67,7 +67,7 @@ impl Move {
 }
 
 #[tokio::test]
-async fn a_rule_that_the_old_cluster_takes_meanwhile_seals_the_restored_revisions() {
+async fn a_rule_that_the_old_cluster_takes_meanwhile_takes_back_the_restored_revisions() {
     let (job, desk) = (Move::prepare().await, Desk::new());
     let session = job.source.load(&[in_docket(0, 2, "open")]).await;
     job.source.outlive(&commits(&job.source.search(json!({"session": session})).await)).await;
@@ -76,10 +76,9 @@ async fn a_rule_that_the_old_cluster_takes_meanwhile_seals_the_restored_revision
     assert_eq!(desk.json(&job.source, "seal --where docket=old --forever").await["documents"], json!([]));
     job.finish(restore).await;
 
-    assert_eq!(shown(&job.target).await, names([1, 2]));
-    assert_eq!(desk.json(&job.target, "seals rules").await["rules"][0]["swept"], true);
-    job.target.load(&[in_docket(0, 2, "open")]).await;
     assert_eq!(shown(&job.target).await, names(0..3));
+    assert_eq!(ids(&job.target.search(json!({"filter": {"docket": "old"}})).await), names([]));
+    assert_eq!(desk.json(&job.target, "seals rules").await["rules"][0]["swept"], true);
 }
 
 #[tokio::test]
@@ -193,7 +192,7 @@ async fn an_import_after_the_restore_seals_no_revision_that_it_took_back() {
     desk.run(&job.source, "seals export seals.jsonl").await.unwrap();
     desk.run(&job.target, "seals import seals.jsonl").await.unwrap();
     desk.run(&job.target, "seal --where docket=old --forever").await.unwrap();
-    assert_eq!(shown(&job.target).await, names(0..2));
+    assert_eq!(shown(&job.target).await, names(0..3));
 
     job.target.load(&[in_docket(0, 2, "moved")]).await;
     let sealed = desk.json(&job.target, "seal --where docket=open --through 1").await;
