@@ -45,6 +45,9 @@ pub enum Command {
         /// The writers have delivered all their history here, so the rules may seal for ever what arrives next
         #[arg(long)]
         caught_up: bool,
+        /// The old cluster still has all the file's rules, so make those too that have been lifted here
+        #[arg(long)]
+        remake_lifted: bool,
     },
 }
 
@@ -71,9 +74,9 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             let totals = export(&client, seal_file::Writer::create(&file)?).await;
             format.print(&totals.context("nothing was exported")?, did("Exported"))
         }
-        Command::Import { file, caught_up } => {
+        Command::Import { file, caught_up, remake_lifted } => {
             let (mut totals, entries) = seal_file::read(&file).context("nothing was imported")?;
-            let Imported { own, others, lifted } = import(&client, entries, caught_up)
+            let Imported { own, others, lifted } = import(&client, entries, caught_up, remake_lifted)
                 .await
                 .context("the import did not finish; run it again")?;
             totals.rules -= lifted.len() as u64;
@@ -124,6 +127,7 @@ async fn import(
     client: &Client,
     entries: impl Iterator<Item = Result<Entry>>,
     is_caught_up: bool,
+    remakes_lifted: bool,
 ) -> Result<Imported> {
     let (mut filters, mut batch, mut past_bytes) = (Vec::new(), SealImport::default(), 0);
     for entry in entries {
@@ -144,16 +148,15 @@ async fn import(
     }
     patiently(async || client.import_seals(&batch).await).await?;
     // A sweep starts over whenever the rules change, so all are made first.
-    let make = async |(filter, created): (SearchFilter, _)| match make_rule(
-        client,
-        filter.clone(),
-        !is_caught_up,
-        Some(created),
-    )
-    .await
-    {
-        Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(Either::Right(filter)),
-        made => made.map(Either::Left),
+    let make = async |(filter, created): (SearchFilter, _)| {
+        let make = |first_created| make_rule(client, filter.clone(), !is_caught_up, first_created);
+        match make(Some(created)).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => match remakes_lifted {
+                true => make(None).await.map(Either::Left),
+                false => Ok(Either::Right(filter)),
+            },
+            made => made.map(Either::Left),
+        }
     };
     let (mut made, mut rules, mut lifted) =
         (stream::iter(filters).map(make).buffer_unordered(RULES_AT_ONCE), Vec::new(), Vec::new());
@@ -204,8 +207,8 @@ fn refuse_lifted(filters: &[SearchFilter]) -> Result<()> {
     ensure!(
         filters.is_empty(),
         "all else was imported, but each of these rules has been lifted here, and was left out:\n{}\n\
-         If `tidemark seals rules` lists one on the old cluster, its filings are NOT sealed here: make it with \
-         `tidemark seal --filter FILTER --forever`. A new export will lack the others",
+         If the old cluster still has one, its filings are NOT sealed here. Export again, and if that file fails too, \
+         import it with --remake-lifted",
         Vec::from_iter(filters.iter().map(json)).join("\n")
     );
     Ok(())

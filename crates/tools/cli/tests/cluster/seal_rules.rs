@@ -138,6 +138,26 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
 }
 
 #[tokio::test]
+async fn a_standing_rule_that_an_import_left_out_can_be_imported_and_then_spares_a_later_revision() {
+    let start = || Cluster::start_with(SMALL, |_| {});
+    let ((source, target), desk) = (tokio::join!(start(), start()), Desk::new());
+    for cluster in [&source, &target] {
+        desk.run(cluster, "seal --where docket=sealed --forever").await.unwrap();
+    }
+    lift_the_first_rule(&target).await;
+    target.load(&[in_docket(0, 1, "sealed")]).await;
+    desk.run(&source, "seals export file").await.unwrap();
+    assert_says(&desk.run(&target, "seals import file").await.unwrap_err(), &["--remake-lifted"]);
+
+    desk.run(&target, "seals import file --remake-lifted").await.unwrap();
+    target.load(&[in_docket(1, 1, "sealed")]).await;
+    assert_eq!(shown(&target).await, names([]));
+    target.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
+    assert_eq!(shown(&target).await, names(0..2));
+    desk.run(&target, "seals import file --caught-up").await.unwrap();
+}
+
+#[tokio::test]
 async fn an_imported_rule_can_be_made_again_though_a_new_filter_may_not_have_its_bound() {
     let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let filter = json!({"filed": {"gte": "2020-01-01", "lte": "now"}});
