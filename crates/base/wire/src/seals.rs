@@ -88,7 +88,7 @@ pub struct PastSeal {
 /// The receipts that came before a past seal, by their keyword commits.
 ///
 /// Commit times order only one cluster's commits. The numbers that clients see also rise across every restore and forced
-/// recovery, whatever the clocks say. So a time counts only for a seal that has no number: an imported one, or an old one.
+/// recovery, whatever the clocks say. So a time is needed only by a seal that has no number: an exported one, or an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reach {
     commit: Option<Commit>,
@@ -102,6 +102,14 @@ impl Reach {
 
     pub fn through_time(time: Timestamp) -> Self {
         Self { commit: None, time: Some(time) }
+    }
+
+    pub fn commit(self) -> Option<Commit> {
+        self.commit
+    }
+
+    pub fn with_commit(self, commit: Option<Commit>) -> Self {
+        Self { commit, ..self }
     }
 
     pub fn includes(self, commit: Commit, time: Timestamp) -> bool {
@@ -194,11 +202,14 @@ pub struct FilterSeals {
     pub past: Vec<PastSeal>,
     /// The rules that came by [`RuleChange::Import`], and have not been made here since.
     pub imported: BTreeSet<RuleId>,
+    /// The rules that came by [`RuleChange::Restore`], each with its `swept_by`.
+    pub restored: BTreeMap<RuleId, Commit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RuleChange {
-    /// A rule that exists only stops counting as imported. A new one is dated now, unless `created` says otherwise.
+    /// A rule that exists stops counting as imported, and loses its `swept_by` unless `created` is its own. A new one is
+    /// dated now, unless `created` says otherwise.
     Add {
         filter: Arc<Filter>,
         created: Option<Timestamp>,
@@ -210,10 +221,19 @@ pub enum RuleChange {
     },
     Lift(RuleId),
     AddPastSeal(PastSeal),
-    /// As `Add`, for another cluster's rule. Leaves a rule that exists as it is.
+    /// As `Add`, for another cluster's rule. A rule that exists does not become imported.
     Import {
         filter: Arc<Filter>,
         created: Option<Timestamp>,
+    },
+    /// As one of those, for a backup's rule. It is dated no later than now, so that all that happens here comes after it.
+    Restore {
+        filter: Arc<Filter>,
+        created: Timestamp,
+        is_imported: bool,
+        /// A keyword commit of the old cluster, as its clients see it, by which it had swept for the rule. A later receipt
+        /// can cite a match only if the rule had been lifted there. [`Commit::NEVER`] if none is known.
+        swept_by: Commit,
     },
 }
 

@@ -58,13 +58,13 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    /// Format 3 only adds kinds of orders, and fields at the state's end. Format 4 only adds a form of past seals.
-    const FORMAT: u8 = 4;
+    /// Formats 3 and 5 only add kinds of orders, and fields at the state's end. Format 4 only adds a form of past seals.
+    const FORMAT: u8 = 5;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
             1 => Ok(format1::tick(bytes)?),
-            2 | 3 => Ok(postcard::from_bytes(bytes)?),
+            2..=4 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -72,7 +72,7 @@ impl StateMachine for State {
     fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
         match format {
             1 => Ok(format1::state(bytes)?),
-            2 | 3 => Ok(postcard::from_bytes(bytes)?),
+            2..=4 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -278,9 +278,11 @@ fn weight(order: &Order) -> usize {
         Action::Write(write) => {
             8 + write.deletes.len() + 4 * write.watermarks.len() + (write.text_bytes >> 10) as usize
         }
-        Action::ChangeRules(RuleChange::Add { filter, .. } | RuleChange::Import { filter, .. }) => {
-            64 + filter.0.iter().map(|(_, condition)| condition.values()).sum::<usize>()
-        }
+        Action::ChangeRules(
+            RuleChange::Add { filter, .. }
+            | RuleChange::Import { filter, .. }
+            | RuleChange::Restore { filter, .. },
+        ) => 64 + filter.0.iter().map(|(_, condition)| condition.values()).sum::<usize>(),
         _ => 64,
     }
 }

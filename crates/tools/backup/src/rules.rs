@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commits, HashedFilter, Index, Revision,
+    Commit, Commits, HashedFilter, Index, Revision,
     limits::{MAX_BATCH_OPS, MAX_REVISION},
     record::Delete,
 };
@@ -111,11 +111,17 @@ impl Backup {
                 self.seals_by_filter(|rule| !book.rules.get(&id_of(rule)).is_some_and(|own| own.swept));
             Cover { seals: seals.await?, cluster, old_cluster }.take_back(self).await?;
         }
+        let old_newest = match old_cluster.filter(|_| rules.iter().any(|rule| rule.swept)) {
+            Some(old_cluster) => old_cluster.newest_as_clients_see_it().await?,
+            None => Commit::NEVER,
+        };
         let add = |rule: &Rule| {
-            let (filter, created) = (rule.filter.clone(), Some(rule.created));
-            match imported.contains(&id_of(rule)) {
-                true => RuleChange::Import { filter, created },
-                false => RuleChange::Add { filter, created },
+            let is_in_force = rule.swept && !self.seals.lost_rules.contains(&id_of(rule));
+            RuleChange::Restore {
+                filter: rule.filter.clone(),
+                created: rule.created,
+                is_imported: imported.contains(&id_of(rule)),
+                swept_by: if is_in_force { old_newest } else { Commit::NEVER },
             }
         };
         cluster
@@ -128,7 +134,7 @@ impl Backup {
             .await?;
 
         let book = cluster.seal_rules().await?;
-        let is_unswept = |rule: &&Rule| restored_copy(&book, rule).is_some_and(|own| !own.swept);
+        let unswept = rules.iter().filter_map(|rule| restored_copy(&book, rule)).filter(|own| !own.swept);
         let least = cluster.newest().await?.map(|stamp| stamp.commit);
         let filled = &cluster.filled_partitions().await?;
         let sweep = async |rule: &Rule| {
@@ -138,7 +144,7 @@ impl Backup {
             let (rule, created) = (id_of(rule), rule.created);
             cluster.change_rule(RuleChange::MarkSwept { rule, created }).await
         };
-        let sweeps = stream::iter(rules.iter().filter(is_unswept)).map(sweep);
+        let sweeps = stream::iter(unswept).map(sweep);
         sweeps.buffer_unordered(CHANGES_AT_ONCE).try_collect::<()>().await
     }
 
@@ -170,10 +176,16 @@ impl Backup {
 
 /// One that was made in the new cluster as well is left to whoever made it.
 fn restored_copy<'a>(book: &'a Screen, rule: &Rule) -> Option<&'a Rule> {
-    book.rules.get(&id_of(rule)).filter(|own| own.created == rule.created)
+    book.rules.get(&id_of(rule)).filter(|_| book.restored.contains_key(&id_of(rule)))
 }
 
 impl Cluster {
+    /// The keyword index's.
+    async fn newest_as_clients_see_it(&self) -> Result<Commit> {
+        let passed = self.passed().await?;
+        Ok(Commit(passed.stamps.keyword.commit.0 + passed.terms.commit_offset))
+    }
+
     async fn filled_partitions(&self) -> Result<Vec<u16>> {
         let partitions = (0..).zip(self.current_progress().await?);
         Ok(partitions.filter(|(_, it)| it.documents.keyword > 0).map(|it| it.0).collect())

@@ -10,7 +10,7 @@ use tidemark_api::{
     SearchFilter, Sweep, WithholdRequest,
 };
 use tidemark_core::{
-    Closure, DocKey, Filter, HashedFilter, Index, Revision, Timestamp,
+    Closure, Commit, DocKey, Filter, HashedFilter, Index, Revision, Timestamp,
     limits::MAX_REVISION,
     record::Delete,
     sealing::{Others, last_revision_to_seal},
@@ -73,7 +73,7 @@ impl Gateway {
         // The leader may have a rule that the sweep's barrier would not cover yet. An acknowledgement rules that out.
         match request.created {
             Some(created) => ingest.save_under_rule(id, created, Vec::new(), DeleteList::default()).await?,
-            None => self.make_rule(filter, request.imported).await?,
+            None => self.make_rule(filter, request.imported, request.first_created).await?,
         }
         let book = ingest.seal_rule(id, Instant::now() + SUBMIT_TIMEOUT).await?;
         let is_meant = |rule: &&Rule| request.created.is_none_or(|created| created == rule.created);
@@ -116,18 +116,25 @@ impl Gateway {
         Ok(())
     }
 
-    async fn make_rule(&self, filter: Filter, is_imported: bool) -> Result<(), ApiError> {
+    async fn make_rule(
+        &self,
+        filter: Filter,
+        is_imported: bool,
+        first_created: Option<Timestamp>,
+    ) -> Result<(), ApiError> {
         let (log, ingest) = (&self.log_for_change()?, &self.services()?.ingest);
         let id = RuleId::of(&filter);
-        let exists = ingest.seal_rule(id, Instant::now() + SUBMIT_TIMEOUT).await?.rules.contains_key(&id);
+        let own =
+            ingest.seal_rule(id, Instant::now() + SUBMIT_TIMEOUT).await?.rules.get(&id).map(|it| it.created);
         let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
-        let (filter, created) = (Arc::new(filter), None);
+        // An import of the very rule that a restore brought does not make it again.
+        let (filter, created) = (Arc::new(filter), first_created.filter(|_| first_created == own));
         let add = match is_imported {
             true => RuleChange::Import { filter, created },
             false => RuleChange::Add { filter, created },
         };
         let add = change_rules(log, add);
-        if exists {
+        if own.is_some() {
             return add.await;
         }
         Audit::begin("add seal rule", subject).around(add, |()| "done".into()).await
@@ -171,7 +178,15 @@ impl Gateway {
             if rule.swept {
                 let seal = past_seal(log, &rule.filter, Revision(MAX_REVISION)).await?;
                 let stood_until = self.may_have_been_lifted_at(rule).await?.unwrap_or(seal.ended);
-                self.add_own_past_seal(log, PastSeal { swept_before: Some(stood_until), ..seal }).await?;
+                let seal = PastSeal { swept_before: Some(stood_until), ..seal };
+                // The old cluster may go on giving receipts, all with lower numbers than any commit here.
+                match book.restored.get(&id).filter(|&&swept_by| swept_by != Commit::NEVER) {
+                    Some(&swept_by) => {
+                        add_past_seal(log, PastSeal { reach: Reach::through_commit(swept_by), ..seal })
+                            .await?
+                    }
+                    None => self.add_own_past_seal(log, seal).await?,
+                }
             }
             change_rules(log, RuleChange::Lift(id)).await?;
             Ok(described(&book, id))
@@ -201,7 +216,7 @@ impl Gateway {
         if matches!(is_shown, Ok(false)) {
             seal.swept_before = Some(seal.ended);
         }
-        let audit = audit_of(std::slice::from_ref(&seal));
+        let audit = audit_of(&[seal.offset_by(self.services()?.views.numbering().offset)]);
         let withhold = async {
             self.add_own_past_seal(log, seal).await?;
             is_shown.map(drop).map_err(|error| {

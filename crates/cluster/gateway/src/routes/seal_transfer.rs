@@ -4,7 +4,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
-use tidemark_core::{Commits, DocKey, Index, PerIndex, limits::MAX_BATCH_OPS};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, limits::MAX_BATCH_OPS};
 use tidemark_log::Submission;
 use tidemark_wire::{
     seals::{PastSeal, Reach},
@@ -47,10 +47,15 @@ fn exported(seal: &PastSeal) -> String {
 }
 
 /// As [`exported`], and then its sweep if it had one. That holds again once the audit log's deletes have been repeated.
+/// Its commit follows a dot, and binds the inherited receipts, whose times are another cluster's.
 fn audited(seal: &PastSeal) -> String {
-    match seal.swept_before {
+    let text = match seal.swept_before {
         Some(swept_before) => as_text(&(seal.id, &seal.filter, seal.through, seal.ended, swept_before)),
         None => exported(seal),
+    };
+    match seal.reach.commit() {
+        Some(Commit(commit)) => format!("{text}.{commit}"),
+        None => text,
     }
 }
 
@@ -59,10 +64,15 @@ fn as_text(parts: &impl Serialize) -> String {
 }
 
 fn imported(text: &str) -> Option<PastSeal> {
+    let (text, commit) = match text.split_once('.') {
+        Some((text, commit)) => (text, Some(Commit(commit.parse().ok()?))),
+        None => (text, None),
+    };
     let bytes = BASE64.decode(text).ok()?;
     let ((id, filter, through, ended), rest) = postcard::take_from_bytes(&bytes).ok()?;
     let swept_before = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
-    Some(PastSeal { id, filter, through, ended, swept_before, reach: Reach::through_time(ended) })
+    let reach = Reach::through_time(ended).with_commit(commit);
+    Some(PastSeal { id, filter, through, ended, swept_before, reach })
 }
 
 /// An erasure leaves the audit log alone, so it gets the seals as an export has them, with the filters' values hashed.
@@ -114,10 +124,10 @@ impl Gateway {
     }
 
     pub async fn import_seals(&self, request: SealImport) -> Result<(), ApiError> {
-        let Services { ingest, log, .. } = self.services()?;
+        let Services { ingest, log, views, .. } = self.services()?;
         check_at_most("`seals`", request.seals.len(), MAX_BATCH_OPS, "entries")?;
         let past_seals: Option<Vec<_>> = request.past_seals.iter().map(|text| imported(text)).collect();
-        let past_seals = past_seals.ok_or_else(|| {
+        let mut past_seals = past_seals.ok_or_else(|| {
             ApiError::invalid("`past_seals` are not as GET /v1/seals gives them; nothing was saved")
         })?;
         let mut parts = PerIndex::<(Vec<_>, DeleteList)>::default();
@@ -139,6 +149,12 @@ impl Gateway {
             if past_seals.is_empty() {
                 return Ok(());
             }
+            // A higher commit is some other cluster's, and must not bind the receipts that are yet to come.
+            let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
+            let newest = Commit(seen.commits().keyword.0 + seen.terms.commit_offset);
+            for PastSeal { reach, .. } in &mut past_seals {
+                *reach = reach.with_commit(reach.commit().min(Some(newest)));
+            }
             let audit = audit_of(&past_seals);
             let adds = stream::iter(past_seals).map(|seal| add_past_seal(log, seal));
             audit.around(adds.buffer_unordered(PAST_SEALS_AT_ONCE).try_collect(), |()| "done".into()).await
@@ -149,5 +165,28 @@ impl Gateway {
                 "some of the seals may be saved; send them all again. One index said: {cause}"
             ))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidemark_core::{Filter, HashedFilter, Revision, Timestamp};
+    use tidemark_wire::seals::RuleId;
+
+    use super::*;
+
+    #[test]
+    fn a_seal_from_the_audit_log_binds_the_receipts_of_a_clock_that_was_ahead() {
+        for swept_before in [None, Some(Timestamp(500))] {
+            let (id, filter) =
+                (RuleId::of(&Filter::default()), Arc::new(HashedFilter::of(&Filter::default())));
+            let (through, ended, reach) = (Revision(1), Timestamp(500), Reach::through_commit(Commit(9)));
+            let seal = PastSeal { id, filter, through, ended, swept_before, reach };
+            let repeated = imported(&audited(&seal)).unwrap();
+            let bound = [9, 10].map(|commit| repeated.reach.includes(Commit(commit), Timestamp(600_000)));
+            assert_eq!((bound, repeated.swept_before), ([true, false], swept_before));
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::{
     ops::Deref,
 };
 
-use tidemark_core::{Condition, Filter, Scalar};
+use tidemark_core::{Commit, Condition, Filter, Scalar};
 use tidemark_wire::seals::{FilterSeals, PastSeal, RuleBook, RuleId};
 
 /// A filter's day also finds the times on that day, which begin with it.
@@ -18,6 +18,7 @@ pub struct Screen {
     /// Of the same edition.
     pub past_seals: Vec<PastSeal>,
     pub imported: BTreeSet<RuleId>,
+    pub restored: BTreeMap<RuleId, Commit>,
     /// By field and spelled value. A rule is listed under all the values of one of its conditions.
     by_value: BTreeMap<String, BTreeMap<String, Vec<RuleId>>>,
     /// Those that have only ranges.
@@ -27,7 +28,7 @@ pub struct Screen {
 }
 
 impl Screen {
-    pub fn new(FilterSeals { book, past, imported }: FilterSeals) -> Self {
+    pub fn new(FilterSeals { book, past, imported, restored }: FilterSeals) -> Self {
         let mut screen = Self::default();
         for (&id, rule) in &book.rules {
             if rule.filter.0.iter().flat_map(|(_, condition)| condition.scalars()).any(Scalar::may_be_rounded)
@@ -49,7 +50,7 @@ impl Screen {
             let by_value = screen.by_value.entry(field.clone()).or_default();
             values.into_iter().for_each(|value| by_value.entry(value).or_default().push(id));
         }
-        Self { book, past_seals: past, imported, ..screen }
+        Self { book, past_seals: past, imported, restored, ..screen }
     }
 
     fn listed(&self, field: &str, value: &str) -> &[RuleId] {

@@ -35,8 +35,16 @@ use tidemark_wire::{
 };
 
 use self::{
-    clocks::Clocks, door::Door, history::History, holds::Holds, loss::Loss, past_seals::PastSeals,
-    recoveries::RecoveryBook, restored::Restored, retention::Retention, seal_rules::SealRules,
+    clocks::Clocks,
+    door::Door,
+    history::History,
+    holds::Holds,
+    loss::Loss,
+    past_seals::PastSeals,
+    recoveries::RecoveryBook,
+    restored::Restored,
+    retention::Retention,
+    seal_rules::{Origins, SealRules},
 };
 pub use self::{
     clocks::Readings,
@@ -122,6 +130,8 @@ pub struct State {
     imported_rules: BTreeSet<RuleId>,
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     loss: Loss,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    restored_rules: BTreeMap<RuleId, Commit>,
 }
 
 impl State {
@@ -268,10 +278,11 @@ impl State {
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => {
-                let (past, imported) = (&mut self.past_seals, &mut self.imported_rules);
-                let imported_before = imported.len();
-                self.seal_rules.change(change, past, imported, &record.stamp, record.previous_hash)?;
-                if imported.len() > imported_before {
+                let (past, imported_before) = (&mut self.past_seals, self.imported_rules.len());
+                let origins =
+                    Origins { imported: &mut self.imported_rules, restored: &mut self.restored_rules };
+                self.seal_rules.change(change, past, origins, &record.stamp, record.previous_hash)?;
+                if self.imported_rules.len() > imported_before {
                     self.door.refilled_since = Some(record.stamp.time);
                 }
                 Ok(())
@@ -406,14 +417,20 @@ impl State {
 
     pub fn filter_seals(&self) -> FilterSeals {
         let (book, imported) = (self.seal_rules().clone(), self.imported_rules.clone());
-        FilterSeals { book, past: self.past_seals.list(), imported }
+        FilterSeals { book, past: self.past_seals.list(), imported, restored: self.restored_rules.clone() }
     }
 
     pub fn seals_of_filter(&self, id: RuleId) -> FilterSeals {
         let book = self.seal_rules();
         let rules = book.rules.get(&id).map(|rule| (id, rule.clone())).into_iter().collect();
         let imported = self.imported_rules.get(&id).copied().into_iter().collect();
-        FilterSeals { book: RuleBook { rules, ..*book }, past: self.past_seals.of_filter(id), imported }
+        let restored = self.restored_rules.get(&id).map(|&swept_by| (id, swept_by)).into_iter().collect();
+        FilterSeals {
+            book: RuleBook { rules, ..*book },
+            past: self.past_seals.of_filter(id),
+            imported,
+            restored,
+        }
     }
 
     pub fn erasures(&self) -> &Erasures {

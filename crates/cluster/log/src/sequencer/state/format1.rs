@@ -165,6 +165,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         seal_rules: Default::default(),
         past_seals: Default::default(),
         imported_rules: Default::default(),
+        restored_rules: BTreeMap::new(),
         commit_offset: 0,
         fence: Default::default(),
         erasures: Default::default(),

@@ -4,10 +4,13 @@
 //! that names others is rejected. So every put lands either before a rule, where the sweep finds it, or after having
 //! been tested against it.
 
-use std::collections::{BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::CommitStamp;
+use tidemark_core::{Commit, CommitStamp, Filter, Timestamp};
 use tidemark_wire::{
     log::{Rejection, Write},
     seals::{Rule, RuleBook, RuleChange, RuleId},
@@ -25,6 +28,12 @@ pub struct SealRules {
     book: RuleBook,
     /// The size of all the filters.
     bytes: usize,
+}
+
+/// Where the rules came from that were not made here. The state keeps it apart from them, since older formats lack it.
+pub struct Origins<'a> {
+    pub imported: &'a mut BTreeSet<RuleId>,
+    pub restored: &'a mut BTreeMap<RuleId, Commit>,
 }
 
 pub fn encoded_size(filter: &impl Serialize) -> usize {
@@ -62,60 +71,81 @@ impl SealRules {
         &mut self,
         change: &RuleChange,
         past: &mut PastSeals,
-        imported: &mut BTreeSet<RuleId>,
+        Origins { imported, restored }: Origins<'_>,
         stamp: &CommitStamp,
         previous_hash: u64,
     ) -> Result<(), Rejection> {
-        let (book, edition) = (&mut self.book, edition_after(previous_hash));
         match change {
             RuleChange::Add { filter, created } | RuleChange::Import { filter, created } => {
-                let (id, bytes) = (RuleId::of(filter), self.bytes + encoded_size(filter));
-                let has_room = book.rules.len() < MAX_RULES && bytes <= MAX_RULE_BYTES;
-                let is_import = matches!(change, RuleChange::Import { .. });
-                let Entry::Vacant(place) = book.rules.entry(id) else {
-                    if !is_import && imported.remove(&id) {
-                        book.edition = edition;
+                let (id, is_import) = (RuleId::of(filter), matches!(change, RuleChange::Import { .. }));
+                let has_changed = self.add(filter, created.unwrap_or(stamp.time), is_import, imported)?;
+                // The old cluster may have lifted it and made it again, and given receipts in between.
+                let is_made_again = *created != Some(self.book.rules[&id].created);
+                match restored.get_mut(&id) {
+                    Some(swept_by) if is_made_again && *swept_by != Commit::NEVER => {
+                        *swept_by = Commit::NEVER
                     }
-                    return Ok(());
-                };
-                if !has_room {
-                    return Err(Rejection::TooManyRules {
-                        limit: MAX_RULES as u32,
-                        bytes: MAX_RULE_BYTES as u32,
-                    });
+                    _ if has_changed => {}
+                    _ => return Ok(()),
                 }
-                place.insert(Rule {
-                    filter: filter.clone(),
-                    created: created.unwrap_or(stamp.time),
-                    swept: false,
-                });
-                book.version.toggle(id);
-                imported.extend(is_import.then_some(id));
-                self.bytes = bytes;
+            }
+            RuleChange::Restore { filter, created, is_imported, swept_by } => {
+                let id = RuleId::of(filter);
+                // An earlier version's restore noted no origin, and kept the date.
+                let is_made_here = !restored.contains_key(&id)
+                    && self.book.rules.get(&id).is_some_and(|own| own.created != *created);
+                self.add(filter, stamp.time.min(*created), *is_imported, imported)?;
+                if !is_made_here {
+                    restored
+                        .entry(id)
+                        .and_modify(|known| *known = (*known).max(*swept_by))
+                        .or_insert(*swept_by);
+                }
             }
             RuleChange::MarkSwept { rule, created } => {
-                let rule = book.rules.get_mut(rule).filter(|rule| rule.created == *created);
+                let rule = self.book.rules.get_mut(rule).filter(|rule| rule.created == *created);
                 rule.ok_or(Rejection::NotFound)?.swept = true;
             }
             RuleChange::Lift(id) => {
-                let rule = book.rules.remove(id).ok_or(Rejection::NotFound)?;
-                book.version.toggle(*id);
+                let rule = self.book.rules.remove(id).ok_or(Rejection::NotFound)?;
+                self.book.version.toggle(*id);
                 imported.remove(id);
+                restored.remove(id);
                 self.bytes -= encoded_size(&rule.filter);
             }
             RuleChange::AddPastSeal(seal) => past.add(seal.clone())?,
         }
-        book.edition = edition;
+        self.book.edition = edition_after(previous_hash);
         Ok(())
+    }
+
+    /// Returns whether anything has changed.
+    fn add(
+        &mut self,
+        filter: &Arc<Filter>,
+        created: Timestamp,
+        is_import: bool,
+        imported: &mut BTreeSet<RuleId>,
+    ) -> Result<bool, Rejection> {
+        let (id, bytes) = (RuleId::of(filter), self.bytes + encoded_size(filter));
+        if self.book.rules.contains_key(&id) {
+            return Ok(!is_import && imported.remove(&id));
+        }
+        if self.book.rules.len() >= MAX_RULES || bytes > MAX_RULE_BYTES {
+            return Err(Rejection::TooManyRules { limit: MAX_RULES as u32, bytes: MAX_RULE_BYTES as u32 });
+        }
+        self.book.rules.insert(id, Rule { filter: filter.clone(), created, swept: false });
+        self.book.version.toggle(id);
+        imported.extend(is_import.then_some(id));
+        self.bytes = bytes;
+        Ok(true)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidemark_core::{
-        Condition, Filter, Scalar,
+        Condition, Scalar,
         record::{BatchId, BatchRef},
     };
     use tidemark_wire::seals::RulesVersion;
@@ -130,7 +160,7 @@ mod tests {
         rules.change(
             &RuleChange::Add { filter: docket(number), created: None },
             &mut PastSeals::default(),
-            &mut BTreeSet::new(),
+            Origins { imported: &mut BTreeSet::new(), restored: &mut BTreeMap::new() },
             &CommitStamp::default(),
             1,
         )
@@ -156,7 +186,7 @@ mod tests {
             .change(
                 &RuleChange::Lift(RuleId::of(&docket(1))),
                 &mut PastSeals::default(),
-                &mut BTreeSet::new(),
+                Origins { imported: &mut BTreeSet::new(), restored: &mut BTreeMap::new() },
                 &CommitStamp::default(),
                 2,
             )

@@ -5,7 +5,7 @@ use tidemark_core::{
 };
 
 use tidemark_core::record::HeldChange;
-use tidemark_wire::log::Awaited;
+use tidemark_wire::{log::Awaited, seals::RuleChange};
 
 use super::{holds::MAX_OWN_HOLDS, *};
 
@@ -436,4 +436,38 @@ fn a_restored_index_is_as_old_as_its_backup_until_all_its_writers_are_back_or_an
     assert_eq!(source_times(writers(&[]), all_report()), [900, 900, 800]);
     let accepted = [all_report(), vec![Action::RemoveWriter(RESTORED_BACKUP.into())]].concat();
     assert_eq!(source_times(Awaited::Admin, accepted), [7, 7, 7, 800]);
+}
+
+fn restore_rule(created: Timestamp, swept_by: u64) -> Action {
+    let (filter, swept_by) = (Arc::default(), Commit(swept_by));
+    Action::ChangeRules(RuleChange::Restore { filter, created, is_imported: false, swept_by })
+}
+
+#[test]
+fn a_recovery_doubts_a_restored_rule_from_a_clock_that_was_ahead() {
+    let mut log = Log::default();
+    log.run(restore_rule(Timestamp(600_000), 7)).unwrap();
+    log.state.tick(Tick::interruption(INDEX, BTreeSet::new()));
+    let resume =
+        Action::Resume { commit: Commit(5), lost_batches: BTreeSet::new(), writes_through: Timestamp(0) };
+    let resumed = log.run(resume).unwrap();
+    assert_eq!(log.state.read_terms().rules_in_doubt, Some(resumed.time));
+}
+
+#[test]
+fn a_restore_claims_an_earlier_runs_rule_but_none_that_was_made_here() {
+    let add = |created| Action::ChangeRules(RuleChange::Add { filter: Arc::default(), created });
+    let swept_by = |actions: Vec<Action>| {
+        let mut log = Log::default();
+        actions.into_iter().for_each(|action| assert!(log.run(action).is_ok()));
+        log.state.filter_seals().restored.into_values().next()
+    };
+    let ahead = Timestamp(600_000);
+    assert_eq!(swept_by(vec![restore_rule(ahead, 7), restore_rule(ahead, 9)]), Some(Commit(9)));
+    assert_eq!(swept_by(vec![add(Some(ahead)), restore_rule(ahead, 7)]), Some(Commit(7)));
+    assert_eq!(swept_by(vec![add(None), restore_rule(ahead, 7)]), None);
+    assert_eq!(
+        swept_by(vec![restore_rule(ahead, 7), add(None), restore_rule(ahead, 9)]),
+        Some(Commit::NEVER)
+    );
 }

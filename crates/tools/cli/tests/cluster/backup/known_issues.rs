@@ -87,15 +87,15 @@ async fn a_writer_without_watermarks_that_repeats_a_draft_seals_no_correction() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lift withholds a public hit from a later receipt")]
-async fn a_lift_on_a_restored_cluster_leaves_the_old_clusters_later_receipts() {
+#[should_panic(expected = "the seal withholds a public hit from a later receipt")]
+async fn a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_receipts() {
     let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
     let (place, desk) = (Place::folder(folder.path()), Desk::new());
-    let rule = desk.json(&source, "seal --where docket=reopened --forever").await["rule"]["id"].take();
+    source.load(&[in_docket(1, 1, "reopened")]).await;
     place.run("backup create", Some(&source)).await.unwrap();
     let target = restore(&place, &source).await;
     for cluster in [&source, &target] {
-        desk.run(cluster, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+        desk.run(cluster, "seal --where docket=reopened --through 1").await.unwrap();
     }
     let session = source.load(&[in_docket(0, 1, "reopened")]).await;
     let cited = source.search(json!({"receipt": true, "session": session})).await;
@@ -103,5 +103,5 @@ async fn a_lift_on_a_restored_cluster_leaves_the_old_clusters_later_receipts() {
     target.load(&[in_docket(0, 1, "reopened")]).await;
     target.search(json!({"session": target.load(&[in_docket(0, 2, "reopened")]).await})).await;
     let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
-    assert_eq!(ids(&opened), names([0]), "the lift withholds a public hit from a later receipt");
+    assert_eq!(ids(&opened), names([0]), "the seal withholds a public hit from a later receipt");
 }

@@ -3,7 +3,11 @@
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 
-use super::{Place, settled};
+use super::{
+    Place,
+    known_issues::{SMALL, restore},
+    settled,
+};
 use crate::{analyst::Desk, harness::*, seals::in_docket};
 
 async fn cite(cluster: &Cluster, search: Value) -> Value {
@@ -41,6 +45,66 @@ async fn a_seal_by_filter_withholds_a_cited_revision_that_had_expired() {
     let has_value = |bytes: &Vec<u8>| bytes.windows(8).any(|word| word == b"quixotic");
     let files = files_under(folder.path());
     assert!(!files.iter().any(|(path, bytes)| path.iter().any(|part| part == "rules") && has_value(bytes)));
+}
+
+/// A receipt of a filing that then leaves its docket, so that no later seal finds the cited revision.
+async fn cite_and_move_out(cluster: &Cluster, rank: usize, docket: &str) -> Value {
+    cluster.load(&[in_docket(rank, 1, docket)]).await;
+    let cited = cite(cluster, json!({"filter": {"docket": docket}})).await;
+    assert_eq!(ids(&cited), names([rank]));
+    cluster.load(&[in_docket(rank, 2, "open")]).await;
+    cluster.outlive(&commits(&cite(cluster, json!({})).await)).await;
+    cited
+}
+
+#[tokio::test]
+async fn a_lift_of_a_restored_rule_binds_only_the_old_receipts_from_before_it_was_last_made() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    let seal = async |docket| {
+        desk.json(&source, &format!("seal --where docket={docket} --forever")).await["rule"]["id"].take()
+    };
+    let lift = async |cluster: &Cluster, rule: &Value| {
+        desk.run(cluster, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    };
+    let before_the_rule = cite_and_move_out(&source, 0, "once").await;
+    let (once, twice, place) = (seal("once").await, seal("twice").await, Place::folder(folder.path()));
+    place.run("backup create", Some(&source)).await.unwrap();
+    let target = restore(&place, &source).await;
+
+    lift(&source, &twice).await;
+    let between_two_rules = cite_and_move_out(&source, 1, "twice").await;
+    seal("twice").await;
+    desk.run(&source, "seals export file").await.unwrap();
+    desk.run(&target, "seals import file --caught-up").await.unwrap();
+    for rule in [&once, &twice] {
+        tokio::join!(lift(&source, rule), lift(&target, rule));
+    }
+    let after_the_lift = cite_and_move_out(&source, 2, "once").await;
+    target.load(&[1, 2].map(|rank| in_docket(rank, 2, "open"))).await;
+    for cluster in [&source, &target] {
+        assert_eq!(ids(&open(cluster, &before_the_rule).await), names([]));
+        assert_eq!(ids(&open(cluster, &between_two_rules).await), names([]));
+        assert_eq!(ids(&open(cluster, &after_the_lift).await), names([2]));
+    }
+}
+
+#[tokio::test]
+async fn an_audited_seal_has_the_commit_that_clients_see_and_binds_no_later_receipt_of_another_cluster() {
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    let target = restore(&place, &source).await;
+    let before = commits(&cite(&target, json!({})).await)["keyword"].as_u64().unwrap();
+    target.post("/v1/receipts/withhold", json!({"filter": {"docket": "a"}, "through": 1})).await.unwrap();
+    let log = crate::seals::audit_log(&target);
+    let text = log.split_once(" part 1/1 ").unwrap().1.split_whitespace().next().unwrap();
+    assert!(text.split_once('.').unwrap().1.parse::<u64>().unwrap() > before);
+
+    source.post("/v1/seals", json!({"seals": [], "past_seals": [text]})).await.unwrap();
+    let later = cite_and_move_out(&source, 0, "a").await;
+    assert_eq!(ids(&open(&source, &later).await), names([0]));
 }
 
 #[tokio::test]
