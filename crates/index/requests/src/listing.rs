@@ -24,4 +24,6 @@ pub struct Listed {
     pub revision: Revision,
     /// The index holds a later put, which does not match.
     pub replaced: bool,
+    /// It was replaced within the retention.
+    pub is_expiring: bool,
 }

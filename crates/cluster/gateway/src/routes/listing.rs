@@ -5,13 +5,15 @@
 //! Pages go by key at the newest readable commit, so a long listing never expires, and sealing one page
 //! moves nothing in the next.
 
+use std::time::Duration;
+
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
 use tidemark_core::{Commit, DocKey};
 use tidemark_wire::shard::List;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    error::from_log,
+    error::{from_log, unavailable},
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
     ranking::{Cursors, checked_filter},
@@ -21,6 +23,8 @@ use crate::{
 
 /// Each partition may send this many ids, of up to 512 bytes.
 const PAGE: usize = 2000;
+/// Long enough for the tries of `tidemark seal` to outlast the default retention.
+const EXPIRY_PAUSE: Duration = Duration::from_secs(2);
 
 impl Gateway {
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
@@ -54,6 +58,15 @@ impl Gateway {
             pin.ask_all(&call).await
         });
         let mut found: Vec<_> = pages.await?.into_iter().flatten().collect();
+        // Writers are delivering again, so this revision may have expired long ago in the history that was lost. Sealing
+        // it would hide its correction. No analyst can read it meanwhile.
+        if views.closed().is_some() && found.iter().any(|document| document.is_expiring) {
+            sleep(EXPIRY_PAUSE).await;
+            return Err(unavailable(
+                "the cluster is closed, and a revision that matches has just been replaced. Try again once the retention \
+                 has passed, so that its correction stays public",
+            ));
+        }
         found.sort_unstable_by_key(|document| document.key);
         let cursor = (found.len() > PAGE).then(|| cursors.write(&(least, Some(found[PAGE - 1].key))));
         if past_revisions && cursor.is_none() {

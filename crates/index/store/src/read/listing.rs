@@ -47,18 +47,19 @@ impl Store {
                         continue;
                     };
                     if page.get(&key).is_none_or(|&(later, ..)| later < born) {
-                        page.insert(key, (born, segment, row, version.revision(), died <= at));
+                        page.insert(key, (born, segment, row, version.revision(), died));
                     }
                     if page.len() > limit {
                         page.pop_last();
                     }
                 }
             }
-            let listed = page.into_iter().map(|(key, (_, segment, row, revision, replaced))| Listed {
+            let listed = page.into_iter().map(|(key, (_, segment, row, revision, died))| Listed {
                 key,
                 id: segment.catalog.id(row).into(),
                 revision,
-                replaced,
+                replaced: died <= at,
+                is_expiring: snapshot.retention.floor < died && died <= at,
             });
             Ok(listed.collect())
         })

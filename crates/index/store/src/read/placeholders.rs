@@ -17,7 +17,7 @@ impl Store {
             let describe = |(ordinal, born, revision)| {
                 let (segment, row) = reader.keyword.row(ordinal, born)?;
                 let (key, id) = (segment.catalog.key(row), segment.catalog.id(row).into());
-                Ok(Listed { key, id, revision, replaced: false })
+                Ok(Listed { key, id, revision, replaced: false, is_expiring: false })
             };
             awaiting.take(request.limit as usize).map(describe).collect()
         })

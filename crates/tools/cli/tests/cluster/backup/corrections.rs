@@ -71,6 +71,24 @@ async fn a_restore_under_a_seal_leaves_a_cited_revision_from_before_the_filing_m
 }
 
 #[tokio::test]
+async fn a_lost_rule_that_is_made_again_just_after_the_replay_seals_no_correction() {
+    let (source, target) = tokio::join!(
+        Cluster::start_with(BRIEF, |_| {}),
+        Cluster::start_with(Settings { retention_ms: 5000, ..BRIEF }, |_| {})
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    source.load(&in_old_docket()).await;
+    source.load(&[in_docket(3, 1, "old")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    assert!(place.command(RESTORE, Some(&target)).output().await.unwrap().status.success());
+    correct(&target).await;
+    Desk::new().run(&target, "seal --where docket=old --forever").await.unwrap();
+    crate::closure::open(&target).await;
+    assert_eq!(shown(&target).await, names(0..3));
+}
+
+#[tokio::test]
 async fn a_late_copy_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
     let cluster = Cluster::start_with(BRIEF, |_| {}).await;
     cluster.load(&in_old_docket()).await;
