@@ -32,10 +32,12 @@ An independent test of the handover found these.
 | --- | --- | --- |
 | After clocks went back, a filing returned that a later seal by filter covers | Commit times of two histories were compared | A seal also counts if its commit number is later |
 | A replica that lost its peer while handing over waited for ever, unseen by `force-recovery` | Its store counted as closed | It goes back to waiting with an open store |
+| A replica that was moved or drained as it returned lost its filings | Its files became a kept copy, which is removed with no handover | A shard leaves a store only once the log has said that it has no recovery to pass, or it has handed over. With no peer, it claims the partition back |
+
+Having the map leave such a replica alone was dropped: a drain or a rolled-back map takes its partition all the same.
 
 ## What remains
 - A handover and a full log wait for each other (`handover_deadlocks_with_full_log.py`). A time limit would destroy the last copy.
-- A replica that the map moves before it has handed over loses its copy (`moved_replica_drops_last_copy.py`).
 
 A lost correction under the *same* revision is not handed over. The log has no put that wins only over a given earlier put, so it could undo a later correction,
 and nothing would report that. The closure's times cover it.

@@ -52,6 +52,20 @@ impl<'a> Custody<'a> {
         Ok(Self { shard, shelf: Mutex::new(shelf) })
     }
 
+    pub async fn partition_in_use(&self) -> Option<u16> {
+        partition_of(self.shard, self.shelf.lock().await.in_use?)
+    }
+
+    /// Returns once the shard has this partition, or another replica of it is ready.
+    pub async fn claim_unless_served(&self, partition: u16) {
+        // With this held, nothing else withdraws the claim.
+        let _shelf = self.shelf.lock().await;
+        while self.shard.partition() != Some(partition) && self.other_ready_replicas(partition) == 0 {
+            self.shard.claim(Claim::Partition(partition));
+            sleep(PAUSE).await;
+        }
+    }
+
     /// Makes way for the store of these slots.
     pub async fn switch_to(&self, slots: SlotRange) -> Result<(), StoreError> {
         let mut shelf = self.shelf.lock().await;

@@ -265,12 +265,10 @@ impl<'a> Handover<'a> {
                 Err(obstacle) => obstacle,
             };
             self.replica.store.ensure_sound()?;
-            // Its files are then kept until that partition has its replicas again.
-            if matches!(obstacle, Obstacle::NoPeer) && self.shard.partition() != Some(self.replica.partition)
+            // A shard that has been moved then claims the partition back.
+            let is_moved = self.shard.partition() != Some(self.replica.partition);
+            if matches!(obstacle, Obstacle::NoPeer) && (is_moved || self.without_peer == WithoutPeer::Rejoin)
             {
-                return Err(Ended::Reassigned);
-            }
-            if matches!(obstacle, Obstacle::NoPeer) && self.without_peer == WithoutPeer::Rejoin {
                 return Err(Ended::Recovered);
             }
             let reason =

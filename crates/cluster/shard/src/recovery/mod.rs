@@ -56,8 +56,15 @@ async fn use_disk(shard: &Shard) -> Result<Infallible, StoreError> {
 
 async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, StoreError> {
     let (mut lender, mut must_rejoin) = (None, false);
+    // The partition whose files may hold commits that the log has lost. The shard does not leave it until it knows.
+    let mut unsettled = custody.partition_in_use().await;
     loop {
-        let partition = wait_for_partition(shard, custody).await;
+        let partition = match unsettled {
+            Some(partition) => partition,
+            None => wait_for_partition(shard, custody).await,
+        };
+        custody.claim_unless_served(partition).await;
+        stand_down(shard, "the shard is opening its files".into());
         let settings = shard.map().settings.clone();
         let slots = SlotRange::of_partition(partition, settings.partitions);
         custody.switch_to(slots).await?;
@@ -84,6 +91,11 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         }
         stand_down(shard, ended.to_string());
         must_rejoin = matches!(ended, Ended::Recovered);
+        let keeps_files = matches!(
+            ended,
+            Ended::Recovered | Ended::Rejoined | Ended::Diverged(..) | Ended::Store(StoreError::Io { .. })
+        );
+        unsettled = keeps_files.then_some(partition);
         match ended {
             Ended::Reassigned | Ended::Recovered | Ended::Rejoined => {}
             Ended::Store(error @ (StoreError::Newer { .. } | StoreError::Mismatch(_))) => return Err(error),
@@ -121,7 +133,6 @@ fn stand_down(shard: &Shard, reason: String) {
 async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
     loop {
         if let Some(partition) = shard.partition() {
-            stand_down(shard, "the shard is opening its files".into());
             return partition;
         }
         *shard.replica.write() = Err("the shard is a spare".into());
@@ -162,8 +173,13 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
     tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
     let replica = Arc::new(replica);
     *shard.replica.write() = Ok(replica.clone());
-    let ended =
-        if must_rejoin { rejoin::rejoin(shard, &replica).await } else { serve(shard, &replica).await };
+    let ended = if shard.partition() != Some(replica.partition) {
+        Ended::Reassigned
+    } else if must_rejoin {
+        rejoin::rejoin(shard, &replica).await
+    } else {
+        serve(shard, &replica).await
+    };
 
     stand_down(shard, ended.to_string());
     replica.close();
@@ -190,6 +206,11 @@ async fn keep_last_copies(shard: &Shard, replica: &Replica, ended: Ended) -> Res
         // No record shows a loss to a replica which the log has left behind.
         Ended::LeftBehind(_) if follow::check_kept(shard, replica).await? => {
             handover::all_that_peers_lack(shard, replica, WithoutPeer::Wait).await?
+        }
+        Ended::Reassigned if follow::check_kept(shard, replica).await? => {
+            rejoin::save(shard, replica).await?;
+            handover::unsaved_deletes(shard, replica).await?;
+            handover::all_that_peers_lack(shard, replica, WithoutPeer::Rejoin).await?
         }
         _ => {}
     }

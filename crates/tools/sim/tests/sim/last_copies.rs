@@ -1,12 +1,13 @@
 //! A replica that has the only copy of saved writes gives them back to the log before its files are replaced.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use serde_json::json;
 use tidemark_api::{Op, OpenRequest, ReadRequest, SealRuleRequest, Session};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision, Timestamp};
 use tidemark_env::Clock;
+use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
@@ -43,6 +44,26 @@ impl Story {
         cluster.all().iter().filter(|node| **node != shards[0]).for_each(|node| cluster.boot(node));
         sleep(seconds(10)).await;
         Self { cluster, client, logs, witness: shards[0].clone(), loss_began }
+    }
+
+    /// The witness, of partition 0, alone gets the writes. It is down throughout a recovery, and the cluster is open.
+    async fn after_recovery(shape: Shape, writes: impl AsyncFnOnce(&Client)) -> Self {
+        let (cluster, client) = loaded(Shape { gateways: 1, ..shape }).await;
+        let (logs, witness) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await.remove(0));
+        let mut behind = [cluster.with_role(Role::Shard), vec![logs[0].clone()]].concat();
+        behind.retain(|node| *node != witness);
+        sleep(seconds(8)).await;
+        behind.iter().for_each(|node| cluster.kill(node));
+        sleep(seconds(3)).await;
+        writes(&client).await;
+        sleep(seconds(8)).await;
+        [&logs[1], &logs[2], &witness].into_iter().for_each(|node| cluster.kill(node));
+        logs[1..].iter().for_each(|log| cluster.bed.disk(log).restore(&Default::default()));
+        behind.iter().for_each(|node| cluster.boot(node));
+        let story = Self { cluster, client, logs, witness, loss_began: Timestamp(0) };
+        story.force_recovery().await;
+        story.open().await;
+        story
     }
 
     /// No shard is restarted.
@@ -305,4 +326,43 @@ async fn a_lost_correction_under_the_same_revision_is_kept() {
     let story = Story::of_lost(async |client| put_text(client, 1, "corrected", "public").await).await;
     story.recover().await;
     assert_eq!(story.text(1).await, "corrected", "the correction is gone");
+}
+
+/// A new shard has taken the witness's place, so its partition can do without it. Half of the lost filings are its own.
+async fn with_a_surplus_witness() -> Story {
+    let story = Story::after_recovery(Shape { partitions: 2, ..Shape::default() }, async |client| {
+        for number in 100..120 {
+            put_text(client, number, "lost", "public").await;
+        }
+    })
+    .await;
+    story.cluster.add(Role::Shard, false);
+    sleep(seconds(10)).await;
+    story
+}
+
+/// The witness returns on a slow disk, so that the map acts on the drain before the witness meets the recovery.
+async fn assert_hands_over_despite_drain(story: &Story, drained: &Address, partition: Option<u16>) {
+    let Story { cluster, client, witness, .. } = story;
+    cluster.boot(witness);
+    cluster.bed.speed(witness).set_disk_time(Duration::from_millis(500));
+    sleep(seconds(2)).await;
+    cluster.administer(drained, NodeAction::Drain).await.unwrap();
+    sleep(seconds(8)).await;
+    cluster.restore_speed(witness);
+    sleep(seconds(5)).await;
+    assert_eq!(cluster.map().await.unwrap().member(witness).unwrap().partition, partition);
+    assert_eq!(count_held(client, 100..120, Session::default()).await, 10, "the lost filings are gone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_hands_over_though_it_is_moved_as_it_returns() {
+    let story = with_a_surplus_witness().await;
+    assert_hands_over_despite_drain(&story, &replicas(&story.cluster, 1).await[0], Some(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_hands_over_though_it_is_drained_as_it_returns() {
+    let story = with_a_surplus_witness().await;
+    assert_hands_over_despite_drain(&story, &story.witness, None).await;
 }
