@@ -1,33 +1,21 @@
 //! Gives the log what only this replica has, before a forced recovery has its files replaced.
 //!
 //! The partition goes on from a peer, which may lack commits that this replica has and the log has lost. So the replica
-//! compares itself with that peer, and writes the difference again. That is safe at any time, and any number of times:
-//!
-//! - Each delete was once committed, and a delete is for ever.
-//! - A put replaces nothing of its own revision or above, since a writer may have corrected it meanwhile.
-//! - A put is left out if it has been sealed since, by id or by filter. No new seal is made of it.
+//! compares itself with that peer, and a [`Courier`] writes the difference again. What a full log refuses waits in
+//! [`parcels`].
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::TryFutureExt;
-use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, PerIndex, Revision, View,
-    limits::{MAX_BATCH_OPS, MAX_REVISION},
-    record::{Delete, Put},
-};
-use tidemark_env::Lane;
-use tidemark_log::{LogClient, LogError, Submission};
-use tidemark_rpc::{CallError, LinkError};
+use tidemark_core::{Commit, DocKey, Index, PerIndex, View, limits::MAX_BATCH_OPS, record::Delete};
+use tidemark_env::{Lane, state_file::StateFileError};
 use tidemark_store::Store;
-use tidemark_wire::{
-    Refusal,
-    seals::PastSeal,
-    shard::{
-        self as calls, Addressed, ExportPuts, GetStandings, Guarded, Inventory, ReadError, Standing, Stocked,
-    },
-};
-use tokio::time::{Instant, sleep, timeout};
+use tidemark_wire::shard::{ExportPuts, GetStandings, Inventory, ReadError, Standing, Stocked};
+use tokio::time::{sleep, timeout};
 
+use super::{
+    courier::{Courier, Need, Obstacle, Present},
+    parcels::{self, Contents, LostPut, Parcel},
+};
 use crate::{
     replica::{Ended, Replica},
     shard::Shard,
@@ -36,37 +24,20 @@ use crate::{
 /// Each page costs a pass over the document table.
 const PAGE: u32 = 100_000;
 const PUTS_AT_ONCE: usize = 1000;
-/// A shard indexes each batch all at once.
-const FULL_TEXT_BYTES: usize = 32 << 20;
-const CALL_TIME: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A log may refuse deletes until it is trimmed, which waits for this replica.
 const UNSAVED_PATIENCE: Duration = Duration::from_secs(30);
 
-#[derive(Debug, thiserror::Error)]
-enum Obstacle {
-    #[error("no other replica of the partition is ready")]
-    NoPeer,
-    #[error("a filing matches a seal rule that awaits `tidemark seals confirm`")]
-    RulesInDoubt,
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    #[error(transparent)]
-    Call(#[from] CallError),
-    #[error(transparent)]
-    Log(#[from] LogError),
-    #[error(transparent)]
-    Read(#[from] ReadError),
-}
-
 /// Hands over the deletes that a replica has noted ahead of applying, which closing its store would forget.
 pub(super) async fn unsaved_deletes(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
-    let handover = Handover::new(shard, replica);
+    let handover = Handover::new(shard, replica, WithoutPeer::Wait);
     let send = async {
         for index in Index::ALL {
             let deletes = handover.on_store(move |store| store.unsaved_deletes(index)).await;
             for part in deletes.chunks(MAX_BATCH_OPS) {
-                handover.insist(|| handover.send_deletes(index, part.to_vec())).await?;
+                while let Err(obstacle) = handover.courier.send_deletes(index, part.to_vec()).await {
+                    handover.wait_out(obstacle).await?;
+                }
             }
         }
         Ok(())
@@ -82,222 +53,192 @@ pub(super) enum WithoutPeer {
     Rejoin,
 }
 
-/// Hands over all that a ready peer lacks. It waits for the log to take the writes.
+/// Hands over all that a ready peer lacks, to the log or else to parcels.
 pub(super) async fn all_that_peers_lack(
     shard: &Shard,
     replica: &Replica,
     without_peer: WithoutPeer,
 ) -> Result<(), Ended> {
-    let handover = Handover { without_peer, ..Handover::new(shard, replica) };
+    let mut handover = Handover::new(shard, replica, without_peer);
     // Every delete goes first, since a put may have to wait for an admin.
     let mut lacked = PerIndex::<Vec<DocKey>>::default();
     for index in Index::ALL {
         lacked[index] = handover.compare(index).await?;
     }
-    let mut covered = BTreeSet::new();
     for index in Index::ALL {
-        let keys = Vec::from_iter(lacked[index].iter().copied().filter(|key| !covered.contains(key)));
-        let mut rest = &keys[..];
+        lacked[index].retain(|key| !handover.covered.contains(key));
+        let mut rest = &lacked[index][..];
         while !rest.is_empty() {
             let part = &rest[..rest.len().min(PUTS_AT_ONCE)];
-            let sent = handover.insist(|| handover.send_puts(index, part)).await?;
-            covered.extend(sent.covered);
-            rest = &rest[rest.partition_point(|key| *key <= sent.through)..];
-        }
-        if !keys.is_empty() {
-            tracing::warn!(%index, puts = keys.len(), "gave the log the puts that only this replica had");
+            let puts = handover.insist(|| handover.export(index, part)).await?;
+            rest = &rest[puts.len()..];
+            handover.send(index, Contents::Puts(puts)).await?;
         }
     }
     Ok(())
 }
 
+/// True too if the disk does not say.
+pub(super) async fn has_parcels(shard: &Shard) -> bool {
+    !shard.on_disk(parcels::names).await.is_ok_and(|names| names.is_empty())
+}
+
+/// Returns once the log has taken all the parcels on the disk. `following` is the shard's replica, if that has caught up.
+pub(super) async fn saved_parcels(shard: &Shard, following: Option<&Replica>) {
+    let (courier, mut covered, mut delivered) = (Courier::new(shard, following), BTreeSet::new(), 0);
+    while let Err(obstacle) = deliver_parcels(shard, &courier, &mut covered, &mut delivered).await {
+        explain(shard, &obstacle);
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Goes on after the first `delivered`.
+async fn deliver_parcels(
+    shard: &Shard,
+    courier: &Courier<'_>,
+    covered: &mut BTreeSet<DocKey>,
+    delivered: &mut usize,
+) -> Result<(), Obstacle> {
+    let names = shard.on_disk(parcels::names).await.map_err(StateFileError::from)?;
+    for name in names.into_iter().skip(*delivered) {
+        if let Some(parcel) = shard.on_disk(move |disk| Parcel::load(disk, &name)).await? {
+            courier.deliver(&parcel, covered).await?;
+        }
+        *delivered += 1;
+    }
+    Ok(shard.on_disk(parcels::remove_all).await.map_err(StateFileError::from)?)
+}
+
+fn explain(shard: &Shard, obstacle: &Obstacle) {
+    let reason = format!("the shard keeps its files until the log has all that only they hold: {obstacle}");
+    let replica = &mut *shard.replica.write();
+    if replica.as_ref().err() != Some(&reason) {
+        tracing::warn!("{reason}");
+        *replica = Err(reason);
+    }
+}
+
 struct Handover<'a> {
     shard: &'a Shard,
     replica: &'a Replica,
-    /// The shard's own client may expect a longer log than there now is.
-    log: LogClient,
+    courier: Courier<'a>,
     without_peer: WithoutPeer,
-}
-
-/// A document here and on a peer.
-struct Pair {
-    own: Standing,
-    peers: Standing,
-}
-
-impl Pair {
-    fn peer_lacks_put(&self, index: Index) -> bool {
-        let beaten = self.peers.held[index].unwrap_or_default().max(self.peers.sealed).max(self.own.sealed);
-        self.own.held[index].is_some_and(|held| held > beaten)
-    }
-
-    fn peer_lacks_delete(&self, index: Index, revision: Revision) -> bool {
-        self.peers.sealed < revision || self.peers.held[index].is_some_and(|held| held <= revision)
-    }
-}
-
-struct SentPuts {
-    /// The keys up to this one are done with.
-    through: DocKey,
-    /// Those that a seal by filter covers.
-    covered: Vec<DocKey>,
+    covered: BTreeSet<DocKey>,
+    /// Once one parcel waits on the disk, all the later ones do, so that they keep their order.
+    is_log_full: bool,
 }
 
 impl<'a> Handover<'a> {
-    fn new(shard: &'a Shard, replica: &'a Replica) -> Self {
-        Self { shard, replica, log: shard.log.afresh(), without_peer: WithoutPeer::Wait }
+    fn new(shard: &'a Shard, replica: &'a Replica, without_peer: WithoutPeer) -> Self {
+        let courier = Courier::new(shard, None);
+        Self { shard, replica, courier, without_peer, covered: BTreeSet::new(), is_log_full: false }
     }
 
     /// Sends the deletes that the peer lacks, and returns the keys of the puts that it lacks, in order.
-    async fn compare(&self, index: Index) -> Result<Vec<DocKey>, Ended> {
+    async fn compare(&mut self, index: Index) -> Result<Vec<DocKey>, Ended> {
         let (at, mut after, mut lacked) = (self.replica.store.applied()[index], None, Vec::new());
         loop {
             let list =
                 move |store: &Store| store.inventory(&Inventory { index, at, after, limit: PAGE }, &|| false);
-            let page = self.insist(|| self.on_store(list).err_into()).await?;
+            let page = self.insist(|| async { Ok(self.on_store(list).await?) }).await?;
             let Some(last) = page.last() else { return Ok(lacked) };
             for part in page.chunks(MAX_BATCH_OPS) {
-                lacked.extend(self.insist(|| self.compare_part(index, part)).await?);
+                let (deletes, puts) = self.insist(|| self.compare_part(index, part)).await?;
+                lacked.extend(puts);
+                if !deletes.is_empty() {
+                    self.send(index, Contents::Deletes(deletes)).await?;
+                }
             }
             after = Some(last.key);
         }
     }
 
-    async fn compare_part(&self, index: Index, part: &[Stocked]) -> Result<Vec<DocKey>, Obstacle> {
-        let pairs = self.pairs(part.iter().map(|stocked| stocked.key).collect()).await?;
+    async fn compare_part(
+        &self,
+        index: Index,
+        part: &[Stocked],
+    ) -> Result<(Vec<Delete>, Vec<DocKey>), Obstacle> {
+        let keys = Vec::from_iter(part.iter().map(|stocked| stocked.key));
+        let Present { standings, terms, .. } =
+            self.courier.look_up(self.replica.partition, keys.clone()).await?;
         let (mut deletes, mut puts) = (Vec::new(), Vec::new());
-        for (stocked, pair) in part.iter().zip(pairs) {
-            deletes.extend(stocked.delete().filter(|delete| pair.peer_lacks_delete(index, delete.revision)));
-            puts.extend(pair.peer_lacks_put(index).then_some(stocked.key));
+        for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(standings) {
+            let is_lacked = |delete: &Delete| {
+                peers.sealed < delete.revision
+                    || peers.held[index].is_some_and(|held| held <= delete.revision)
+            };
+            deletes.extend(stocked.delete().filter(is_lacked));
+            let unsealed = own.held[index].filter(|held| *held > own.sealed);
+            let need = unsealed.and_then(|held| Need::of(index, held, own.born[index], &peers, &terms));
+            puts.extend(need.map(|_| stocked.key));
         }
-        self.send_deletes(index, deletes).await?;
-        Ok(puts)
+        Ok((deletes, puts))
     }
 
-    async fn send_deletes(&self, index: Index, deletes: Vec<Delete>) -> Result<(), Obstacle> {
-        if !deletes.is_empty() {
-            let submission = Submission { deletes, ..Submission::default() };
-            self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
-        }
-        Ok(())
-    }
-
-    /// Sends as many of the first keys' puts as make a batch. It compares again, since a wait may have let an erasure by.
-    async fn send_puts(&self, index: Index, keys: &[DocKey]) -> Result<SentPuts, Obstacle> {
+    /// The puts of the first keys, and of one at least.
+    async fn export(&self, index: Index, keys: &[DocKey]) -> Result<Vec<LostPut>, Obstacle> {
         let request = ExportPuts { index, at: self.replica.store.applied()[index], keys: keys.to_vec() };
-        let exported = self.on_store(move |store| store.export_puts(&request, &|| false)).await?;
-        let pairs = self.pairs(exported.iter().map(|put| put.key).collect()).await?;
-        let (mut submission, mut through) =
-            (Submission { is_yielding: true, ..Submission::default() }, keys[0]);
-        for (put, pair) in exported.into_iter().zip(pairs) {
-            through = put.key;
-            if !pair.peer_lacks_put(index) {
-                continue;
-            }
-            if index == Index::Keyword {
-                submission.text_bytes += tidemark_keyword::text_bytes(&put.content);
-            }
-            submission.puts.push(put);
-            if submission.text_bytes >= FULL_TEXT_BYTES {
-                break;
-            }
-        }
-        let covered = if index == Index::Keyword { self.screen(&mut submission).await? } else { Vec::new() };
-        if !submission.puts.is_empty() {
-            self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
-        }
-        Ok(SentPuts { through, covered })
+        let puts = self.on_store(move |store| store.export_puts(&request, &|| false)).await?;
+        let births: Vec<Commit> =
+            self.standings(keys.to_vec()).await?.iter().map(|own| own.born[index]).collect();
+        Ok(puts.into_iter().zip(births).map(|(put, born)| LostPut { put, born }).collect())
     }
 
-    /// Takes out the puts that a seal by filter would have found if they had not been lost, and returns their keys.
-    async fn screen(&self, submission: &mut Submission) -> Result<Vec<DocKey>, Obstacle> {
-        let rules = self.log.seal_rules(Instant::now() + CALL_TIME).await?;
-        let is_ruled = Vec::from_iter(submission.puts.iter().map(|put| rules.seals(fields(put))));
-        let terms = &self.log.pass_barrier(Instant::now() + CALL_TIME).await?.terms;
-        if is_ruled.contains(&true) && terms.rules_in_doubt.is_some() {
-            return Err(Obstacle::RulesInDoubt);
-        }
-        let last = self.replica.store.progress().applied.keyword;
-        let later = rules.past_seals.iter().filter(|seal| may_follow(seal, last, terms.commit_offset));
-        let was_swept = PastSeal::cover(later, submission.puts.iter().map(|put| (put.revision, fields(put))));
-        let mut is_covered = is_ruled.into_iter().zip(was_swept).map(|(ruled, swept)| ruled || swept);
-        submission.screened = Some(rules.version);
-        Ok(submission.puts.extract_if(.., |_| is_covered.next() == Some(true)).map(|put| put.key).collect())
+    async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ReadError> {
+        let at = self.replica.store.applied();
+        self.on_store(move |store| store.standings(&GetStandings { view: View { at, seals: at }, keys }))
+            .await
     }
 
-    /// The peer answers with all that has been acknowledged.
-    async fn pairs(&self, keys: Vec<DocKey>) -> Result<Vec<Pair>, Obstacle> {
-        let Self { shard, replica, log, .. } = self;
-        let mut peers = shard.ready_replicas(replica.partition);
-        peers.retain(|peer| *peer != shard.address);
-        if peers.is_empty() {
-            return Err(Obstacle::NoPeer);
+    async fn send(&mut self, index: Index, contents: Contents) -> Result<(), Ended> {
+        let (partition, last_keyword_commit) =
+            (self.replica.partition, self.replica.store.progress().applied.keyword);
+        let parcel = Parcel { partition, index, last_keyword_commit, contents };
+        loop {
+            let sent = if self.is_log_full {
+                let parcel = parcel.clone();
+                self.shard
+                    .on_disk(move |disk| parcel.save(disk))
+                    .await
+                    .map_err(|it| Obstacle::Disk(it.into()))
+            } else {
+                self.courier.deliver(&parcel, &mut self.covered).await
+            };
+            match sent {
+                Ok(()) => return Ok(()),
+                Err(obstacle) if obstacle.is_full_log() => self.is_log_full = true,
+                Err(obstacle) => self.wait_out(obstacle).await?,
+            }
         }
-        let (peer, deadline) =
-            (&peers[shard.env.random() as usize % peers.len()], Instant::now() + CALL_TIME);
-        let newest = log.pass_barrier(deadline).await?.stamps;
-        let standings_at = |at| GetStandings { view: View { at, seals: at }, keys: keys.clone() };
-        let call = Guarded {
-            history: newest.map(|stamp| (stamp.commit, stamp.hash)),
-            fence: Commit::ZERO,
-            call: standings_at(newest.map(|stamp| stamp.commit)),
-        };
-        let request = Addressed::<GetStandings>::new(replica.slots, vec![calls::encode(&call)]);
-        let malformed = || CallError::from(LinkError::Malformed);
-        let (_, reply) =
-            shard.rpc.call(peer, &request, deadline).await?.answers.pop().ok_or_else(malformed)?;
-        let peers: Vec<Standing> = calls::decode(&reply?).ok_or_else(malformed)?;
-
-        let request = standings_at(replica.store.applied());
-        let own = self.on_store(move |store| store.standings(&request)).await?;
-        Ok(own.into_iter().zip(peers).map(|(own, peers)| Pair { own, peers }).collect())
     }
 
-    /// Repeats a step until it succeeds, unless the store turns out damaged.
     async fn insist<T, F>(&self, step: impl Fn() -> F) -> Result<T, Ended>
     where
         F: Future<Output = Result<T, Obstacle>>,
     {
-        let mut last_reason = String::new();
         loop {
-            let obstacle = match step().await {
+            match step().await {
                 Ok(done) => return Ok(done),
-                Err(obstacle) => obstacle,
-            };
-            self.replica.store.ensure_sound()?;
-            // A shard that has been moved then claims the partition back.
-            let is_moved = self.shard.partition() != Some(self.replica.partition);
-            if matches!(obstacle, Obstacle::NoPeer) && (is_moved || self.without_peer == WithoutPeer::Rejoin)
-            {
-                return Err(Ended::Recovered);
+                Err(obstacle) => self.wait_out(obstacle).await?,
             }
-            let reason =
-                format!("the shard keeps its files until the log has all that only they hold: {obstacle}");
-            if reason != last_reason {
-                tracing::warn!("{reason}");
-                *self.shard.replica.write() = Err(reason.clone());
-                last_reason = reason;
-            }
-            sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Pauses before the next attempt, unless the store turns out damaged or the replica must rejoin.
+    async fn wait_out(&self, obstacle: Obstacle) -> Result<(), Ended> {
+        self.replica.store.ensure_sound()?;
+        // A shard that has been moved then claims the partition back.
+        let is_moved = self.shard.partition() != Some(self.replica.partition);
+        if matches!(obstacle, Obstacle::NoPeer) && (is_moved || self.without_peer == WithoutPeer::Rejoin) {
+            return Err(Ended::Recovered);
+        }
+        explain(self.shard, &obstacle);
+        sleep(RETRY_PAUSE).await;
+        Ok(())
     }
 
     async fn on_store<T: Send + 'static>(&self, job: impl FnOnce(&Store) -> T + Send + 'static) -> T {
         let store = self.replica.store.clone();
         self.shard.env.run(Lane::Heavy, move || job(&store)).await
     }
-}
-
-/// Whether the seal may have swept after `last`, a lost commit. A recovery raises commit numbers above the lost ones, but
-/// not commit times, so an earlier time alone clears no seal.
-fn may_follow(seal: &PastSeal, last: CommitStamp, commit_offset: u64) -> bool {
-    let Some(swept_before) = seal.swept_before else { return false };
-    // It stood until a time from before the loss, which both histories share.
-    let repeats_lost_lifting = seal.through == Revision(MAX_REVISION) && swept_before < seal.ended;
-    let is_numbered_later = seal.reach.includes(Commit(last.commit.0 + commit_offset), last.time);
-    swept_before > last.time || (is_numbered_later && !repeats_lost_lifting)
-}
-
-fn fields(put: &Put) -> &str {
-    tidemark_keyword::fields_of(&put.content).unwrap_or_default()
 }

@@ -5,8 +5,10 @@
 //! shard answers nothing until it has applied what the log held when it opened. A copy of another partition is
 //! never taken for damage: see [`custody`]. Only after a loss in the log is it more than a cache: see [`handover`].
 
+mod courier;
 mod custody;
 mod handover;
+mod parcels;
 mod refill;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -137,6 +139,20 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
         }
         *shard.replica.write() = Err("the shard is a spare".into());
         shard.health.set_stuck(Task::Open, false);
+        if handover::has_parcels(shard).await {
+            // The log may have no room for them until this shard is a replica again.
+            let assigned = async {
+                while shard.partition().is_none() {
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = handover::saved_parcels(shard, None) => {}
+                () = assigned => {}
+            }
+            continue;
+        }
         // It opens no store, and so can't rewrite files that an erasure has missed. It is not ready until they are gone.
         let has_files = custody.has_files().await;
         let is_overdue = has_files && erasure::has_missed_one(shard).await;
@@ -148,7 +164,7 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
     }
 }
 
-async fn serve(shard: &Shard, replica: &Replica) -> Ended {
+async fn serve(shard: &Shard, replica: &Arc<Replica>) -> Ended {
     let mut tasks = vec![
         // First, so that the replica has parents before it asks for anything.
         tree::keep_place(shard, replica).boxed(),
@@ -172,7 +188,10 @@ async fn serve(shard: &Shard, replica: &Replica) -> Ended {
 async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ended {
     tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
     let replica = Arc::new(replica);
-    *shard.replica.write() = Ok(replica.clone());
+    // An erasure waits for a shard that shows no store.
+    if must_rejoin || !handover::has_parcels(shard).await {
+        *shard.replica.write() = Ok(replica.clone());
+    }
     let ended = if shard.partition() != Some(replica.partition) {
         Ended::Reassigned
     } else if must_rejoin {
@@ -218,7 +237,7 @@ async fn keep_last_copies(shard: &Shard, replica: &Replica, ended: Ended) -> Res
 }
 
 /// Marks the replica ready once searches would cost it no more than its peers.
-async fn become_ready(shard: &Shard, replica: &Replica) -> Ended {
+async fn become_ready(shard: &Shard, replica: &Arc<Replica>) -> Ended {
     let warm_up = async || {
         let store = replica.store.clone();
         shard.env.run(Lane::Background, move || store.warm_up()).await.map_err(Ended::from)
@@ -226,6 +245,10 @@ async fn become_ready(shard: &Shard, replica: &Replica) -> Ended {
     let steps = async {
         // After a long absence, what was warmed at first is out of date.
         try_join(catch_up(shard, replica), warm_up()).await?;
+        if shard.open_replica().is_err() {
+            handover::saved_parcels(shard, Some(replica)).await;
+            *shard.replica.write() = Ok(replica.clone());
+        }
         warm_up().await
     };
     if let Err(ended) = steps.await {

@@ -6,7 +6,7 @@ use serde_json::json;
 use tidemark_api::{Op, OpenRequest, ReadRequest, SealRuleRequest, Session};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision, Timestamp};
-use tidemark_env::Clock;
+use tidemark_env::{Clock, Disk};
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
@@ -319,13 +319,67 @@ async fn a_seal_that_a_replica_had_yet_to_apply_outlives_the_recovery() {
     assert_eq!(count_held(&client, 0..1, session).await, 0, "the seal is gone");
 }
 
-/// journal/bugs/last-copy-refilled.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the correction is gone")]
 async fn a_lost_correction_under_the_same_revision_is_kept() {
     let story = Story::of_lost(async |client| put_text(client, 1, "corrected", "public").await).await;
     story.recover().await;
     assert_eq!(story.text(1).await, "corrected", "the correction is gone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_correction_undoes_no_later_one_whenever_that_lands() {
+    for delay_ms in [100, 250] {
+        let shape = Shape { partitions: 1, ..Shape::default() };
+        let story = Story::after_recovery(shape, async |client| {
+            put_text(client, 1, "lost", "public").await;
+            put_text(client, 2, "lost", "public").await;
+        })
+        .await;
+        let Story { cluster, client, witness, .. } = &story;
+        cluster.bed.network.set_extra_delay(witness, Duration::from_millis(30));
+        cluster.boot(witness);
+        // It compares each index, and once more just before it sends the puts.
+        let has_compared = || {
+            let mut methods = cluster.traffic(witness).methods.into_values();
+            methods.any(|it| it.name.contains("GetStandings") && it.calls_made > 3)
+        };
+        let deadline = Instant::now() + seconds(20);
+        while !has_compared() {
+            assert!(Instant::now() < deadline, "the witness found no put to send");
+            sleep(Duration::from_millis(5)).await;
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+        put_text(client, 1, "later", "public").await;
+        story.until_healthy().await;
+        assert_eq!([story.text(1).await, story.text(2).await], ["later", "lost"], "after {delay_ms}");
+    }
+}
+
+/// journal/bugs/last-copy-refilled.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last correction is gone")]
+async fn of_two_witnesses_with_different_lost_corrections_the_later_wins() {
+    let (cluster, client) =
+        loaded(Shape { partitions: 1, replicas: 3, gateways: 1, ..Shape::default() }).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    cluster.kill(&logs[0]);
+    for (shard, text) in shards.iter().zip(["first", "last"]) {
+        cluster.kill(shard);
+        sleep(seconds(3)).await;
+        put_text(&client, 1, text, "public").await;
+        sleep(seconds(8)).await;
+    }
+    [&logs[1], &logs[2], &shards[2]].into_iter().for_each(|node| cluster.kill(node));
+    logs[1..].iter().for_each(|log| cluster.bed.disk(log).restore(&Default::default()));
+    [&logs[0], &shards[0]].into_iter().for_each(|node| cluster.boot(node));
+    let story = Story { cluster, client, logs, witness: shards[2].clone(), loss_began: Timestamp(0) };
+    story.force_recovery().await;
+    story.open().await;
+    for witness in &shards[1..] {
+        story.cluster.boot(witness);
+        sleep(seconds(5)).await;
+    }
+    assert_eq!(story.text(1).await, "last", "the last correction is gone");
 }
 
 /// A new shard has taken the witness's place, so its partition can do without it. Half of the lost filings are its own.
@@ -365,4 +419,44 @@ async fn a_witness_hands_over_though_it_is_moved_as_it_returns() {
 async fn a_witness_hands_over_though_it_is_drained_as_it_returns() {
     let story = with_a_surplus_witness().await;
     assert_hands_over_despite_drain(&story, &story.witness, None).await;
+}
+
+/// The witness alone has a seal, a correction and two filings. The log has filled while it was away.
+async fn with_a_full_log() -> Story {
+    let story = Story::after_recovery(Shape { partitions: 1, ..Shape::default() }, async |client| {
+        seal_and_put(client).await;
+        put_text(client, 1, "corrected", "public").await;
+        put_text(client, 101, "lost", "sealed").await;
+        write(client, Index::Dense, filings::put(Index::Dense, 101, 1)).await.unwrap();
+    })
+    .await;
+    lift_rule(&story.client, make_rule(&story.client, "sealed").await).await;
+    story.logs.iter().for_each(|log| story.cluster.bed.disk(log).set_capacity(1 << 20));
+    for count in [200, 1] {
+        let ops = Vec::from_iter((1000..1000 + count).map(|number| filings::put(Index::Keyword, number, 1)));
+        while story.client.write(Index::Keyword, ops.clone().into()).await.is_ok() {}
+    }
+    story
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handover_that_finds_the_log_full_outlives_the_witnesss_files_and_a_power_cut() {
+    let story = with_a_full_log().await;
+    let Story { cluster, client, witness, .. } = &story;
+    let names = |folder| cluster.bed.disk(witness).list(folder).unwrap();
+    let old_files = names("store/keyword");
+    cluster.boot(witness);
+    let deadline = Instant::now() + seconds(30);
+    while names("handover").is_empty() || names("store/keyword").iter().any(|name| old_files.contains(name)) {
+        assert!(Instant::now() < deadline, "the witness and the log wait for each other");
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.cut_power(witness);
+    cluster.boot(witness);
+    story.until_healthy().await;
+    story.assert_has_seal_and_puts().await;
+    assert_eq!(story.text(1).await, "corrected");
+    assert_eq!(story.revisions(Index::Dense, 101..102).await, [None], "a seal by filter covers it");
+    assert!(names("handover").is_empty());
+    put_text(client, 200, "there is room", "public").await;
 }

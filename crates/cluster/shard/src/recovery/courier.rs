@@ -1,0 +1,243 @@
+//! Writes again what the log has lost and a partition lacks. That is safe at any time, and any number of times:
+//!
+//! - Each delete was once committed, and a delete is for ever.
+//! - A put replaces one of its own revision only if that came before it, since a writer may have corrected it meanwhile.
+//! - A put is left out if it has been sealed since, by id or by filter. No new seal is made of it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tidemark_core::{
+    Commit, CommitStamp, DocKey, Index, ReadTerms, Revision, SlotRange, Timestamp, View,
+    limits::MAX_REVISION,
+    record::{Delete, Put},
+};
+use tidemark_env::{Lane, state_file::StateFileError};
+use tidemark_log::{Arrival, LogClient, LogError, Submission};
+use tidemark_rpc::{CallError, LinkError};
+use tidemark_wire::{
+    Refusal,
+    seals::PastSeal,
+    shard::{self as calls, Addressed, GetStandings, Guarded, ReadError, Standing},
+};
+use tokio::time::Instant;
+
+use super::parcels::{Contents, LostPut, Parcel};
+use crate::{replica::Replica, shard::Shard};
+
+/// A shard indexes each batch all at once.
+const FULL_TEXT_BYTES: usize = 32 << 20;
+const CALL_TIME: Duration = Duration::from_secs(10);
+/// Longer than any writer's request can be on its way.
+const LONG_AGO: Duration = Duration::from_secs(3600);
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Obstacle {
+    #[error("no other replica of the partition is ready")]
+    NoPeer,
+    #[error("a filing matches a seal rule that awaits `tidemark seals confirm`")]
+    RulesInDoubt,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Disk(#[from] StateFileError),
+}
+
+impl Obstacle {
+    /// A full log takes no puts, and in the end refuses deletes as invalid.
+    pub fn is_full_log(&self) -> bool {
+        matches!(self, Self::Log(LogError::DiskFull | LogError::NotSaved(Refusal::Invalid(_))))
+    }
+}
+
+/// Some documents as the partition has them, with all that has been acknowledged.
+pub(super) struct Present {
+    pub standings: Vec<Standing>,
+    pub terms: ReadTerms,
+    view: View,
+}
+
+/// Why a partition needs a put.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Need {
+    Revision,
+    /// It has an earlier put of the same revision.
+    Correction,
+}
+
+impl Need {
+    pub fn of(
+        index: Index,
+        revision: Revision,
+        born: Commit,
+        now: &Standing,
+        terms: &ReadTerms,
+    ) -> Option<Self> {
+        // Every commit since a loss has a higher number than the lost ones.
+        let mut lost = terms.lost.iter().chain(&terms.skipped);
+        let mut is_later =
+            || now.born[index] < born && lost.any(|(of, range)| *of == index && range.contains(&born));
+        if revision <= now.sealed {
+            None
+        } else if now.held[index] < Some(revision) {
+            Some(Self::Revision)
+        } else {
+            (now.held[index] == Some(revision) && is_later()).then_some(Self::Correction)
+        }
+    }
+}
+
+pub(super) struct Courier<'a> {
+    shard: &'a Shard,
+    /// The shard's own client may expect a longer log than there now is.
+    log: LogClient,
+    /// The shard's own replica, if that is past the recovery and follows the log.
+    following: Option<&'a Replica>,
+}
+
+impl<'a> Courier<'a> {
+    pub fn new(shard: &'a Shard, following: Option<&'a Replica>) -> Self {
+        Self { shard, log: shard.log.afresh(), following }
+    }
+
+    /// Keyword puts must come before the others. Those that a seal by filter covers join `covered`, and are left out
+    /// of every index.
+    pub async fn deliver(&self, parcel: &Parcel, covered: &mut BTreeSet<DocKey>) -> Result<(), Obstacle> {
+        match &parcel.contents {
+            Contents::Deletes(deletes) => self.send_deletes(parcel.index, deletes.clone()).await,
+            Contents::Puts(puts) => {
+                let mut rest = &puts[..];
+                while !rest.is_empty() {
+                    rest = &rest[self.send_puts(parcel, rest, covered).await?..];
+                }
+                Ok(())
+            }
+        }
+    }
+
+    pub async fn send_deletes(&self, index: Index, deletes: Vec<Delete>) -> Result<(), Obstacle> {
+        let submission = Submission { deletes, ..Submission::default() };
+        self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
+        Ok(())
+    }
+
+    /// Sends as many of the first puts as make a batch, and returns how many it is done with. It compares them again,
+    /// since a wait may have let an erasure by.
+    async fn send_puts(
+        &self,
+        &Parcel { partition, index, last_keyword_commit, .. }: &Parcel,
+        puts: &[LostPut],
+        covered: &mut BTreeSet<DocKey>,
+    ) -> Result<usize, Obstacle> {
+        let Present { standings, terms, view } =
+            self.look_up(partition, puts.iter().map(|lost| lost.put.key).collect()).await?;
+        let (mut submission, mut done) = (Submission { is_yielding: true, ..Submission::default() }, 0);
+        for (LostPut { put, born }, now) in puts.iter().zip(&standings) {
+            done += 1;
+            let need = Need::of(index, put.revision, *born, now, &terms);
+            if need.is_none() || covered.contains(&put.key) {
+                continue;
+            }
+            if need == Some(Need::Correction) {
+                submission.is_yielding = false;
+                submission.arrival = Some(yielding_to_puts_after(view.at[index]));
+            }
+            if index == Index::Keyword {
+                submission.text_bytes += tidemark_keyword::text_bytes(&put.content);
+            }
+            submission.puts.push(put.clone());
+            if submission.text_bytes >= FULL_TEXT_BYTES {
+                break;
+            }
+        }
+        if index == Index::Keyword {
+            covered.extend(self.screen(&mut submission, last_keyword_commit).await?);
+        }
+        if !submission.puts.is_empty() {
+            let puts = submission.puts.len();
+            self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
+            tracing::warn!(%index, puts, "gave the log the puts that only this replica had");
+        }
+        Ok(done)
+    }
+
+    /// Takes out the puts that a seal by filter would have found if they had not been lost, and returns their keys.
+    async fn screen(&self, submission: &mut Submission, last: CommitStamp) -> Result<Vec<DocKey>, Obstacle> {
+        let rules = self.log.seal_rules(Instant::now() + CALL_TIME).await?;
+        let is_ruled = Vec::from_iter(submission.puts.iter().map(|put| rules.seals(fields(put))));
+        let terms = &self.log.pass_barrier(Instant::now() + CALL_TIME).await?.terms;
+        if is_ruled.contains(&true) && terms.rules_in_doubt.is_some() {
+            return Err(Obstacle::RulesInDoubt);
+        }
+        let later = rules.past_seals.iter().filter(|seal| may_follow(seal, last, terms.commit_offset));
+        let was_swept = PastSeal::cover(later, submission.puts.iter().map(|put| (put.revision, fields(put))));
+        let mut is_covered = is_ruled.into_iter().zip(was_swept).map(|(ruled, swept)| ruled || swept);
+        submission.screened = Some(rules.version);
+        Ok(submission.puts.extract_if(.., |_| is_covered.next() == Some(true)).map(|put| put.key).collect())
+    }
+
+    pub async fn look_up(&self, partition: u16, keys: Vec<DocKey>) -> Result<Present, Obstacle> {
+        let Self { shard, log, following } = self;
+        let deadline = Instant::now() + CALL_TIME;
+        let passed = log.pass_barrier(deadline).await?;
+        let at = passed.stamps.map(|stamp| stamp.commit);
+        let view = View { at, seals: at };
+        let call = GetStandings { view, keys };
+        let standings = if let Some(own) = following.filter(|own| own.partition == partition) {
+            own.reach(at, at, deadline).await?;
+            let store = own.store.clone();
+            shard.env.run(Lane::Heavy, move || store.standings(&call)).await?
+        } else {
+            let history = passed.stamps.map(|stamp| (stamp.commit, stamp.hash));
+            self.ask_peer(partition, Guarded { history, fence: Commit::ZERO, call }, deadline).await?
+        };
+        Ok(Present { standings, terms: passed.terms.clone(), view })
+    }
+
+    async fn ask_peer(
+        &self,
+        partition: u16,
+        call: Guarded<GetStandings>,
+        deadline: Instant,
+    ) -> Result<Vec<Standing>, Obstacle> {
+        let shard = self.shard;
+        let mut peers = shard.ready_replicas(partition);
+        peers.retain(|peer| *peer != shard.address);
+        if peers.is_empty() {
+            return Err(Obstacle::NoPeer);
+        }
+        let peer = &peers[shard.env.random() as usize % peers.len()];
+        let slots = SlotRange::of_partition(partition, shard.map().settings.partitions);
+        let request = Addressed::<GetStandings>::new(slots, vec![calls::encode(&call)]);
+        let malformed = || CallError::from(LinkError::Malformed);
+        let (_, reply) =
+            shard.rpc.call(peer, &request, deadline).await?.answers.pop().ok_or_else(malformed)?;
+        Ok(calls::decode(&reply?).ok_or_else(malformed)?)
+    }
+}
+
+/// Dates puts before every writer's request. So the log refuses them if other content has come at one of their revisions
+/// after `checked`, and refuses no writer for their sake.
+fn yielding_to_puts_after(checked: Commit) -> Arrival {
+    let long_ago = Instant::now() - LONG_AGO;
+    Arrival { first: long_ago, first_time: Timestamp(0), last: long_ago, checked }
+}
+
+/// Whether the seal may have swept after `last`, a lost commit. A recovery raises commit numbers above the lost ones, but
+/// not commit times, so an earlier time alone clears no seal.
+fn may_follow(seal: &PastSeal, last: CommitStamp, commit_offset: u64) -> bool {
+    let Some(swept_before) = seal.swept_before else { return false };
+    // It stood until a time from before the loss, which both histories share.
+    let repeats_lost_lifting = seal.through == Revision(MAX_REVISION) && swept_before < seal.ended;
+    let is_numbered_later = seal.reach.includes(Commit(last.commit.0 + commit_offset), last.time);
+    swept_before > last.time || (is_numbered_later && !repeats_lost_lifting)
+}
+
+fn fields(put: &Put) -> &str {
+    tidemark_keyword::fields_of(&put.content).unwrap_or_default()
+}

@@ -1,0 +1,89 @@
+//! The parts of a handover, and the folder in which they wait while the log is full.
+//!
+//! A full log is trimmed only once this replica has copied its peer, which replaces its files. So what the log has no
+//! room for is saved apart from those. The shard is not ready, and no erasure counts it clean, until the folder has gone.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{
+    Commit, CommitStamp, Index,
+    record::{Delete, Put},
+};
+use tidemark_env::{
+    Disk,
+    state_file::{self, StateFileError},
+};
+
+const FOLDER: &str = "handover";
+const VERSION: u32 = 1;
+
+/// About one batch of writes that only this replica has. It is never empty.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Parcel {
+    pub partition: u16,
+    pub index: Index,
+    /// How far the replica had come, which tells the seals by filter that it has missed.
+    pub last_keyword_commit: CommitStamp,
+    pub contents: Contents,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Contents {
+    Deletes(Vec<Delete>),
+    Puts(Vec<LostPut>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LostPut {
+    pub put: Put,
+    pub born: Commit,
+}
+
+impl Parcel {
+    /// Names sort in the order of delivery. A handover that starts again replaces its own files, and no other's.
+    fn name(&self) -> String {
+        let (turn, first) = match &self.contents {
+            Contents::Deletes(deletes) => (0, deletes[0].key),
+            Contents::Puts(puts) if self.index == Index::Keyword => (1, puts[0].put.key),
+            Contents::Puts(puts) => (2, puts[0].put.key),
+        };
+        format!(
+            "{turn}-{}-{:032x}-{}",
+            self.index,
+            u128::from_be_bytes(first.0),
+            self.last_keyword_commit.commit
+        )
+    }
+
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        state_file::save(disk, &format!("{FOLDER}/{}", self.name()), VERSION, self)?;
+        disk.sync_dir("")
+    }
+
+    pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Self>, StateFileError> {
+        match state_file::load(disk, &format!("{FOLDER}/{name}"), VERSION) {
+            // A power cut came while it was being saved, so the handover began again.
+            Err(StateFileError::Damaged { .. }) if name.ends_with(".draft") => Ok(None),
+            Err(error @ StateFileError::Damaged { .. }) => {
+                tracing::error!(%error, "some writes that a forced recovery lost can't be given back");
+                Ok(None)
+            }
+            loaded => loaded,
+        }
+    }
+}
+
+/// In the order of delivery.
+pub(super) fn names(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    disk.list(FOLDER)
+}
+
+/// Keyword puts go last, since they tell which of the others to leave out.
+pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
+    for name in names(disk)?.iter().rev() {
+        disk.remove(&format!("{FOLDER}/{name}"))?;
+        disk.sync_dir(FOLDER)?;
+    }
+    disk.remove(FOLDER)
+}
