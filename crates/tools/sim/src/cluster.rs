@@ -23,7 +23,7 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Shape, trace};
+use crate::{Client, Shape, panics, trace};
 
 /// The machine that an operator's commands come from. No fault touches it.
 const OPERATOR: &str = "operator:1";
@@ -64,6 +64,7 @@ pub(crate) struct Process {
 impl Cluster {
     /// Starts the nodes, creates the cluster and waits until it serves.
     pub async fn start(seed: u64, shape: Shape) -> Result<Arc<Self>> {
+        panics::make_fatal();
         let bed = Testbed::new(seed);
         bed.network.set_delay(shape.network_delay);
         let seeds: Vec<_> = (0..shape.voters).map(|number| address(Role::Log, number)).collect();

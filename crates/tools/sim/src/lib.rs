@@ -11,6 +11,7 @@ pub mod filings;
 pub mod growth;
 mod holdings;
 mod ledger;
+mod panics;
 mod rules;
 mod run;
 mod secrets;
@@ -19,6 +20,7 @@ pub mod trace;
 
 pub use client::Client;
 pub use cluster::{Cluster, within};
+pub use panics::leave_panics_to_caller;
 pub use run::{Load, Outcome, block_on, simulate};
 pub use secrets::Secret;
 pub use shape::{DIMENSIONS, Shape};

@@ -97,7 +97,10 @@ struct Request {
 
 impl Request {
     /// The replica's Raft, if it runs and shares the sender's history.
-    fn running(&self) -> Result<Running, Refusal> {
+    async fn running(&self) -> Result<Running, Refusal> {
+        if let Some(sender) = &self.from {
+            self.replica.check_not_forked_from(sender, self.deadline).await?;
+        }
         let running = self.replica.running().ok_or_else(|| not_ready("the voter is recovering"))?;
         if self.lineage != self.replica.lineage() {
             return Err(not_ready("the voter belongs to another cluster, or to another era of this one"));
@@ -105,8 +108,8 @@ impl Request {
         Ok(running)
     }
 
-    fn running_for_leader(&self) -> Result<Running, Refusal> {
-        self.running().inspect_err(|_| {
+    async fn running_for_leader(&self) -> Result<Running, Refusal> {
+        self.running().await.inspect_err(|_| {
             if self.from.is_some() {
                 self.replica.leader_heard.send_replace(self.from.clone());
             }
@@ -122,7 +125,8 @@ impl Request {
                 && entry.log_id.leader_id == request.vote.leader_id
         });
         let own_command = own_command.map(|entry| entry.log_id.clone());
-        let outcome = self.running_for_leader()?.raft.append_entries(request).await.map_err(not_ready)?;
+        let outcome =
+            self.running_for_leader().await?.raft.append_entries(request).await.map_err(not_ready)?;
         if outcome.is_ok() && own_command.is_some() {
             self.replica.state.lock().since_roll_call = own_command;
         }
@@ -130,7 +134,7 @@ impl Request {
     }
 
     async fn canvass(self, Canvass { request, trial }: Canvass) -> Result<VoteResponse<Types>, Refusal> {
-        let Running { raft, floor } = self.running()?;
+        let Running { raft, floor } = self.running().await?;
         if request.last_log_id < Some(floor) {
             return Err(not_ready("the candidate may lack entries that this voter has forgotten"));
         }
@@ -144,7 +148,7 @@ impl Request {
         self,
         request: TransferLeaderRequest<Types>,
     ) -> Result<TransferLeaderResponse<Types>, Refusal> {
-        let Running { raft, floor } = self.running()?;
+        let Running { raft, floor } = self.running().await?;
         // A transfer starts a campaign even where elections are turned off.
         if self.replica.holding().last < Some(floor) {
             return Err(not_ready("the voter is catching up"));
@@ -153,7 +157,7 @@ impl Request {
     }
 
     async fn snapshot_part(self, part: SnapshotPart) -> Result<Option<SnapshotResponse<Types>>, Refusal> {
-        let raft = self.running_for_leader()?.raft;
+        let raft = self.running_for_leader().await?.raft;
         let SnapshotPart { vote, meta, checksum, offset, bytes, last } = part;
         let whole = {
             let mut arriving = self.replica.arriving_snapshot.lock();
@@ -189,9 +193,9 @@ impl Request {
     }
 
     async fn confirm(self, Confirm { index }: Confirm) -> Result<(), Refusal> {
-        self.running()?;
+        self.running().await?;
         self.replica.wait_until_applied(index).await;
-        self.running().map(drop)
+        self.running().await.map(drop)
     }
 
     async fn found(self, found: Found) -> Result<Lineage, Refusal> {

@@ -88,7 +88,25 @@ impl Replica {
     /// Refuses to go on with a node whose answer shows this one's disk to be old.
     pub(super) fn check_not_outdated_by(&self, answer: &Holding) -> Result<(), Refusal> {
         if self.holding().is_outdated_by(&self.me, answer) {
-            return Err(Refusal::NotReady("the leader's disk is old".into()));
+            return Err(Refusal::NotReady("this node's disk is old".into()));
+        }
+        Ok(())
+    }
+
+    /// Refuses Raft's messages from a node that shows this one to have gone on alone from an old disk. Raft takes
+    /// committed entries to be the same everywhere, so it would append the sender's to those of the fork.
+    pub(super) async fn check_not_forked_from(
+        &self,
+        sender: &Address,
+        deadline: Instant,
+    ) -> Result<(), Refusal> {
+        if !self.roster().is_sole_voter(&self.me) || !self.may_wrongly_vote_alone() {
+            return Ok(());
+        }
+        // A node that is about to be the sole voter rightly follows the last leader.
+        if self.holding().last.is_some_and(|last| last.leader_id.node_id.0 == self.me) {
+            let answer = self.ask_holding(sender, deadline).await;
+            self.check_not_outdated_by(&answer.map_err(|error| Refusal::NotReady(error.to_string()))?)?;
         }
         Ok(())
     }

@@ -57,6 +57,7 @@ impl Guard {
                 report(panic);
             }));
         });
+        tidemark_sim::leave_panics_to_caller();
         let (started, starts) = mpsc::channel();
         let test = std::thread::current().name().unwrap_or_default().to_owned();
         std::thread::spawn(move || {
