@@ -11,11 +11,19 @@ Later two voters were down for 15 s. The other nodes went over to the old, force
 After 5 s without a leader a node tries every log node, and a forced log has the later era. A log node that restarted also put its first barrier to its
 `--join` list, saw that era, and was never ready again.
 
-## State
-Open. One part is fixed: a barrier that has yet to settle forgets its first seeds when it is given the map's voters.
+## Fix
+The rival log is not made. A node that knows itself to be no voter is forced only once a shard has kept calling it for a leader, which shards do only when they have none.
+Nothing is judged after the recovery, so a rightful one can't be turned down later. A barrier that has yet to settle also forgets its first seeds when it is given the map's voters.
 
 ## Test
-`one_log::nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` is expected to fail.
+`one_log::a_former_voter_that_is_cut_off_is_not_forced_until_the_cluster_has_lost_its_voters`.
+
+## Cost
+A recovery from former voters needs a running shard that knows one of them, and takes 3 s longer.
+
+## What remains
+If a shard is cut off together with that node, or the node never learnt that it was replaced, the recovery is accepted. From there it looks just like the loss of the voters.
+`one_log::nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` is expected to fail. Asking for most of the shards would block a recovery after the loss of a site.
 
 ## What failed
 The leader of a recovered map turned nodes away if it saw a leader of an earlier era before any shard or gateway had come to it. An independent test of recoveries

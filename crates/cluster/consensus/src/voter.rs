@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tidemark_core::Index;
 use tidemark_env::Env;
 use tidemark_rpc::{Router, Rpc};
-use tidemark_wire::Address;
+use tidemark_wire::{Address, Refusal};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
@@ -55,6 +55,7 @@ impl Voter {
             acquaintances: Arc::default(),
             possible_voters: Arc::default(),
             forgotten: Arc::default(),
+            consent: Arc::default(),
             is_routed: watch::Sender::new(false),
         };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
@@ -121,6 +122,14 @@ impl Voter {
     /// Names the acquaintances that vote or could be made voters. A sole voter that starts waits for their answers.
     pub fn set_possible_voters(&self, nodes: BTreeSet<Address>) {
         *self.0.host.possible_voters.lock() = nodes;
+    }
+
+    /// Has a recovery that is forced on this node wait for `consent`, which is given the deadline. Call it once.
+    pub fn force_only_with<F>(&self, consent: impl Fn(Instant) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<(), Refusal>> + Send + 'static,
+    {
+        self.0.host.consent.get_or_init(|| Box::new(move |deadline| Box::pin(consent(deadline))));
     }
 
     /// The wall clocks of one group's voters, or `None` unless a quorum of them has been heard lately.

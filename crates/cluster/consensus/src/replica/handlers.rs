@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::{Replica, Running, lifecycle::Order, speaking::Unheard};
 use crate::{
-    Voter, admin,
+    GroupId, Voter, admin,
     messages::{
         Admit, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage, Message, Rejection, Response,
         RollCall, SnapshotPart,
@@ -224,6 +224,9 @@ impl Request {
         admin::check_none_left_out(&host.rpc, *group, own, &force.survivors, self.deadline)
             .await
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if let Some(consent) = host.consent.get().filter(|_| *group == GroupId::Map) {
+            consent(self.deadline).await?;
+        }
         let done = self.replica.order(Order::Force(force)).await;
         done.then_some(()).ok_or_else(|| not_ready("the node is stopping"))
     }
@@ -239,7 +242,6 @@ mod tests {
 
     use super::*;
     use crate::{
-        GroupId,
         claims::Claim,
         raft::{Ballot, Name, Vote},
         storage::tests::Nothing,

@@ -8,17 +8,18 @@ mod speaking;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 pub(crate) use handlers::routes;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use tidemark_core::{Allowances, Commit};
 use tidemark_env::Env;
 use tidemark_rpc::Rpc;
-use tidemark_wire::Address;
+use tidemark_wire::{Address, Refusal};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::Instant,
@@ -56,9 +57,13 @@ pub(crate) struct Host {
     pub possible_voters: Arc<Mutex<BTreeSet<Address>>>,
     /// A roster that a shard or a gateway has seen, and that is later than this node's disk.
     pub forgotten: Arc<Mutex<Option<SeenRoster>>>,
+    /// See [`crate::Voter::force_only_with`].
+    pub consent: Arc<OnceLock<Consent>>,
     /// Whether the node serves other voters' calls yet.
     pub is_routed: watch::Sender<bool>,
 }
+
+pub(crate) type Consent = Box<dyn Fn(Instant) -> BoxFuture<'static, Result<(), Refusal>> + Send + Sync>;
 
 /// When each node last greeted this one, which shows that it can call here.
 pub(crate) type Greetings = Mutex<BTreeMap<Address, Instant>>;

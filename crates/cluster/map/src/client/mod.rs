@@ -213,6 +213,13 @@ impl MapClient {
         *self.0.acquaintances.lock() = nodes;
     }
 
+    /// Whether this log node's last map had it, but not as a voter. A voter that has a new address was on no map.
+    pub(crate) fn is_known_spare(&self) -> bool {
+        let Shared { me, membership, acquaintances, .. } = &*self.0;
+        let was_listed = self.0.has_joined() || acquaintances.lock().contains(&me.address);
+        was_listed && membership.lock().as_ref().is_some_and(|saved| !saved.voters.contains(&me.address))
+    }
+
     /// Any one of the voters, if this node has joined and is not among them.
     pub(crate) fn another_voter(&self) -> Option<Address> {
         let mut voters = self.log_nodes();

@@ -1,5 +1,5 @@
-//! The log nodes that this one knows of. Those that vote or are up are kept in a file, since a voter needs them
-//! before the map is served.
+//! The log nodes that this one knows of. Itself and those that vote or are up are kept in a file, since a voter
+//! needs them before the map is served.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,8 @@ async fn follow(env: Env, voter: Voter, client: MapClient, mut saved: BTreeSet<A
         // A spare that is down or drained must not hold up a sole voter's next start.
         let possible_voters =
             logs.into_iter().filter(|node| node.voter || (node.state != NodeState::Down && !node.draining));
-        let nodes = BTreeSet::from_iter(possible_voters.map(|node| node.address));
+        let mut nodes = BTreeSet::from_iter(possible_voters.map(|node| node.address));
+        nodes.insert(client.identity().address.clone());
         voter.set_possible_voters(nodes.clone());
         if nodes != saved {
             let disk = env.disk();

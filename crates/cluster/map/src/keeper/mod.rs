@@ -3,6 +3,7 @@
 mod acquaintances;
 mod callbacks;
 mod leader;
+mod seekers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -26,12 +27,14 @@ use crate::{
 };
 use callbacks::{Callbacks, Standing};
 use leader::Term;
+use seekers::Seekers;
 
 pub struct Keeper {
     voter: Voter,
     group: Group<MapState>,
     client: MapClient,
     callbacks: Callbacks,
+    seekers: Seekers,
     /// Present while this node leads.
     term: Mutex<Option<Term>>,
 }
@@ -40,9 +43,11 @@ impl Keeper {
     /// Hosts the map's group on `voter`, and serves the map's calls.
     pub async fn start(env: &Env, router: &Router, voter: Voter, client: MapClient) -> Result<(), OpenError> {
         acquaintances::start(env, voter.clone(), client.clone()).await;
+        let seekers = Seekers::new();
+        seekers.guard(&voter, client.clone());
         let group = voter.host(GroupId::Map, MapState::default()).await?;
         let callbacks = Callbacks::new(env.clone(), client.clone());
-        let keeper = Arc::new(Self { voter, group, client, callbacks, term: Mutex::default() });
+        let keeper = Arc::new(Self { voter, group, client, callbacks, seekers, term: Mutex::default() });
         keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
         keeper.route(router, |keeper, _: GetVitals, _| async move { keeper.vitals() });
         keeper.route(router, Self::watch);
@@ -114,6 +119,7 @@ impl Keeper {
     }
 
     fn hear(&self, mut heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
+        self.seekers.note(&heartbeat);
         self.check_leading()?;
         let (version, started_by) = self.read(|history| {
             (history.version, plan::started_by(&heartbeat, &history.roster, history.version))

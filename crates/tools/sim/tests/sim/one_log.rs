@@ -120,15 +120,50 @@ async fn a_recovery_that_names_a_former_voter_is_refused_while_the_present_ones_
     assert!(refusal.contains("still has a majority"), "{refusal}");
 }
 
-/// A recovery was forced on a former voter while it and the operator were cut from the voters, which go on working.
+/// Cuts the former voter, the operator and `others` from the voters, which it returns.
+async fn cut_off_former_voter(cluster: &Cluster, former: &Address, others: &[Address]) -> Vec<Address> {
+    cluster.administer(former, NodeAction::Undrain).await.unwrap();
+    let voters = cluster.with_role(Role::Log).split_off(1);
+    for node in [&"operator:1".into(), former].into_iter().chain(others) {
+        voters.iter().for_each(|voter| cluster.bed.network.cut(node, voter));
+    }
+    voters
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_voter_that_is_cut_off_is_not_forced_until_the_cluster_has_lost_its_voters() {
+    let (cluster, client, former) = with_a_former_voter().await;
+    let voters = cut_off_former_voter(&cluster, &former, &[]).await;
+    // One that starts calls its seeds, though it has a leader.
+    let restart_shard = async {
+        let shard = &cluster.with_role(Role::Shard)[0];
+        sleep(seconds(10)).await;
+        cluster.kill(shard);
+        cluster.boot(shard);
+    };
+    for restarts in [false, true] {
+        if restarts {
+            cluster.kill(&former);
+            cluster.boot(&former);
+        }
+        let refusal = force_recovery(&cluster, &former).await.unwrap_err().to_string();
+        assert!(refusal.contains("is no longer a voter"), "{refusal}");
+    }
+    assert!(tokio::join!(force_recovery(&cluster, &former), restart_shard).0.is_err());
+    client.search(filings::query(0)).await.unwrap();
+    voters.iter().for_each(|voter| cluster.retire(voter));
+    force_recovery(&cluster, &former).await.unwrap();
+}
+
+/// A recovery was forced on a former voter while it, the operator and a shard were cut from the voters, which go on
+/// working. That shard has since been retired.
 async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
     let (cluster, client, former) = with_a_former_voter().await;
-    cluster.administer(&former, NodeAction::Undrain).await.unwrap();
-    let voters = cluster.with_role(Role::Log).split_off(1);
-    let cut = |node: &Address| voters.iter().for_each(|voter| cluster.bed.network.cut(node, voter));
-    cut(&"operator:1".into());
-    cut(&former);
+    let spare = [cluster.add(Role::Shard, true)];
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    let voters = cut_off_former_voter(&cluster, &former, &spare).await;
     force_recovery(&cluster, &former).await.unwrap();
+    cluster.retire(&spare[0]);
     cluster.bed.network.heal();
     (cluster, client, former, voters)
 }
@@ -147,6 +182,7 @@ async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() 
     sleep(seconds(15)).await;
     voters[1..].iter().for_each(|voter| cluster.boot(voter));
     sleep(seconds(15)).await;
+    client.search(filings::query(0)).await.unwrap();
     assert_eq!(count_held(&client, 0..1, Session::default()).await, 0, "the seal is lost");
     client.search(SearchRequest { session: Some(session), ..filings::query(0) }).await.unwrap();
 
