@@ -22,8 +22,8 @@ A partition goes on from one replica, but after old disks each has commits that 
 The simulation's `last_copies.rs`.
 
 ## Cost
-After a recovery, a replica that is not chosen reads its table and asks a peer about every document before it copies. It stays out of service while the log is full,
-or while one of its lost filings matches a rule in doubt. No format or message changed.
+After a recovery, a replica that is not chosen reads its table and asks a peer about every document before it copies. It stays out of service while one of its lost
+filings matches a rule in doubt. A full log costs its disk the size of the difference, in the new folder `handover`. No message changed.
 
 ## What the fix broke
 An independent test of the handover found these.
@@ -33,14 +33,22 @@ An independent test of the handover found these.
 | After clocks went back, a filing returned that a later seal by filter covers | Commit times of two histories were compared | A seal also counts if its commit number is later |
 | A replica that lost its peer while handing over waited for ever, unseen by `force-recovery` | Its store counted as closed | It goes back to waiting with an open store |
 | A replica that was moved or drained as it returned lost its filings | Its files became a kept copy, which is removed with no handover | A shard leaves a store only once the log has said that it has no recovery to pass, or it has handed over. With no peer, it claims the partition back |
+| A handover and a full log waited for each other, so all puts were refused | The log is trimmed only once the replica has copied its peer | What the log refuses is saved apart from the store, and sent after the copy |
 
 Having the map leave such a replica alone was dropped: a drain or a rolled-back map takes its partition all the same.
+For the full log, a time limit would destroy the last copy, trimming would leave saved writes on one disk, and the log's reserve covers only a small handover.
+
+## A lost correction under the same revision
+It stayed behind, since putting it again could undo a later correction. Each document's standing names the commit of its put, and commits since a loss have higher
+numbers than the lost ones. So a put is a lost correction if its commit is lost and later than the peer's. The guard against
+[overtaken requests](paused-gateway-undoes-correction.md) makes the put conditional: dated before every request, it loses to any other content since the comparison.
 
 ## What remains
-- A handover and a full log wait for each other (`handover_deadlocks_with_full_log.py`). A time limit would destroy the last copy.
+Two replicas that are not chosen may have different lost contents under one revision. The first to hand over wins, since its put then looks like a writer's.
+Telling them apart needs the lost commit's number in each row, which is a new format of the store.
+`of_two_witnesses_with_different_lost_corrections_the_later_wins` is expected to fail.
 
-A lost correction under the *same* revision is not handed over. The log has no put that wins only over a given earlier put, so it could undo a later correction,
-and nothing would report that. The closure's times cover it.
+If old disks returned with clocks that went back too, commit numbers can be used twice. A lost correction may then replace one from before the recovery. The closure's times cover both.
 
 ## What failed
 Two designs were dropped before any code:
