@@ -13,8 +13,14 @@ A shard is not ready while it keeps an unerased copy (`keeps_overdue_copy`). It 
 Before that rule the shard served throughout, with sealed content on its disk.
 
 ## Fix
-None has been tried yet. The idea is to discard a copy that can no longer follow the log as soon as one other replica is ready.
-It must not cost a forced recovery its last copy.
+An unerased copy whose checkpoint is older than all that the log keeps goes once one other replica is ready. A store in use that the log has left behind is replaced on the same terms.
 
 ## Test
-`useless_kept_copy_stops_partition.py`, which is expected to fail.
+`an_unerased_copy_that_the_log_has_left_behind_goes_once_its_partition_has_one_ready_replica` in the simulation.
+
+## Cost
+While it keeps an unerased copy, a shard asks each index's leader for its status five times a second.
+
+## What remains
+A copy that can still follow the log is a true second copy, so the shard keeps it and is not ready. That takes a move after the erasure's cut, the shard's absence until the erasure ends,
+and a former partition that has had one replica ever since. Removing the copy could lose data, and serving would break the erasure's promise.

@@ -82,6 +82,12 @@ impl Shelf {
         Commits::from_fn(|index| index::saved_erasure(disk, &folder(slots), index))
     }
 
+    /// Whether a kept store is known to lack one of these commits.
+    pub fn is_behind(disk: &dyn Disk, slots: SlotRange, commits: Commits) -> bool {
+        let saved = |index| index::saved_commit(disk, &folder(slots), index);
+        commits.iter().any(|(index, commit)| saved(index).is_some_and(|saved| saved < *commit))
+    }
+
     pub fn discard(disk: &dyn Disk, slots: SlotRange) -> Result<(), StoreError> {
         let folder = folder(slots);
         disk.remove(&folder).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(&folder))

@@ -21,6 +21,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+use super::refill;
 use crate::{health::Task, shard::Shard, upkeep};
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -104,9 +105,8 @@ impl<'a> Custody<'a> {
                 if (ready == 0 || gives_up) && self.can_leave().await {
                     claim = Claim::Partition(partition);
                 }
-                if ready + self.unready_copies(partition, slots).await
-                    < self.replicas_that_replace_a_copy().await
-                {
+                let others = ready + self.unready_copies(partition, slots).await;
+                if others < self.replicas_that_replace_a_copy(slots).await {
                     replaced_since.remove(&partition);
                 } else if replaced_since.entry(partition).or_insert_with(Instant::now).elapsed()
                     >= DISCARD_AFTER
@@ -149,11 +149,22 @@ impl<'a> Custody<'a> {
     }
 
     /// One fewer on a full disk or while an erasure waits, but always enough that one of them may be lost.
-    async fn replicas_that_replace_a_copy(&self) -> usize {
+    async fn replicas_that_replace_a_copy(&self, slots: SlotRange) -> usize {
+        // A copy that can't follow the log would make up for no such loss, so it is not worth this shard's service.
+        if self.shard.erasure.keeps_overdue_copy() && self.is_left_behind(slots).await {
+            return 1;
+        }
         let space = self.shard.on_disk(|disk| disk.space()).await;
         let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
         let is_urgent = is_full || self.shard.erasure.has_turn() || self.shard.erasure.keeps_overdue_copy();
         (self.replicas() - usize::from(is_urgent)).max(self.shard.map().settings.copies_needed())
+    }
+
+    async fn is_left_behind(&self, slots: SlotRange) -> bool {
+        let Some(kept_after) = refill::positions(self.shard, |log| log.kept.after).await else {
+            return false;
+        };
+        self.shard.on_disk(move |disk| Shelf::is_behind(disk, slots, kept_after)).await
     }
 }
 

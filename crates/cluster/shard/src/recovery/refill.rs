@@ -150,7 +150,7 @@ async fn logs(shard: &Shard) -> Option<[SequencerStatus; 3]> {
     try_join_all(Index::ALL.map(|index| shard.log.status(index, deadline))).await.ok()?.try_into().ok()
 }
 
-async fn positions(shard: &Shard, of: fn(SequencerStatus) -> Commit) -> Option<Commits> {
+pub(super) async fn positions(shard: &Shard, of: fn(SequencerStatus) -> Commit) -> Option<Commits> {
     let [keyword, dense, token] = logs(shard).await?.map(of);
     Some(Commits { keyword, dense, token })
 }

@@ -38,7 +38,7 @@ use compact::Compacting;
 use demand::Demand;
 pub use erase::Erasing;
 pub use files::{FOLDER, is_manifest};
-pub use open::{Shared, saved_erasure, saved_shape};
+pub use open::{Shared, saved_commit, saved_erasure, saved_shape};
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;
 pub use reopen::{Reopened, reopen};

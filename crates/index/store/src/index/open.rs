@@ -100,9 +100,17 @@ pub fn saved_shape(disk: &dyn Disk, index: Index) -> Result<Option<Shape>, Store
 
 /// The cut of the last erasure that the index of the store in `folder` is known to have been through.
 pub fn saved_erasure(disk: &dyn Disk, folder: &str, index: Index) -> Commit {
+    manifest_in(disk, folder, index).map_or(Commit::ZERO, |manifest| manifest.erased)
+}
+
+/// The last checkpoint of the index of the store in `folder`, if that can be read.
+pub fn saved_commit(disk: &dyn Disk, folder: &str, index: Index) -> Option<Commit> {
+    manifest_in(disk, folder, index).map(|manifest| manifest.timeline.newest().commit)
+}
+
+fn manifest_in(disk: &dyn Disk, folder: &str, index: Index) -> Option<Manifest> {
     let path = files::manifest_path(index).replacen(files::FOLDER, folder, 1);
-    let manifest = state_file::load::<Manifest>(disk, &path, files::VERSION).ok().flatten();
-    manifest.map_or(Commit::ZERO, |manifest| manifest.erased)
+    state_file::load(disk, &path, files::VERSION).ok().flatten()
 }
 
 pub(super) fn read_manifest(

@@ -224,6 +224,27 @@ async fn traders_that_miss_an_erasure_are_ready_only_once_their_old_copies_have_
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unerased_copy_that_the_log_has_left_behind_goes_once_its_partition_has_one_ready_replica() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    let (trader, staying) = stalled_trade(&cluster).await;
+    sleep(seconds(1)).await;
+    let old_disk = cluster.bed.disk(&trader).snapshot();
+    cluster.bed.network.heal();
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    sleep(seconds(150)).await;
+
+    cluster.cut_power(&trader);
+    replicas(&cluster, 0).await.iter().filter(|it| **it != staying).for_each(|it| cluster.cut_power(it));
+    sleep(seconds(5)).await;
+    cluster.bed.disk(&trader).restore(&old_disk);
+    cluster.boot(&trader);
+    assert!(keeps_a_copy(&cluster, &trader));
+    sleep(seconds(20)).await;
+    assert!(cluster.is_ready(&trader) && !keeps_a_copy(&cluster, &trader));
+    assert_all_held(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_fills_during_a_trade_keeps_its_old_copy() {
     let (cluster, client) = with_trimmed_log(0).await;
     let (trader, staying) = stalled_trade(&cluster).await;
