@@ -12,11 +12,11 @@ Every put that matched became a delete through its revision, which was thought t
 all three indexes, and every put of that revision.
 
 ## Fix
-A put that is known to be replaced is deleted only if every index has a higher revision: `sealing::may_be_in_use`. Otherwise it is only not stored.
-A restore knows because the old cluster's sweep left no delete for it.
+A put that is known to be replaced is only not stored.
+A gateway knows from what the index and the batch hold. A restore knows because the old cluster's sweep left no delete for it.
 If the seal comes after the put was restored, the restore copies the old cluster's keyword put over it.
 
-With `--seals-from`, a covered revision that the old cluster no longer uses is now deleted for a past seal too. It used to be left out, with
+With `--seals-from`, the old cluster's later revisions take the place of a covered one that it no longer uses. It used to be left out, with
 its vectors readable and the filing missing. Without the old cluster that remains: the vectors may be the filing's present ones.
 
 ## Test
@@ -30,49 +30,49 @@ A copy under the same revision can overwrite a second correction that a writer s
 Restoring the keyword index last only shortens the time in which a seal finds its puts restored. Always copying the old cluster's
 revision would show filings from after the backup, and need the old cluster.
 
-## Writers that deliver a history batch by batch
-An old put that came before its replacement, in a batch of its own, still became a delete through its revision. That hid a correction
-which kept the revision or the vectors, and withheld the filing's earlier revisions from receipts.
+A replaced put that arrives at a gateway was at first still deleted once every index had a higher revision. That withheld the filing's earlier, public revisions from receipts.
+It is now always dropped: `a_late_copy_of_a_matching_revision_withholds_no_earlier_one`.
+
+## Still open: writers that deliver a history batch by batch
+An old put that comes before its replacement, in a batch of its own, still becomes a delete through its revision. That hides a correction
+which keeps the revision or the vectors, and withholds the filing's earlier revisions from receipts. So does a repeated draft of the revision that is held.
+The tests are in `backup::known_issues`.
 
 When that put arrives, the cluster has the same inputs as for a filing that has just entered a sealed docket, which must be hidden in every index.
 So the decision has to wait, and the filing has to be hidden meanwhile by something that can be taken back.
 
-During a replay the put now becomes a *placeholder*: a keyword put of that revision with no content. Being a put, it is ordered, replaced,
-copied, backed up and recovered by the code that was there. The store hides a filing whose last keyword put is one. Gateways turn the placeholders
-into deletes once `Replay::is_over`, so a filing that did stay in the docket ends as it did before.
+### The attempt that was undone
+In e577cd0, such a put became a *placeholder*: a keyword put of that revision with no content. It hid its filing until a later put replaced it, and gateways
+turned what was left into deletes once the writers had caught up. Being a put, it was ordered, copied and backed up by the code that was there.
+That fixed the three tests, and passed the simulation's scenarios and a hundred cluster tests. An independent test on real processes then found eleven faults, eight of them within ten minutes:
 
-Two cases needed no restore, only a writer that goes back:
-
-| Case | Fix |
+| What the placeholders did | Why |
 | --- | --- |
-| The old put was below what all three indexes held. Its delete withheld earlier, public revisions from receipts | A replaced put is always dropped |
-| The old put was a draft of the revision that is held | It is a placeholder if a watermark is from before the rule |
+| **Showed a sealed filing** when one replica died and the other lagged | A replica notes deletes ahead of its puts, and the barrier waits for those alone |
+| **Showed it after a restore** with `--seals-from`, a follower or an export, with no fault | Those carry deletes and rules, and the backup's earlier revision matched no rule |
+| **Let `import --redact` bring back the unredacted text,** and `--blank-vectors` overwrite real vectors | A read could not tell hidden from sealed |
+| Gave a held search no hits out of 50 | Hidden filings kept their places among the candidates |
+| Understated staleness, in two ways | A placeholder hid that its public successor was missing, and lent that successor its own time under a waiver |
+| Changed the order of public filings | Each counted as an empty document in BM25 |
+| Made searches 25 times as slow, with 300,000 of them | Each left a gap that every view walked |
+| Kept the filing from being erased for as long as one writer was stopped | The replay never ended |
+| Still sealed the corrections if the rule was lifted first | With no rule left, the replay counted as over |
 
-The tests are `backup::placeholders`, the store's `placeholders`, and `BatchByBatch` in `backup::histories`.
+Several looked easy to mend. We did not try, because of the restore and the held search. To carry placeholders, followers and exports need entries that can be withdrawn, or else
+must turn them into deletes, which is the old bug again. To give up their places, they must leave a pinned view's candidates and come back, while cursors, holds and the cache of
+sealed rows all rest on seals that only grow. The old bug hides a filing that one put with a higher revision brings back. The new ones showed what a court had sealed. So we went back.
 
-### Cost
-- Segment files are version 4, which uses a spare bit of a row's revision. Nothing is migrated.
-- A batch with such a put also waits until it has been applied. A replica that lags may show the filing's earlier, non-matching revision until it has applied it too.
-- Until the seal, an erasure leaves the filing's vectors and earlier revisions. `erase --wait` says so, and fails.
-- Until the seal, a follower and an export lack it. A restore of an earlier backup shows the earlier, non-matching revision until writers deliver again.
-- A placeholder counts as an empty document in BM25 statistics. Under a hold from before it, the filing keeps its place among the candidates, and is left out of the page.
-
-### What was rejected
+### What was rejected on paper
 | Idea | Why not |
 | --- | --- |
 | Drop the put, or seal only its content | A filing that did enter the docket would stay shown in its earlier revision, with the same text, and a new one would count as missing for good |
 | Tell the two apart by watermark | It sets no upper limit on the age of its batch's puts |
-| A tombstone that can be taken back | The gaps, merges, erasure, followers and the searches' cache of sealed rows all rest on seals that only grow |
-| Hide the filing from a hold's ranking too | Replicas apply a placeholder at different times, so a cursor's later page could skip a hit |
-| Seal in the commands that end a replay | There are five, and watermarks end one with no command |
+| Close the cluster while any such put awaits its decision | One put would stop all searches until every writer has caught up, which after an import only an admin can say |
 
-## Still open
-A writer that sends no watermarks repeats a draft under the revision of its correction, in a cluster that is not being refilled. Those are the
-bytes of a second correction, which moves the filing into the docket, and no later moment is known at which to decide. The test is in `backup::known_issues`.
-
-A dropped put leaves the vectors of its revision readable for as long as the filing uses them or a hold keeps them. That was looked into and left: nothing
+### Related cases
+A dropped put leaves the vectors of its revision readable for as long as the filing uses them or a hold keeps them. Nothing
 says whether they were made for that revision alone, and a delete would take the public revisions below it too.
 
-A sweep that runs before the writers have caught up, as that of an early `seals import`, still deletes through a revision that the index holds and that is about
-to be corrected: `early_import_seals_moved_filing.py`. A placeholder is not enough there. The matching row is already stored, so holds and recent commits would show it
-again once the correction had replaced the placeholder. No fix was built.
+A sweep that runs before the writers have caught up, as that of an early `seals import`, deletes through a revision that the index holds and that is about
+to be corrected: `early_import_seals_moved_filing.py`. Placeholders did not cover it either. The matching row is already stored, so holds and recent commits would show it
+again once the correction had replaced the placeholder.

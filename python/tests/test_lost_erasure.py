@@ -4,10 +4,9 @@ from tidemark import TidemarkError
 from tidemark._calls import Calls
 
 
-def erasure(number, began, phase, state="erased", doubted_holds=(), doubted_filings=0):
+def erasure(number, began, phase, state="erased", doubted_holds=()):
     nodes, holds = [{"state": state}], [{"id": id} for id in doubted_holds]
-    doubted = {"doubted_holds": holds, "doubted_filings": doubted_filings}
-    return {"number": number, "began": began, "phase": phase, "nodes": nodes, **doubted}
+    return {"number": number, "began": began, "phase": phase, "nodes": nodes, "doubted_holds": holds}
 
 
 def wait_through(*answers):
@@ -43,8 +42,3 @@ def test_a_wait_goes_on_until_each_node_is_clean_or_away():
 def test_a_wait_fails_and_names_the_holds_that_keep_an_old_codebook():
     with pytest.raises(TidemarkError, match="a-matter"):
         wait_through((2, "noon", "finished", "waiting", ["a-matter"]))
-
-
-def test_a_wait_fails_if_a_hidden_filing_was_not_yet_sealed_when_the_erasure_began():
-    with pytest.raises(TidemarkError, match="yet to seal: 3"):
-        wait_through((2, "noon", "deleting", "erased", [], 3), (2, "noon", "finished"))

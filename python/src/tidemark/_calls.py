@@ -327,7 +327,7 @@ class Calls:
         return (yield from self._await_erasure(erasure, timeout)) if wait else erasure
 
     def _await_erasure(self, erasure: Json, timeout: timedelta | None) -> Call[Json]:
-        began, doubted_filings = time.monotonic(), erasure.get("doubted_filings")
+        began = time.monotonic()
         while erasure["phase"] != "finished" or any(
             node["state"] not in ("erased", "away") for node in erasure["nodes"]
         ):
@@ -346,11 +346,6 @@ class Calls:
             if not is_same and latest["number"] <= erasure["number"]:
                 raise TidemarkError(f"a forced recovery has lost erasure {erasure['number']}; erase again")
             erasure = latest
-        if doubted_filings:
-            raise TidemarkError(
-                f"all is erased but the filings that rules hide and have yet to seal: {doubted_filings}. "
-                "Erase again once an admin has said that the writers have caught up"
-            )
         return erasure
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:

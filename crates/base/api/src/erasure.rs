@@ -23,9 +23,6 @@ pub struct Erasure {
     /// shards are `waiting` until they are released.
     #[serde(default)]
     pub doubted_holds: Vec<Hold>,
-    /// How many filings a rule hides but has yet to seal, since writers may be delivering again. They are not erased.
-    #[serde(default)]
-    pub doubted_filings: u64,
     /// Every node, as it answered just now. Empty until the phase is `cleaning`.
     pub nodes: Vec<ErasureNode>,
 }

@@ -7,13 +7,7 @@
 //! | --- | --- |
 //! | Is the newest | For ever |
 //! | May be the newest | Through itself. A later revision is tested when it arrives |
-//! | Has been replaced, and can't be read | Not at all, and it is not stored. A restore deletes it if it knows that [the filing has no use for it](may_be_in_use) |
-//! | Arrives during a [`Replay`] | Through itself, once the replay is over, unless it has been replaced by then |
-//!
-//! In the last case nothing tells a filing that has just entered a sealed docket from one that left it long ago, and whose
-//! correction is still to come. So the keyword index gets a *placeholder*: a put of that revision with no content. While it
-//! is the index's last put, its revision and the lower ones are hidden in every index, as if they were sealed. But it
-//! destroys nothing, and is replaced like any put.
+//! | Has been replaced, and can't be read | Not at all, and it is not stored |
 
 use crate::{PerIndex, ReadTerms, Revision, Timestamp, limits::MAX_REVISION};
 
@@ -71,19 +65,6 @@ impl Replay {
         self.source_time.zip(self.began).is_some_and(|(reached, began)| reached < began)
     }
 
-    /// Whether the writers' watermarks, or that of a batch, are from before a rule was made.
-    pub fn is_behind(self, created: Timestamp, watermark: Option<Timestamp>) -> bool {
-        self.source_time.into_iter().chain(watermark).any(|reached| reached < created)
-    }
-
-    /// Whether every writer has delivered all that came before the rules. Each is given by when it was made, and whether it is imported.
-    pub fn is_over(self, mut rules: impl Iterator<Item = (Timestamp, bool)>) -> bool {
-        let is_passed = |(created, is_imported)| {
-            !self.is_behind(created, None) && !self.may_predate_rule(created, is_imported, None)
-        };
-        !self.is_closed && !self.may_lack_revisions() && rules.all(is_passed)
-    }
-
     /// Whether a put may have been replaced before a rule was made. `watermark` is that of its batch, by the cluster's clock.
     ///
     /// No watermark speaks for an imported rule: a cluster that is filled from the source does not know which writers have yet to begin.
@@ -97,8 +78,9 @@ impl Replay {
             return true;
         }
         let Some(began) = self.began else { return false };
+        let is_behind = self.source_time.into_iter().chain(watermark).any(|reached| reached < created);
         // The source time says nothing of a writer that sends no watermarks. Where there is none, an admin has ended the wait.
         let may_be_silent_writer = watermark.is_none() && self.source_time.is_some() && self.is_unconfirmed;
-        self.is_behind(created, watermark) || (may_be_silent_writer && created <= began)
+        is_behind || (may_be_silent_writer && created <= began)
     }
 }

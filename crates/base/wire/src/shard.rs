@@ -126,7 +126,6 @@ calls! {
     411 Search: GatherHits => (Gathered, Vec<(DocKey, Fetched)>);
     412 Bulk: Count => Counted;
     413 Search: GetGaps => DocumentReply;
-    414 Bulk: ListPlaceholders => Vec<Listed>;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
 }

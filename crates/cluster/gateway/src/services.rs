@@ -29,7 +29,7 @@ pub struct Services {
     pub log: LogClient,
     pub shards: Arc<Shards>,
     pub views: Arc<Views>,
-    pub ingest: Arc<Ingest>,
+    pub ingest: Ingest,
     pub ring: Ring,
     pub hold_listings: Semaphore,
 }
@@ -51,13 +51,12 @@ impl Services {
         let shards = Shards::start(env.clone(), rpc.clone(), settings.partitions, metrics.clone());
         shards.follow(&first, &keeper.identity().address);
         let views = Views::start(env.clone(), shards.clone(), barrier.clone(), metrics.clone());
-        let ingest = Arc::new(Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, map.clone()));
+        let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, map.clone());
         let ring = Ring::new(env.clone(), rpc.clone(), keeper.clone());
         keeper.set_report(Report { ready: true, ..Report::default() });
         env.spawn(barrier.clone().hail_voters());
         env.spawn(report_loss(views.clone(), log.clone()));
         env.spawn(follow_map(map.clone(), keeper.clone(), shards.clone(), barrier));
-        env.spawn(ingest.clone().keep_sealing_placeholders());
         let hold_listings = Semaphore::new(MAX_HOLD_LISTINGS);
         Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring, hold_listings })
     }

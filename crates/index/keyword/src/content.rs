@@ -24,8 +24,6 @@ const SECOND_RULES: u8 = 2;
 const THIRD_RULES: u8 = 3;
 const FOURTH_RULES: u8 = 4;
 const FIFTH_RULES: u8 = 5;
-/// In place of the version, for a [`placeholder`].
-const PLACEHOLDER: u8 = u8::MAX;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 /// Part of the stored format, so it may never change. benchmarks/text_dictionary.py says what it was made from.
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
@@ -96,15 +94,6 @@ pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
     [&[version][..], &fields_length, fields_json.as_bytes(), label, &frame].concat().into()
 }
 
-/// The content of a [placeholder](tidemark_core::sealing): no text and no fields.
-pub fn placeholder() -> Bytes {
-    [&[PLACEHOLDER], &encode_under(Rules::First, "", "{}")[1..]].concat().into()
-}
-
-pub fn is_placeholder(content: &[u8]) -> bool {
-    content.first() == Some(&PLACEHOLDER)
-}
-
 /// zstd takes the dictionary's tables for a short text however badly they fit, and they give long codes to the bytes that
 /// English seldom has. A text in another script would hardly shrink.
 fn suits_dictionary(text: &str) -> bool {
@@ -124,7 +113,7 @@ pub fn fields_of(content: &[u8]) -> Result<&str, Damaged> {
 /// The fields and the compressed text.
 pub(crate) fn split(content: &[u8]) -> Result<(&str, &[u8]), Damaged> {
     let (&[version, length @ ..], rest) = content.split_first_chunk::<5>().ok_or(MALFORMED)?;
-    if version > VERSION && version != PLACEHOLDER {
+    if version > VERSION {
         return Err(Damaged::Newer(version.into()));
     }
     let (fields, frame) = rest.split_at_checked(u32::from_le_bytes(length) as usize).ok_or(MALFORMED)?;

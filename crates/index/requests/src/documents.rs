@@ -53,18 +53,9 @@ pub struct GetStandings {
 pub struct Standing {
     /// The highest revision that any index has deleted, or 0.
     pub sealed: Revision,
-    /// The highest revision that a [placeholder](tidemark_core::sealing) hides, or 0.
-    pub under_placeholder: Revision,
     pub held: PerIndex<Option<Revision>>,
     /// The commit of each put that is held, or 0.
     pub born: Commits,
-}
-
-impl Standing {
-    /// The highest revision that may not be shown.
-    pub fn hidden(&self) -> Revision {
-        self.sealed.max(self.under_placeholder)
-    }
 }
 
 /// Reads documents as one index has them at one commit.
@@ -87,7 +78,7 @@ pub struct ReadReply {
 pub struct Held {
     pub revision: Option<Revision>,
     pub deleted_revision: Option<Revision>,
-    /// Absent if the held revision is sealed, or under a placeholder.
+    /// Absent if the held revision is sealed.
     pub content: Option<Content>,
 }
 

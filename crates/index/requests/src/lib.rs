@@ -12,7 +12,6 @@ mod gather;
 mod keyword;
 mod listing;
 mod missing;
-mod placeholders;
 mod prepare;
 mod progress;
 
@@ -28,6 +27,5 @@ pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
 pub use keyword::KeywordStage;
 pub use listing::{List, Listed};
 pub use missing::{Gap, GapsWanted, Missing, MissingDocument, OldestGaps};
-pub use placeholders::ListPlaceholders;
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};

@@ -21,8 +21,6 @@ pub struct Progress {
     /// Every commit from here to `applied` is readable.
     pub oldest: Commits,
     pub documents: PerIndex<u64>,
-    /// The [placeholders](tidemark_core::sealing) that await their seals.
-    pub placeholders: u64,
     /// The dense codebooks in use at `applied`, newest last.
     pub generations: Vec<Generation>,
     pub room: Room,

@@ -114,15 +114,12 @@ impl Documents {
         index: Index,
         stamp: &CommitStamp,
         ordinal: Ordinal,
-        (revision, is_placeholder): (Revision, bool),
+        revision: Revision,
         oldest_saved: &Commits,
     ) -> Option<Born> {
         let mut document = self.table.lock(ordinal);
         let before = OpenGaps::of(&document);
-        let mut born = document.put(index, stamp, revision, oldest_saved)?;
-        if is_placeholder {
-            born.version = document.make_placeholder();
-        }
+        let born = document.put(index, stamp, revision, oldest_saved)?;
         self.gaps.after_put(ordinal, &document, &before, index, &born);
         Some(born)
     }

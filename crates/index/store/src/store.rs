@@ -211,7 +211,6 @@ impl Store {
                 }
             });
         }
-        progress.placeholders = self.documents.table.unusual.count_awaiting_seal() as u64;
         progress
     }
 

@@ -1,20 +1,16 @@
-//! Saves keyword batches and sweeps under the seal rules. A put that matches one is not stored, and becomes a delete or a
-//! [placeholder](tidemark_core::sealing), unless it has been replaced.
+//! Saves keyword batches and sweeps under the seal rules. A put that matches one is not stored, and most often becomes a delete.
 //!
 //! The gateway uses the rules that it last read. If they are out of date the sequencer rejects the order, and the
 //! batch is tested again. So a write makes no extra call, unless the rules have changed or one matches.
-
-mod placeholders;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
 use tidemark_core::{
-    CommitStamp, Commits, DocKey, Index, Timestamp,
+    CommitStamp, DocKey, Index, Timestamp,
     record::{Delete, Put},
     sealing::{Others, Replay, last_revision_to_seal},
 };
-use tidemark_keyword::{is_placeholder, placeholder};
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::{
     seals::RuleId,
@@ -93,15 +89,10 @@ impl Ingest {
                 if !book.rules.is_empty() {
                     self.screen(book, &mut submission, &mut listed).await?;
                 }
-                let has_placeholders = submission.puts.iter().any(|put| is_placeholder(&put.content));
-                if has_placeholders || submission.puts.len() < original.puts.len() {
+                if submission.puts.len() < original.puts.len() {
                     submission.marks_as_sent = Some(original.marks());
                 }
-                let stamp = self.save(Index::Keyword, submission, listed).await?;
-                if has_placeholders {
-                    self.until_in_force(stamp).await?;
-                }
-                Ok(stamp)
+                self.save(Index::Keyword, submission, listed).await
             };
             match save.await {
                 Err(Unsaved::RulesChanged) if Instant::now() < deadline => {
@@ -110,17 +101,6 @@ impl Ingest {
                 outcome => return Ok(outcome?),
             }
         }
-    }
-
-    /// Unlike a delete, a placeholder hides nothing until it has been applied.
-    async fn until_in_force(&self, stamp: CommitStamp) -> Result<(), ApiError> {
-        let commits = Commits { keyword: stamp.commit, ..Commits::default() };
-        let readable = self.views.readable(commits, Instant::now() + LOOK_UP_TIMEOUT).await;
-        readable.map(drop).ok_or_else(|| {
-            unavailable(
-                "the batch is saved, but a filing that matches a seal rule is not hidden yet; send it again",
-            )
-        })
     }
 
     /// Saves a sweep's deletes, unless its rule has been lifted. They bypass the queue, so they never wait for puts.
@@ -190,22 +170,16 @@ impl Ingest {
             if submission.is_yielding && held.keyword == Some(put.revision) {
                 continue;
             }
+            // A delete would take the public revisions below it too, which receipts may cite.
             if is_replaced || held.keyword > Some(put.revision) {
                 continue;
             }
-            // A writer that has gone back may be repeating a draft, of which the index holds the correction.
-            let may_be_draft = held.keyword == Some(put.revision);
             let is_replay = rules.iter().all(|id| {
-                let created = book.rules[id].created;
-                replay.may_predate_rule(created, book.imported.contains(id), watermark)
-                    || (may_be_draft && replay.is_behind(created, watermark))
+                replay.may_predate_rule(book.rules[id].created, book.imported.contains(id), watermark)
             });
-            if is_replay && sealed < put.revision {
-                submission.puts.push(Put { content: placeholder(), ..put });
-                continue;
-            }
             let highest = held.keyword.unwrap_or_default().max(sealed);
-            let revision = last_revision_to_seal(put.revision, Others::UpTo(highest));
+            let others = if is_replay { Others::MayBeLater } else { Others::UpTo(highest) };
+            let revision = last_revision_to_seal(put.revision, others);
             listed.push(&put.id, revision);
             submission.deletes.push(Delete { key: put.key, revision });
         }

@@ -81,9 +81,8 @@ impl Gateway {
 
     pub async fn erase(&self) -> Result<Erasure, ApiError> {
         let audit = Audit::begin("erase", "all that is sealed".into());
-        let (log, Services { views, ingest, .. }) = (self.log_for_change()?, self.services()?);
+        let (log, views) = (self.log_for_change()?, &self.services()?.views);
         let begin = async {
-            ingest.seal_placeholders().await?;
             let step = Step::Begin { seals: views.acknowledged().await?, ends_holds: true };
             log.take_erasure_step(step, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
             self.erasure().await
@@ -93,7 +92,7 @@ impl Gateway {
 
     /// The latest erasure.
     pub async fn erasure(&self) -> Result<Erasure, ApiError> {
-        let Services { log, views, map, ingest, .. } = self.services()?;
+        let Services { log, views, map, .. } = self.services()?;
         let numbering = views.known_numbering().await?;
         let no_report = |refusal| {
             unavailable(format!(
@@ -126,7 +125,6 @@ impl Gateway {
             finished,
             ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
             doubted_holds: numbering.outward(listed(doubted)).holds,
-            doubted_filings: ingest.placeholders_in_doubt().await?,
             nodes,
         })
     }

@@ -118,6 +118,6 @@ fn is_withheld(
             // A later revision proves nothing here: it may be the redaction of one that was lost.
             Some(_) => held == Some(revision),
         };
-        revision <= standing.hidden() || !is_known
+        revision <= standing.sealed || !is_known
     })
 }

@@ -137,7 +137,7 @@ impl Gateway {
     }
 }
 
-/// Waits until the commit is readable, and lists the puts that it does not hold, or that a seal or a placeholder hides.
+/// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
 async fn superseded(
     views: &Views,
     index: Index,
@@ -162,7 +162,7 @@ async fn superseded(
     let lost = puts
         .into_iter()
         .zip(standings)
-        .filter(|((_, revision, _), it)| it.held[index] != Some(*revision) || it.hidden() >= *revision)
+        .filter(|((_, revision, _), it)| it.held[index] != Some(*revision) || it.sealed >= *revision)
         .filter(|((key, ..), _)| listed.insert(*key));
     Ok(lost.map(|((.., id), _)| id).collect())
 }

@@ -32,7 +32,7 @@ fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
             if random.random_bool(0.6) {
                 // Whichever arrivals this joins, the gaps must follow.
                 let oldest = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
-                documents.put(index, stamp, ordinal, (revision(stamp.commit, random), false), &oldest);
+                documents.put(index, stamp, ordinal, revision(stamp.commit, random), &oldest);
             }
         }
     }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use tidemark_core::{
-    Commit, Index,
+    Commit,
     record::{Delete, Put, Record},
 };
 
@@ -149,9 +149,7 @@ impl<F: IndexFormat> IndexStore<F> {
 
         let (key, oldest) = (|(_, put): &(usize, &Put)| put.key, *self.documents.oldest_saved.lock());
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
-            let is_placeholder = F::INDEX == Index::Keyword && tidemark_keyword::is_placeholder(&put.content);
-            let Some(born) =
-                self.documents.put(F::INDEX, &record.stamp, ordinal, (put.revision, is_placeholder), &oldest)
+            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision, &oldest)
             else {
                 return;
             };

@@ -172,7 +172,7 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         if F::INDEX == Index::Dense && born.values().any(Option::is_none) {
             self.sealed_since += usize::from(table.sight(ordinal, &self.as_pinned()).born != born);
         }
-        born[F::INDEX].filter(|_| !document.has_placeholder)?;
+        born[F::INDEX]?;
         let usable = self.reader.usable(ordinal, &document, &view, self.needs);
         if !self.pass.takes(&usable) {
             return None;

@@ -70,11 +70,7 @@ impl Reader<'_> {
         let ordinals = table.find_all(keys.iter().copied());
         let eligible = |ordinal: Option<Ordinal>| {
             let describe = |version: &Version| (version.born(), version.revision());
-            let document = table.lock(ordinal?);
-            let hidden = document.under_placeholder(&self.view);
-            let shown =
-                |version: &Option<&Version>| version.filter(|it| it.revision() > hidden).map(describe);
-            let versions = document.unsealed(&self.view).map(shown);
+            let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.map(describe));
             Some((ordinal?, PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?))
         };
         let eligible = Vec::from_iter(ordinals.into_iter().map(eligible));
@@ -143,7 +139,6 @@ impl Store {
                 let held = PerIndex::from_fn(|index| document.held(index, view.at[index]));
                 Standing {
                     sealed: document.sealed(&view.seals),
-                    under_placeholder: document.under_placeholder(view),
                     held: held.map(|version| version.map(|it| it.revision())),
                     born: held.map(|version| version.map(|it| it.born()).unwrap_or_default()),
                 }
@@ -203,10 +198,8 @@ impl Store {
         let (held, deleted, shown) = self.documents.look_up(key, |document, ordinal| {
             let held = document.held(F::INDEX, pinned.stamp.commit);
             let tombstone = document.tombstone_at(F::INDEX, pinned.stamp.commit);
-            let hidden = |seals: &Commits| document.sealed(seals).max(document.placeholder(seals.keyword));
-            let shown = held.filter(|held| {
-                !held.is_placeholder() && seals.is_some_and(|seals| held.revision() > hidden(seals))
-            });
+            let shown =
+                held.filter(|held| seals.is_some_and(|seals| held.revision() > document.sealed(seals)));
             (
                 held.map(Version::revision),
                 tombstone.map(|tombstone| tombstone.revision.get()),

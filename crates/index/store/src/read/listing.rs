@@ -41,9 +41,7 @@ impl Store {
                     let document = self.documents.table.lock(segment.ordinal(row));
                     let mut unsealed =
                         document.versions_above(Index::Keyword, document.sealed(&reader.view.seals));
-                    let Some(version) =
-                        unsealed.find(|version| version.born() == born && !version.is_placeholder())
-                    else {
+                    let Some(version) = unsealed.find(|version| version.born() == born) else {
                         continue;
                     };
                     if page.get(&key).is_none_or(|&(later, ..)| later < born) {

@@ -18,7 +18,6 @@ mod listing;
 mod long_texts;
 mod missing;
 mod needs;
-mod placeholders;
 mod prepare;
 mod scarce;
 mod selection;

@@ -165,11 +165,9 @@ impl<F: Format> Segment<F> {
 impl<F: IndexFormat> Segment<F> {
     /// A put that would make this row again, unless `commit`, which holds the row, has expired.
     pub fn put(&self, row: u32, table: &Table, commit: Commit) -> Option<Put> {
-        let version = table.lock(self.ordinal(row)).held(F::INDEX, commit)?.clone();
+        let revision = table.lock(self.ordinal(row)).held(F::INDEX, commit)?.revision();
         let (key, id) = (self.catalog.key(row), self.catalog.id(row).into());
-        let content =
-            if version.is_placeholder() { tidemark_keyword::placeholder() } else { self.format.encode(row) };
-        Some(Put { key, id, revision: version.revision(), content })
+        Some(Put { key, id, revision, content: self.format.encode(row) })
     }
 }
 

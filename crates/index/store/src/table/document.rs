@@ -109,29 +109,6 @@ impl Document {
         seals.iter().map(|(index, &commit)| self.deleted(index, commit)).max().unwrap_or_default()
     }
 
-    /// The revision of the placeholder that is the keyword index's last put by `commit`, or 0.
-    pub fn placeholder(&self, commit: Commit) -> Revision {
-        let version = self.version_at(Index::Keyword, commit).filter(|version| version.is_placeholder());
-        version.map_or(Revision(0), Version::revision)
-    }
-
-    /// The highest revision that a placeholder hides from the view, or 0.
-    ///
-    /// One after the pinned commit counts only once this replica has it, so no ranking may depend on this.
-    pub fn under_placeholder(&self, view: &View) -> Revision {
-        self.placeholder(view.at.keyword).max(self.placeholder(view.seals.keyword))
-    }
-
-    pub fn has_placeholder(&self) -> bool {
-        self.latest.keyword.is_placeholder()
-            || self.earlier.iter().any(|(_, version)| version.is_placeholder())
-    }
-
-    /// Whether its last keyword put is a placeholder that no delete covers.
-    pub fn awaits_seal(&self) -> bool {
-        self.latest.keyword.is_placeholder() && self.latest.keyword.revision() > self.all_sealed()
-    }
-
     /// The highest delete noted so far.
     pub fn highest_tombstone(&self) -> Option<&Tombstone> {
         let newest = Index::ALL.into_iter().filter_map(|index| self.tombstone_at(index, Commit::NEVER));
@@ -171,10 +148,10 @@ impl Document {
         })
     }
 
-    /// If `index` lacks the document and another has it: since when. Under a placeholder it is missing nowhere.
+    /// If `index` lacks the document and another has it: since when.
     pub fn missing_since(&self, index: Index, view: &View) -> Option<Timestamp> {
         let versions = self.unsealed(view);
-        if versions[index].is_some() || versions.keyword.is_some_and(Version::is_placeholder) {
+        if versions[index].is_some() {
             return None;
         }
         let sealed = self.sealed(&view.seals);
@@ -206,12 +183,6 @@ impl Document {
         let has_predecessor = self.latest(index).is_some();
         self.insert_version(index, version.clone());
         Some(Born { version, replaced, has_predecessor })
-    }
-
-    /// Makes a placeholder of the keyword put that has just won, and returns it.
-    pub fn make_placeholder(&mut self) -> Version {
-        self.latest.keyword.make_placeholder();
-        self.latest.keyword.clone()
     }
 
     /// A view from `oldest` on in which some index lacks the document has sealed the revisions up to this.

@@ -51,7 +51,7 @@ impl Default for Body {
     }
 }
 
-/// Two flags, two counts that stop at [`PACKED_PAST`] (earlier versions, then tombstones), and two more flags.
+/// Two flags, two counts that stop at [`PACKED_PAST`] (earlier versions, then tombstones), and a third flag.
 #[derive(Clone, Copy, Default)]
 struct Outline(u8);
 
@@ -61,8 +61,6 @@ impl Outline {
     const LATE_BIRTHS: u8 = 2;
     /// Some version has arrivals between its first and its own, so the body ends with those of every version.
     const BETWEEN: u8 = 64;
-    /// Some version is a placeholder.
-    const PLACEHOLDER: u8 = 128;
 
     fn of(document: &Document) -> Self {
         let latest = || Index::ALL.into_iter().filter_map(|index| document.latest(index));
@@ -74,12 +72,7 @@ impl Outline {
         let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
         let flags = flag(is_mixed, Self::MIXED_REVISIONS) | flag(is_late, Self::LATE_BIRTHS);
         let has_between = !is_long(document) && versions(document).any(|version| !version.between.is_empty());
-        Self(
-            flags
-                | counts
-                | flag(has_between, Self::BETWEEN)
-                | flag(document.has_placeholder(), Self::PLACEHOLDER),
-        )
+        Self(flags | counts | flag(has_between, Self::BETWEEN))
     }
 
     fn has(self, flag: u8) -> bool {
@@ -98,10 +91,10 @@ impl Outline {
         self.earlier() > 0 || self.has(Self::MIXED_REVISIONS)
     }
 
-    /// Whether each index holds its latest version from the birth that the line gives, and none is a placeholder.
+    /// Whether each index holds its latest version from the birth that the line gives.
     #[inline]
     fn is_plain(self) -> bool {
-        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::PLACEHOLDER)
+        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS)
     }
 }
 
@@ -113,10 +106,6 @@ pub struct Sighting {
     pub born: PerIndex<Option<Commit>>,
     /// Whether those versions differ in revision.
     pub has_mixed_revisions: bool,
-    /// The keyword index's is a placeholder, so the document is no candidate.
-    pub has_placeholder: bool,
-    /// Whether the keyword index's is under [any placeholder](Document::under_placeholder), a later one too.
-    pub is_hidden: bool,
 }
 
 impl Sighting {
@@ -127,10 +116,6 @@ impl Sighting {
             key: document.key,
             born: versions.map(|version| version.map(Version::born)),
             has_mixed_revisions: revisions().min() != revisions().max(),
-            has_placeholder: versions.keyword.is_some_and(Version::is_placeholder),
-            is_hidden: versions
-                .keyword
-                .is_some_and(|version| version.revision() <= document.under_placeholder(view)),
         }
     }
 }
@@ -194,8 +179,6 @@ impl Entry {
                 key: stored.key,
                 born,
                 has_mixed_revisions: stored.outline.has(Outline::MIXED_REVISIONS),
-                has_placeholder: false,
-                is_hidden: false,
             }
         } else {
             Sighting::of(&Locked::new(stored), view)
@@ -261,9 +244,6 @@ impl<'a> Locked<'a> {
         }
         if before.is_revised() != after.is_revised() {
             unusual.revised.set(ordinal, after.is_revised());
-        }
-        if before.has(Outline::PLACEHOLDER) || after.has(Outline::PLACEHOLDER) {
-            unusual.note_placeholders(ordinal, self);
         }
     }
 
@@ -488,12 +468,7 @@ mod tests {
                         }
                     }
                     1 => drop(document.prune(index, &keeping_from(at.commit))),
-                    _ => {
-                        let born = document.put(index, &at, revision, &Commits::default());
-                        if born.is_some() && index == Index::Keyword && action == 2 {
-                            document.make_placeholder();
-                        }
-                    }
+                    _ => drop(document.put(index, &at, revision, &Commits::default())),
                 };
                 change(&mut plain);
                 change(&mut entry.lock());

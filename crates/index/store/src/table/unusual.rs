@@ -1,13 +1,8 @@
-//! Which documents have deletes, placeholders or several revisions. A count looks at these few, and takes the others on trust.
+//! Which documents have deletes or several revisions. A count looks at these few, and takes the others on trust.
 
-use std::{
-    collections::BTreeSet,
-    sync::atomic::{AtomicU64, Ordering},
-};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
-
-use super::{Document, Lazy, Ordinal, filled};
+use super::{Lazy, Ordinal, filled};
 
 /// 128 KiB of bits.
 const CHUNK_ORDINALS: usize = 1 << 20;
@@ -19,35 +14,6 @@ pub struct Unusual {
     pub deleted: OrdinalSet,
     /// Those with an earlier version, or whose latest versions differ in revision.
     pub revised: OrdinalSet,
-    /// No entry may be locked under this lock.
-    placeholders: Mutex<Placeholders>,
-}
-
-#[derive(Default)]
-struct Placeholders {
-    /// Those with one among their versions.
-    all: BTreeSet<Ordinal>,
-    awaiting_seal: BTreeSet<Ordinal>,
-}
-
-impl Unusual {
-    pub(super) fn note_placeholders(&self, ordinal: Ordinal, document: &Document) {
-        let Placeholders { all, awaiting_seal } = &mut *self.placeholders.lock();
-        for (set, is_member) in [(all, document.has_placeholder()), (awaiting_seal, document.awaits_seal())] {
-            match is_member {
-                true => set.insert(ordinal),
-                false => set.remove(&ordinal),
-            };
-        }
-    }
-
-    pub fn with_placeholders(&self) -> Vec<Ordinal> {
-        self.placeholders.lock().all.iter().copied().collect()
-    }
-
-    pub fn count_awaiting_seal(&self) -> usize {
-        self.placeholders.lock().awaiting_seal.len()
-    }
 }
 
 pub struct OrdinalSet(Box<[Lazy<AtomicU64>]>);

@@ -20,9 +20,6 @@ const EXACT_ARRIVALS: usize = if cfg!(test) { 1 } else { 32 };
 /// every view of.
 const MOST_ARRIVALS: usize = EXACT_ARRIVALS + if cfg!(test) { 2 } else { 32 };
 
-/// Set in the stored revision of a [placeholder](tidemark_core::sealing). It is above any revision.
-const PLACEHOLDER: u64 = 1 << 55;
-
 /// Set in the first revision of an edited version if no view can tell that any of its arrivals were joined. Before version 4
 /// it is clear, which claims nothing.
 const EXACT: u64 = 1 << 55;
@@ -38,7 +35,6 @@ struct Arrival {
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct FixedVersion {
-    /// With [`PLACEHOLDER`], if it is one.
     revision: PackedRevision,
     born: PackedCommit,
     /// When the index first got this revision.
@@ -83,16 +79,7 @@ impl Version {
 
     /// The same revision, put again.
     pub(super) fn repeated(&self, born: Commit) -> Self {
-        let fixed = FixedVersion { revision: self.revision().into(), born: born.into(), ..self.fixed };
-        Self { fixed, between: self.between.clone() }
-    }
-
-    pub(super) fn make_placeholder(&mut self) {
-        self.fixed.revision = Revision(self.revision().0 | PLACEHOLDER).into();
-    }
-
-    pub fn is_placeholder(&self) -> bool {
-        self.fixed.revision.get().0 & PLACEHOLDER != 0
+        Self { fixed: FixedVersion { born: born.into(), ..self.fixed }, between: self.between.clone() }
     }
 
     /// The put of a higher revision that replaces this one, which must not be deleted.
@@ -119,7 +106,7 @@ impl Version {
     }
 
     pub fn revision(&self) -> Revision {
-        Revision(self.fixed.revision.get().0 & !PLACEHOLDER)
+        self.fixed.revision.get()
     }
 
     pub fn born(&self) -> Commit {
@@ -144,7 +131,7 @@ impl Version {
     /// It has nothing between.
     pub(super) fn from_numbers(born: Commit, [revision, time, first_revision, first_time]: [i64; 4]) -> Self {
         let first = Revision(first_revision.unsigned_abs());
-        let is_edited = first.0 != revision as u64 & !PLACEHOLDER;
+        let is_edited = first.0 != revision as u64;
         let fixed = FixedVersion {
             revision: Revision(revision as u64).into(),
             born: born.into(),

@@ -10,7 +10,6 @@ mod layouts;
 mod left_out;
 mod missing_since;
 mod model;
-mod placeholders;
 mod queries;
 mod random;
 mod replays;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use tidemark_client::{
     Client, ClientOptions,
     api::{
@@ -61,7 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
         client.erase().await?
     };
     let (mut ended_holds, mut shown) = (erasure.ended_holds.clone(), String::new());
-    let (mut last_unblocked, doubted_filings) = (Instant::now(), erasure.doubted_filings);
+    let mut last_unblocked = Instant::now();
     while args.wait && !is_done(&erasure) {
         if erasure.phase == ErasurePhase::Finished && !erasure.doubted_holds.is_empty() {
             args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
@@ -109,9 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
             shown = progress;
         }
     }
-    args.format.print(&Erasure { ended_holds, doubted_filings, ..erasure }, describe)?;
-    ensure!(!args.wait || doubted_filings == 0, "all is erased but the filings that rules have yet to seal");
-    Ok(())
+    args.format.print(&Erasure { ended_holds, ..erasure }, describe)
 }
 
 /// Whether `latest` is the awaited erasure or a later one. After a forced recovery, it may be neither.
@@ -200,14 +198,6 @@ fn describe(erasure: &Erasure) -> String {
         parts.push(format!("It has ended these holds:\n{}", hold::describe(&erasure.ended_holds)));
     }
     parts.extend(holds_in_doubt(&erasure.doubted_holds));
-    if erasure.doubted_filings > 0 {
-        parts.push(format!(
-            "It leaves {} that rules hide, and will seal once the writers have caught up. When they have, run \
-             `tidemark seals import FILE --caught-up` after an import of rules, `tidemark staleness accept-backup` after a \
-             restore, or `tidemark staleness accept-loss` after a recovery. Then erase again.",
-            count(erasure.doubted_filings, "filing")
-        ));
-    }
     if !erasure.nodes.is_empty() {
         let row = |node: &ErasureNode| [node.address.clone(), node.role.to_string(), state(node)];
         parts.push(table(["node", "role", "state"], erasure.nodes.iter().map(row)));

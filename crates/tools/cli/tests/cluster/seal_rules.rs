@@ -180,7 +180,5 @@ async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();
     cluster.load(&[in_docket(1, 1, "sealed")]).await;
-    assert_eq!(deleted_revision(&cluster, 1).await, FOREVER);
-    eventually("the first is sealed", async || (deleted_revision(&cluster, 0).await == 1).then_some(()))
-        .await;
+    assert_eq!([deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await], [1, FOREVER]);
 }

@@ -23,7 +23,6 @@ enum Edit {
 enum Replay {
     Newest,
     BothInOneBatch,
-    BatchByBatch,
     NewestThenLateCopy,
 }
 
@@ -39,9 +38,7 @@ fn all_histories() -> Vec<History> {
     let mut all = Vec::new();
     for dockets in DOCKETS.into_iter().flat_map(|first| DOCKETS.map(|second| [first, second])) {
         for edit in [Edit::SameRevision, Edit::FieldsOnly, Edit::Whole] {
-            for replay in
-                [Replay::Newest, Replay::BothInOneBatch, Replay::BatchByBatch, Replay::NewestThenLateCopy]
-            {
+            for replay in [Replay::Newest, Replay::BothInOneBatch, Replay::NewestThenLateCopy] {
                 all.extend([true, false].map(|is_backed_up| History { dockets, edit, is_backed_up, replay }));
             }
         }
@@ -89,7 +86,6 @@ async fn once_the_writers_have_delivered_again_a_restored_cluster_shows_what_the
     for target in [moved, rescued] {
         assert!(shown(&target).await.values().all(|it| it[0]["docket"] == "open"));
         target.load_into(&vectors, &puts(0, |it| !it.is_backed_up)).await;
-        target.load_into(&["keyword"], &puts(0, |it| it.replay == Replay::BatchByBatch)).await;
         let mut batch = puts(0, |it| it.replay == Replay::BothInOneBatch);
         batch.extend(puts(1, |_| true));
         target.load_into(&["keyword"], &batch).await;

@@ -7,6 +7,7 @@ use super::{
     Place,
     corrections::{correct_and_expire, in_old_docket},
     past_seals::move_out,
+    replays::cluster_with_imported_rule,
 };
 use crate::{
     analyst::Desk,
@@ -74,16 +75,33 @@ async fn an_imported_seal_by_filter_binds_the_history_that_writers_deliver() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the repeated draft has sealed its correction")]
-async fn a_writer_without_watermarks_that_repeats_a_draft_seals_no_correction() {
-    let cluster = Cluster::start_with(BRIEF, |_| {}).await;
-    cluster.load(&in_old_docket()).await;
-    correct_and_expire(&cluster).await;
-    Desk::new().run(&cluster, "seal --where docket=old --forever").await.unwrap();
-    for docket in ["old", "open"] {
-        cluster.load_into(&["keyword"], &[in_docket(0, 1, docket)]).await;
-    }
-    assert_eq!(shown(&cluster).await, names(0..3), "the repeated draft has sealed its correction");
+#[should_panic(expected = "the replay has sealed the correction")]
+async fn a_replay_under_a_rule_seals_no_correction_under_the_same_revision() {
+    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    cluster.load_into(&["keyword"], &[in_docket(0, 1, "open")]).await;
+    assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the correction");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay has sealed the vectors")]
+async fn a_replay_under_a_rule_seals_no_vectors_that_a_corrected_filing_uses() {
+    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    cluster.load_into(&["keyword"], &[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the vectors");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay has sealed the first revision")]
+async fn a_replay_under_a_rule_leaves_a_cited_revision_from_before_the_filing_matched() {
+    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+    let session = cluster.load(&[in_docket(0, 1, "open")]).await;
+    let cited = cluster.search(json!({"receipt": true, "session": session})).await;
+    cluster.load(&[in_docket(0, 2, "sealed")]).await;
+    cluster.load(&[in_docket(0, 3, "open")]).await;
+    let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    assert_eq!(ids(&opened), names([0]), "the replay has sealed the first revision");
 }
 
 #[tokio::test]
@@ -104,4 +122,17 @@ async fn a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_re
     target.search(json!({"session": target.load(&[in_docket(0, 2, "reopened")]).await})).await;
     let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([0]), "the seal withholds a public hit from a later receipt");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the repeated draft has sealed its correction")]
+async fn a_writer_that_repeats_a_draft_seals_no_correction() {
+    let cluster = Cluster::start_with(BRIEF, |_| {}).await;
+    cluster.load(&in_old_docket()).await;
+    correct_and_expire(&cluster).await;
+    Desk::new().run(&cluster, "seal --where docket=old --forever").await.unwrap();
+    for docket in ["old", "open"] {
+        cluster.load_into(&["keyword"], &[in_docket(0, 1, docket)]).await;
+    }
+    assert_eq!(shown(&cluster).await, names(0..3), "the repeated draft has sealed its correction");
 }

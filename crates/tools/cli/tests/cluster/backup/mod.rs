@@ -9,7 +9,6 @@ mod known_issues;
 mod meanwhile;
 mod outages;
 mod past_seals;
-mod placeholders;
 mod receipts;
 mod refusals;
 mod replays;

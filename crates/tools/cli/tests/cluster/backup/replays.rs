@@ -304,3 +304,18 @@ async fn after_a_recovery_a_writers_watermark_does_not_end_the_replay_of_one_tha
     deliver_history(&cluster, 1).await;
     assert_eq!(shown(&cluster).await, names([0]));
 }
+
+#[tokio::test]
+async fn a_late_copy_of_a_matching_revision_withholds_no_earlier_one() {
+    let cluster = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    let session = cluster.load(&[in_docket(0, 1, "open")]).await;
+    let cited = cluster.search(json!({"receipt": true, "session": session})).await;
+    cluster.load(&[in_docket(0, 2, "sealed")]).await;
+    let session = cluster.load(&[in_docket(0, 3, "open")]).await;
+    cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
+    Desk::new().run(&cluster, SEAL).await.unwrap();
+
+    cluster.load_into(&["keyword"], &[in_docket(0, 2, "sealed")]).await;
+    let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    assert_eq!((ids(&opened), shown(&cluster).await), (names([0]), names([0])));
+}
