@@ -29,4 +29,4 @@ An independent test of the fix showed that this loses later filings. A restore n
 lift of its filter which the backup records. Only a rule that was lifted before its sweep ended is still kept.
 
 A second look at the argument found it sound as to what is shown: with the same messages, the new cluster must hide the filing. It need not hide it for good.
-A seal that can be [taken back](rule-seals-what-a-correction-uses.md#still-open) would let a later import of the lift, and a new delivery, bring the filing back.
+A seal that can be [taken back](rule-seals-what-a-correction-uses.md#still-open-writers-that-deliver-a-history-batch-by-batch) would let a later import of the lift, and a new delivery, bring the filing back.
