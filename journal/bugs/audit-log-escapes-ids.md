@@ -22,3 +22,7 @@ An id with an escape is listed twice. Whoever also seals its escaped spelling se
 
 ## What failed
 Nothing was tried in vain. Listing only the key would have broken the promise that every delete is listed by id.
+
+## A long filter
+An independent test of the fix saw a rule's event of 41 kB. That is no bug. The manual promises further events for lists of deletes and for past seals, and no
+length of line, and the event holds the whole filter. If a collector cuts it, what is left is not JSON, so `seal --filter` refuses it and makes no other rule.

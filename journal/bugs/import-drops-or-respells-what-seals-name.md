@@ -14,14 +14,28 @@ Each of these was imported without a warning, and then missed by a filter or a s
 Import looked only inside files, refused a decimal id only if the format called it a number, and knew lists in braces only under `--type x=list`.
 
 ## Fix
-All three are refused, with the cause and the option that overrides it.
+In CSV, which has no types, the id and the list are refused, with the cause and the option that overrides it. A list is known by PostgreSQL's form: braces, and
+no space outside quotes. A JSON object and a Windows GUID are not lists.
+
+Folders' names are not read. That is no bug: the user names files, and all that those hold is stored. The manual says so.
 
 ## Test
-In `formats`: `a_column_that_only_a_folders_name_holds_is_not_dropped`, `a_data_frames_id_is_refused` and `another_programs_syntax_is_not_stored_as_a_value`.
+In `formats`: `a_data_frames_id_is_refused` and `a_databases_list_is_refused_and_other_braces_are_text`. For what must pass,
+`an_id_that_its_format_calls_text_keeps_its_decimals` and `the_folders_above_a_file_change_nothing`.
 
 ## Cost
-Files below any folder with `=` in its name need `--ignore`, unless their rows have that column. An id that really ends in `.0` needs `--type id=text`.
+In CSV, an id that really ends in `.0`, or a field that really is one word in braces, needs the type `text`.
+
+## What failed
+An independent test of the first fix found that it was wrong in all three parts:
+
+- It refused rows that lacked a column which a folder above them named. But a share's `smb-share:server=nas` or a matter's `No=12` looks the same, and 0.2.0
+  took those files rightly. Nothing says where a table's folders begin, so the check was taken out.
+- It refused the JSON string `"101.0"` as an id, though no data frame writes a number so.
+- It knew a list by a comma and no colon, and so missed `{24-1138}` and `{1:24-cv-01138,1:24-cv-01139}`.
 
 ## What was left
-The id `#REF!` is one more spelling for a list, and import reports rows that share an id. `_x000D_` is what some readers of Excel files make of a
-carriage return. It is stored as written, so a field that ends in it matches only that spelling.
+The id `#REF!` is no bug: it is stored as the file has it, and import reports rows that share an id.
+
+`_x000D_` is what some readers of Excel files make of a carriage return. It is open, with a test that is expected to fail. Refusing it in a text would need
+a new option to override that, and decoding it would change what other files say. So a field that ends in it matches only that spelling.

@@ -10,15 +10,26 @@ A TSV from PostgreSQL's `COPY` or `mysql -B` was imported without a warning. Eac
 A backslash had a meaning only before a quote.
 
 ## Fix
-`--backslashes escape` reads the escapes, and `plain` keeps them. Without the option, a file with tabs or bars is refused if a cell has no line break and
-each of its backslashes could be an escape. A `fields` cell is exempt, since JSON has the same escapes.
+`--backslashes escape` reads the escapes while rows are split, and `plain` keeps them. Without the option, a file is refused if it shows one of the signs
+that [the manual](../../docs/import.md#backslashes-in-csv) lists. A `fields` cell is exempt, since JSON has the same escapes.
 
 ## Test
-In `formats`: `a_databases_escapes_are_read_only_by_option`, and `a_backslash_that_no_database_wrote_needs_no_option` for the files that must still pass.
+In `formats`: `a_databases_escapes_are_read_only_by_option` and `an_escaped_delimiter_stays_in_its_cell`. For the files that must still pass,
+`a_backslash_that_no_database_wrote_needs_no_option` and `a_field_is_refused_only_for_backslashes_that_no_path_has`.
 
 ## Cost
-A clean TSV with a path such as `C:\new` needs `--backslashes plain`. A dump with commas is not noticed, though the option reads it.
+A clean TSV whose text has a path such as `C:\new`, and no other backslash, needs `--backslashes plain`. A drive's letter is no sign of a path: a transcript has `Q:\tWhere`.
+
+## What is open
+Without the option, a dump passes if it shows none of the signs: it has commas between its cells and none in them, or its only escapes are within fields.
+Each has a test that is expected to fail. No rule can tell: `FIRM\nancy` is both an account and a dump's two lines, byte for byte.
 
 ## What failed
 Two designs were dropped. If one stray backslash showed the whole file to be plain, a script's dump that escapes only line breaks would pass.
 And `--quotes none` can't stand for plain backslashes, since a dump's own quotes lead its user to that option.
+
+An independent test of the first fix found two faults in it:
+
+- It read escapes after rows were split, so `\|` cut a cell. If the last cell was empty, the extra one passed as padding, the columns shifted, and a seal by
+  docket missed the filing. It also lacked MySQL's `\0`.
+- It judged fields as it did text, and so refused `C:\temp\report.txt` and `FIRM\bob`, which 0.2.0 took rightly.

@@ -4,7 +4,7 @@
 //! Those are refused, until an option says how to read them.
 
 use jiff::{fmt::strtime::BrokenDownTime, tz::TimeZone};
-use serde_json::{Number, Value};
+use serde_json::{Map, Number, Value};
 use tidemark_core::spelling::{self, is_digits, is_numeral};
 
 use crate::{Input, error::excerpt, options::CellKind};
@@ -109,13 +109,29 @@ fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
         None
     } else if is_within("[\"", "\"]") || is_within("['", "']") {
         Some(format!("a list; give --type {column}=list"))
-    } else if is_within("{", "}") && text.contains(',') && !text.contains(':') {
+    } else if !input.is_id(column) && column != "fields" && is_database_list(text) {
         Some(format!("a database's list; part its items by semicolons and give --type {column}=list"))
+    } else if let Some(whole) = text.strip_suffix(".0").filter(|it| input.is_id(column) && is_digits(it)) {
+        Some(format!("as a data frame writes a whole number; write it as {whole}"))
     } else if is_within("'", "'") || is_within("=\"", "\"") {
         Some("whose quotes may not be part of the value; remove them".into())
     } else {
         (text == "\\N").then(|| "a database's sign for no value; name it in --null".into())
     }
+}
+
+/// Whether it is a list as PostgreSQL writes one: `{Lynch,"Van Dyke"}`. Items with spaces or braces stand in quotes.
+fn is_database_list(text: &str) -> bool {
+    let Some(items) = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')) else { return false };
+    let unquoted: String = items.replace(r"\\", "").replace(r#"\""#, "").split('"').step_by(2).collect();
+    let is_item = |item: &str| !item.trim().contains([' ', '{', '}', '\\']);
+    let is_object = serde_json::from_str::<Map<_, _>>(text).is_ok();
+    unquoted.split(',').all(is_item) && !is_object && !is_windows_guid(items)
+}
+
+/// Windows writes a GUID in braces too, but in capitals.
+fn is_windows_guid(text: &str) -> bool {
+    text.split('-').map(str::len).eq([8, 4, 4, 4, 12]) && !text.contains(char::is_lowercase)
 }
 
 /// The items of `Lynch; Stahl`, or of a JSON array. Nothing if it is a list in another syntax.
@@ -155,8 +171,7 @@ fn scientific(text: &str) -> Option<bool> {
     Some(digits.split_once('.').map_or(0, |(_, decimals)| decimals.len() as i64) >= exponent)
 }
 
-/// Refuses an id that other rows may have been given too, so that one filing would replace another. Also one that a
-/// data frame has respelled, which a seal of the source's id would miss.
+/// Refuses an id that other rows may have been given too, so that one filing would replace another.
 pub fn check_id(column: &str, id: &str, input: &Input) -> Result<(), String> {
     let id = id.trim();
     if matches!(input.kind(column), Some(CellKind::Text)) {
@@ -165,8 +180,6 @@ pub fn check_id(column: &str, id: &str, input: &Input) -> Result<(), String> {
         Err(unclear(column, id, "which stands for no value; give the row an id"))
     } else if scientific(id) == Some(false) {
         Err(unclear(column, id, ROUNDED))
-    } else if let Some(whole) = id.strip_suffix(".0").filter(|whole| is_digits(whole)) {
-        Err(unclear(column, id, &format!("as a data frame writes a whole number; write it as {whole}")))
     } else {
         Ok(())
     }

@@ -203,6 +203,7 @@ fn a_databases_escapes_are_read_only_by_option() {
         (r"qualified\nimmunity.\r\n\tMiranda", "qualified\nimmunity.\n\tMiranda"),
         (r"one page\fanother", "one page\x0canother"),
         (r"C:\\new\\", r"C:\new\"),
+        (r"a NUL\0\nMiranda", "a NUL\0\nMiranda"),
         (r#""Whole"\nand "part""#, "\"Whole\"\nand \"part\""),
     ] {
         for delimiter in ['\t', '|'] {
@@ -218,6 +219,65 @@ fn a_databases_escapes_are_read_only_by_option() {
     assert_eq!(read("f.tsv", dump, &["--backslashes", "escape"]), Ok(filings));
     assert_refused("f.tsv", dump, "--backslashes escape --quotes backslash", "can't be combined");
     assert_refused("f.jsonl", JSONL, "--backslashes plain", "--backslashes is for CSV");
+}
+
+#[test]
+fn an_escaped_delimiter_stays_in_its_cell() {
+    let fields = json!({"docket": "24-1138"});
+    for delimiter in ["|", "\t", ",", ";"] {
+        for (cell, text) in [
+            (r"Exhibit A \| immunity", "Exhibit A | immunity"),
+            (r"\|A\\\|B\\", r"|A\|B\"),
+            ("A\\|B\\\nC", "A|B\nC"),
+        ] {
+            let text = text.replace('|', delimiter);
+            let table = format!("id|text|docket|note\na|{cell}|24-1138|\n").replace('|', delimiter);
+            let filings = json!([{"id": "a", "revision": 1, "text": text.trim(), "fields": fields}]);
+            assert_eq!(read("f.csv", table, &["--backslashes", "escape"]), Ok(filings));
+        }
+        for note in ["", "late"] {
+            let table = format!("id|text|docket|note\na|A \\| B|24-1138|{note}\n").replace('|', delimiter);
+            assert_refused("f.csv", table, "", "--backslashes escape");
+        }
+    }
+    let quoted = r#"id,text,note
+a,"A\",\"B ""C"" \\","#;
+    assert_eq!(
+        each("/text", "f.csv", quoted, "--backslashes escape --quotes double"),
+        json!([r#"A","B "C" \"#])
+    );
+}
+
+#[test]
+fn a_field_is_refused_only_for_backslashes_that_no_path_has() {
+    let dump = |cell| table("origin", &[cell]).replace(',', "\t");
+    for cell in [r"C:\temp\report.txt", r"FIRM\bob", r"FIRM\nancy", r"\\nas\briefs", r"C:\temp\"] {
+        assert_eq!(each("/fields/origin", "f.tsv", dump(cell), ""), json!([cell]));
+    }
+    for cell in [r"FIRM\\bob", r"\\\\nas\\briefs", r"24-1138\r", r"24-1138\r\n"] {
+        assert_refused("f.tsv", dump(cell), "", "--backslashes escape");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the escape is stored")]
+fn a_dump_with_commas_is_exact_or_refused() {
+    let read = read("f.csv", "id,text\na,qualified\\nimmunity\n", &[]);
+    assert!(read.is_err() || read.unwrap()[0]["text"] == "qualified\nimmunity", "the escape is stored");
+}
+
+#[test]
+#[should_panic(expected = "the escape is stored")]
+fn a_dump_whose_only_escape_is_within_a_field_is_exact_or_refused() {
+    let read = read("f.tsv", "id\ttext\tparty\na\tx\tAcme\\nInc.\n", &[]);
+    assert!(read.is_err() || read.unwrap()[0]["fields"]["party"] == "Acme\nInc.", "the escape is stored");
+}
+
+#[test]
+#[should_panic(expected = "the escape is stored")]
+fn excels_escape_for_a_carriage_return_is_read_or_refused() {
+    let read = read("f.csv", table("docket", &["24-1138_x000D_"]), &[]);
+    assert!(read.is_err() || read.unwrap()[0]["fields"]["docket"] == "24-1138", "the escape is stored");
 }
 
 #[test]
@@ -565,28 +625,57 @@ fn an_option_for_another_format_is_refused() {
 }
 
 #[test]
+fn a_databases_list_is_refused_and_other_braces_are_text() {
+    let csv = |cell: &str| table("matter", &[&format!("\"{}\"", cell.replace('"', "\"\""))]);
+    for cell in [
+        "{1:24-cv-01138,1:24-cv-01139}",
+        "{24-1138}",
+        r#"{"No. 24-1138"}"#,
+        r#"{"In re: \"A B\"",NULL}"#,
+        "{'Arden', 'Bell'}",
+        "{3f2504e0-4f89-11d3-9a0c-0305e82c3301}",
+    ] {
+        assert_refused("f.csv", csv(cell), "--quotes double", "a database's list");
+        assert_eq!(
+            each("/fields/matter", "f.csv", csv(cell), "--quotes double --type matter=text"),
+            json!([cell])
+        );
+    }
+    for cell in [
+        r#"{"a":1,"b":2}"#,
+        "{}",
+        "{'a': 1}",
+        "{see the note, below}",
+        "{a}-{b}",
+        "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}",
+    ] {
+        assert_eq!(each("/fields/matter", "f.csv", csv(cell), ""), json!([cell]));
+    }
+    assert_eq!(each("/id", "f.csv", "id,text\n{24-1138},x\n", ""), json!(["{24-1138}"]));
+}
+
+#[test]
+fn an_id_that_its_format_calls_text_keeps_its_decimals() {
+    assert_eq!(each("/id", "f.jsonl", r#"{"id": "101.0", "text": "x"}"#, ""), json!(["101.0"]));
+}
+
+#[test]
 fn a_data_frames_id_is_refused() {
     assert_refused("f.csv", "id,text\n123.0,x\n", "", "write it as 123");
     assert_eq!(each("/id", "f.csv", "id,text\n123.0,x\n", "--type id=text"), json!(["123.0"]));
 }
 
 #[test]
-fn a_column_that_only_a_folders_name_holds_is_not_dropped() {
+fn the_folders_above_a_file_change_nothing() {
     let root = tempfile::tempdir().unwrap();
-    let read_in = |folder: &str, name, content, options: &[&str]| {
+    for folder in ["smb-share:server=nas,share=legal", "Smith v. Jones, No=12", "dt=2024"] {
         let folder = root.path().join(folder);
-        fs::create_dir_all(&folder).unwrap();
-        fs::write(folder.join(name), content).unwrap();
-        read_path(&folder.join(name), options)
-    };
-    for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
-        assert_eq!(read_in("Court=ca1", name, content, &[]), Ok(clean()));
-        let refusal = read_in("docket=24-1138/court=ca1", name, content, &[]).unwrap_err();
-        assert!(refusal.contains("--ignore docket"), "{refusal}");
-        assert_eq!(read_in("docket=24-1138", name, content, &["--ignore", "docket"]), Ok(clean()));
+        fs::create_dir(&folder).unwrap();
+        for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
+            fs::write(folder.join(name), content).unwrap();
+            assert_eq!(read_path(&folder.join(name), &[]), Ok(clean()));
+        }
     }
-    assert!(read_in("docket=24-1138", "f.txt", "x", &[]).is_ok());
-    assert!(read_in("docket=24-1138", "vectors.jsonl", r#"{"id": "a", "vector": [1]}"#, &[]).is_ok());
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 mod decoding;
 mod escapes;
-mod folders;
 mod jsonl;
 #[cfg(feature = "parquet")]
 mod parquet;
@@ -46,10 +45,9 @@ impl Input {
         self.files.iter().flat_map(move |path| {
             let is_whole_file = self.format_of(path) == Some(Format::Text);
             let rows = self.rows(path).unwrap_or_else(|bad| Box::new(iter::once(Err(bad))));
-            let in_folders = if is_whole_file { Vec::new() } else { folders::columns(path) };
             rows.map(move |row| {
                 let (place, row) = row?;
-                Ok(Filing { is_whole_file, ..folders::filing(row, &in_folders, self, place)? })
+                Ok(Filing { is_whole_file, ..Filing::new(row, self, place)? })
             })
         })
     }

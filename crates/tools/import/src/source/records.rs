@@ -5,8 +5,11 @@
 
 use std::io::{BufRead, Read};
 
-use super::{MAX_ROW_BYTES, Reader, decode};
-use crate::{BadInput, Place, options::Quotes};
+use super::{MAX_ROW_BYTES, Reader, decode, escapes};
+use crate::{
+    BadInput, Input, Place,
+    options::{Backslashes, Quotes},
+};
 
 const BACKSLASH_ADVICE: &str = "a backslash stands before a quote. If the file writes inner quotes as \\\", give \
                                 --quotes backslash; if the backslash is part of the text, give --quotes double";
@@ -37,18 +40,20 @@ pub struct Records {
     bytes: Option<Reader>,
     delimiter: u8,
     quotes: Option<Quotes>,
+    is_dump: bool,
     line: u64,
     after_return: bool,
 }
 
 impl Records {
-    pub fn new(file: Place, mut reader: Reader, delimiter: u8, quotes: Option<Quotes>) -> Self {
+    pub fn new(file: Place, mut reader: Reader, delimiter: u8, input: &Input) -> Self {
         let mark = "\u{feff}".as_bytes();
         // A failure here comes again at the first read.
         if reader.fill_buf().is_ok_and(|start| start.starts_with(mark)) {
             reader.consume(mark.len());
         }
-        Self { file, bytes: Some(reader), delimiter, quotes, line: 1, after_return: false }
+        let (quotes, is_dump) = (input.stated_quotes(), input.backslashes == Some(Backslashes::Escape));
+        Self { file, bytes: Some(reader), delimiter, quotes, is_dump, line: 1, after_return: false }
     }
 
     /// The next byte, with every kind of line end as a line feed.
@@ -99,6 +104,11 @@ impl Records {
             let is_escaped = std::mem::replace(&mut after_backslash, byte == Some(b'\\'));
             has_escape |= is_escaped && byte == Some(b'"');
             match (state, byte) {
+                // What a dump escapes ends nothing. The pair is read once its cell is whole.
+                (State::Quoted | State::Bare, Some(byte)) if is_escaped && self.is_dump => {
+                    cell.push(byte);
+                    after_backslash = false;
+                }
                 (State::Quoted, Some(byte @ (b'"' | b'\\'))) | (State::Bare, Some(byte @ b'"'))
                     if is_escaped && is_backslash =>
                 {
@@ -115,7 +125,10 @@ impl Records {
                     if state == State::AfterQuote && is_unstated && cell.ends_with(b"\\") {
                         return Err(BACKSLASH_ADVICE.into());
                     }
-                    record.cells.push(decode(&cell)?.into());
+                    record.cells.push(match self.is_dump {
+                        true => escapes::unescaped(decode(&cell)?, self.delimiter),
+                        false => decode(&cell)?.into(),
+                    });
                     cell.clear();
                     state = State::CellStart;
                     if end != Some(self.delimiter) {

@@ -9,13 +9,7 @@ use super::{
     Rows, escapes, open,
     records::{Record, Records},
 };
-use crate::{
-    BadInput, Input, Place,
-    error::excerpt,
-    filing::Row,
-    options::{Backslashes, column_name},
-    value,
-};
+use crate::{BadInput, Input, Place, error::excerpt, filing::Row, options::column_name, value};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Files with these are often written with no quoting at all.
@@ -23,11 +17,13 @@ const RARE_DELIMITERS: [u8; 2] = *b"\t|";
 const SUM_LABELS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 const QUOTES_ADVICE: &str =
     "Give --quotes none if quotes in this file are plain text, or --quotes double if they enclose cells";
+const BACKSLASHES_ADVICE: &str = "Give --backslashes escape if the file is a database's dump, which writes a line break \
+                                  as \\n, or --backslashes plain if backslashes are part of the text";
 
 pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let (mut no_id, mut unreadable) = (None, None);
     for delimiter in DELIMITERS {
-        let mut records = Records::new(file.clone(), open(&file)?, delimiter, input.stated_quotes());
+        let mut records = Records::new(file.clone(), open(&file)?, delimiter, input);
         let header = match records.next() {
             None => return Ok(Box::new(iter::empty())),
             Some(Ok(header)) => header,
@@ -122,6 +118,9 @@ impl Quoting {
 }
 
 fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Result<Row, String> {
+    if input.backslashes.is_none() {
+        check_backslashes(names, &cells, delimiter, input)?;
+    }
     let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
     if cells.len() < named || cells.iter().skip(names.len()).any(|cell| !cell.trim().is_empty()) {
         let (found, wanted) = (cells.len(), names.len());
@@ -151,26 +150,34 @@ fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Re
     }
     let value = |name: &str, cell: String| match input.is_ignored(name) {
         true => Ok(Value::Null),
-        false => value::of_cell(name, &meant(name, cell, delimiter, input)?, delimiter, input),
+        false => value::of_cell(name, &cell, delimiter, input),
     };
     let named = names.iter().zip(cells).filter(|(name, _)| !name.is_empty());
     named.map(|(name, cell)| Ok((name.clone(), value(name, cell)?))).collect()
 }
 
-/// The cell with its escapes read. As plain text, `\n` would join the word after it.
-fn meant(name: &str, cell: String, delimiter: u8, input: &Input) -> Result<String, String> {
-    match input.backslashes {
-        Some(Backslashes::Escape) => Ok(escapes::unescaped(&cell)),
-        None if RARE_DELIMITERS.contains(&delimiter)
-            && name != "fields"
-            && escapes::may_have_escapes(&cell) =>
-        {
-            Err(format!(
-                "`{name}` has a backslash that may be a database's escape. Give --backslashes escape if the file writes \
-             a line break as \\n, or --backslashes plain if backslashes are part of the text"
-            ))
+/// Refuses a row that shows signs of a database's escapes.
+fn check_backslashes(names: &[String], cells: &[String], delimiter: u8, input: &Input) -> Result<(), String> {
+    if cells.len() > names.len() && cells.iter().any(|cell| escapes::may_be_cut(cell)) {
+        return Err(format!(
+            "the row has more cells than the header, and one ends in a backslash. {BACKSLASHES_ADVICE}"
+        ));
+    }
+    if !RARE_DELIMITERS.contains(&delimiter) {
+        return Ok(());
+    }
+    let may_have_escapes = |(name, cell): &(&String, &String)| match name.as_str() {
+        // JSON has the same escapes.
+        "fields" => false,
+        name if input.is_ignored(name) => false,
+        name if input.is_prose(name) => escapes::may_be_in_prose(cell),
+        _ => escapes::may_be_in_value(cell),
+    };
+    match names.iter().zip(cells).find(may_have_escapes) {
+        Some((name, _)) => {
+            Err(format!("`{name}` has a backslash that may be an escape. {BACKSLASHES_ADVICE}"))
         }
-        _ => Ok(cell),
+        None => Ok(()),
     }
 }
 
