@@ -24,3 +24,4 @@ While it keeps an unerased copy, a shard asks each index's leader for its status
 ## What remains
 A copy that can still follow the log is a true second copy, so the shard keeps it and is not ready. That takes a move after the erasure's cut, the shard's absence until the erasure ends,
 and a former partition that has had one replica ever since. Removing the copy could lose data, and serving would break the erasure's promise.
+The expected failure is `a_shard_serves_though_its_unerased_copy_can_still_follow_the_log`.

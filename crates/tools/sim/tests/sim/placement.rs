@@ -244,6 +244,31 @@ async fn an_unerased_copy_that_the_log_has_left_behind_goes_once_its_partition_h
     assert_all_held(&client).await;
 }
 
+/// A known issue: the copy may be needed, and no shard may serve with what an erasure should have removed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its own partition lacks it")]
+async fn a_shard_serves_though_its_unerased_copy_can_still_follow_the_log() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let phase = async || client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().phase;
+    sleep(seconds(20)).await;
+    let (trader, staying) = stalled_trade(&cluster).await;
+    sleep(seconds(1)).await;
+    assert_eq!(phase().await, ErasurePhase::Expiring);
+    let old_disk = cluster.bed.disk(&trader).snapshot();
+    cluster.bed.network.heal();
+    while phase().await != ErasurePhase::Finished {
+        sleep(seconds(1)).await;
+    }
+
+    cluster.cut_power(&trader);
+    replicas(&cluster, 0).await.iter().filter(|it| **it != staying).for_each(|it| cluster.cut_power(it));
+    cluster.bed.disk(&trader).restore(&old_disk);
+    cluster.boot(&trader);
+    sleep(seconds(20)).await;
+    assert!(cluster.is_ready(&trader) || !keeps_a_copy(&cluster, &trader), "its own partition lacks it");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_disk_that_fills_during_a_trade_keeps_its_old_copy() {
     let (cluster, client) = with_trimmed_log(0).await;
