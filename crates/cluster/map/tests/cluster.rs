@@ -262,6 +262,14 @@ async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejo
     assert_eq!(cluster.joined("shard1:1").await.unwrap().member("shard1:1").unwrap().partition, Some(0));
     assert_eq!(cluster.bed.disk("shard1:1").read("membership").unwrap(), folder["membership"]);
 
+    for path in ["membership", "membership.copy"] {
+        cluster.bed.crash("shard1:1");
+        cluster.bed.disk("shard1:1").remove(path).unwrap();
+        cluster.start("shard1:1").await.unwrap();
+        cluster.joined("shard1:1").await.unwrap();
+        assert_eq!(cluster.bed.disk("shard1:1").read(path).ok().as_ref(), Some(&folder[path]));
+    }
+
     // Damage must not pass a foreign folder off as a new one.
     let disk = other.bed.disk("shard2:1");
     disk.restore(&folder);

@@ -86,9 +86,9 @@ async fn publish(
         map.members.iter().filter(|member| member.voter).map(|member| member.address.clone()).collect();
     let membership = Membership { cluster: map.cluster, role: shared.me.role, voters };
     let previous = shared.membership.lock().replace(membership.clone());
-    if previous.as_ref() != Some(&membership)
-        && let Err(error) = membership.save(&shared.env).await
-    {
+    let is_saved = previous.as_ref() == Some(&membership)
+        && (published.is_some() || !Membership::lacks_a_copy(&shared.env).await);
+    if !is_saved && let Err(error) = membership.save(&shared.env).await {
         if previous.is_none() {
             return Err(error);
         }
