@@ -37,8 +37,10 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::outflow::{LONGEST_WAIT, PIECE_BYTES};
-use crate::ingest::{BACKLOG_TIME, Moment};
+use super::{
+    dating::{DatedSocket, Dates},
+    outflow::{LONGEST_WAIT, PIECE_BYTES},
+};
 
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -50,9 +52,6 @@ const HEADER_BYTES: usize = 32 << 10;
 const BUFFER_BYTES: usize = 128 << 10;
 /// An HTTP/2 connection that begins no request for that long is told to close. Its last answers get this long.
 const LAST_ANSWERS_TIME: Duration = Duration::from_secs(600);
-
-/// A connection that took this long to be accepted and secured has waited. A handshake across a continent takes less.
-const LEAST_WAIT: Duration = Duration::from_millis(100);
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// About what the thread finishes within the timeout while the cores are busy. More wait in the kernel.
@@ -114,10 +113,9 @@ fn with_timeout<S: AsyncWrite>(socket: S) -> Pin<Box<TimeoutWriter<S>>> {
     Box::pin(socket)
 }
 
-/// The client connected no earlier than `opened`.
 pub async fn serve(
     socket: TcpStream,
-    opened: Moment,
+    dates: Arc<Dates>,
     tls: Option<Handshake>,
     router: Router,
     stopping: CancellationToken,
@@ -125,6 +123,7 @@ pub async fn serve(
     let _ = socket.set_nodelay(true);
     // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
+    let socket = DatedSocket { socket, dates: dates.clone() };
     if let Some(Handshake { acceptor, thread, turn }) = tls {
         let socket = with_timeout(socket);
         let handshake =
@@ -132,28 +131,14 @@ pub async fn serve(
         let Ok(Ok(Ok(stream))) = handshake.await else { return };
         drop(turn);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        converse(Box::new(stream), is_http2, Wait::ending_now(opened), router, stopping).await;
+        converse(Box::new(stream), is_http2, &dates, router, stopping).await;
     } else {
-        let wait = Wait::ending_now(opened);
         // Without TLS, an HTTP/2 client opens with "PRI", which is no HTTP/1.1 method.
         let mut start = [0; 3];
         let peeked = stopping.run_until_cancelled(timeout(HEADER_TIMEOUT, socket.peek(&mut start))).await;
         if let Some(Ok(Ok(_))) = peeked {
-            converse(with_timeout(socket), &start == b"PRI", wait, router, stopping).await;
+            converse(with_timeout(socket), &start == b"PRI", &dates, router, stopping).await;
         }
-    }
-}
-
-/// A connection's wait to be served. Meanwhile whole requests may have come, which seem new when they are read.
-#[derive(Clone, Copy)]
-struct Wait {
-    began: Moment,
-    ended: Instant,
-}
-
-impl Wait {
-    fn ending_now(began: Moment) -> Option<Self> {
-        (began.instant.elapsed() >= LEAST_WAIT).then(|| Self { began, ended: Instant::now() })
     }
 }
 
@@ -161,14 +146,14 @@ impl Wait {
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
-    wait: Option<Wait>,
+    dates: &Dates,
     router: Router,
     stopping: CancellationToken,
 ) {
     let routes = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
-        if let Some(wait) = wait.filter(|wait| wait.ended.elapsed() < BACKLOG_TIME) {
-            request.extensions_mut().insert(wait.began);
+        if let Some(date) = dates.waited_since() {
+            request.extensions_mut().insert(date);
         }
         routes.call(request)
     });
@@ -179,7 +164,7 @@ async fn converse(
             .max_header_size(HEADER_BYTES)
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        return run(connection, pending(), &stopping).await;
+        return dates.watch(run(connection, pending(), &stopping)).await;
     }
     let last_request = Arc::new(Mutex::new(None));
     let idle = until_idle(last_request.clone());
@@ -203,7 +188,7 @@ async fn converse(
         .keep_alive_timeout(LONGEST_WAIT)
         .serve_connection(TokioIo::new(tokio::io::join(reader, written)), service);
     let conversation = async {
-        Box::pin(run(connection, idle, &stopping)).await;
+        Box::pin(dates.watch(run(connection, idle, &stopping))).await;
         Ok(())
     };
     let _ = futures::future::try_join(conversation, write_gathered(gathered, writer)).await;
@@ -258,11 +243,20 @@ mod tests {
     use axum::{body::Body, routing::get};
 
     use super::*;
+    use crate::{http::dating::Attention, ingest::Moment};
+
+    fn dates() -> Arc<Dates> {
+        let now = || Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() };
+        Dates::new(Attention::new(now), now())
+    }
 
     fn connect() -> (DuplexStream, tokio::task::JoinHandle<()>) {
         let (client, server) = tokio::io::duplex(1 << 16);
         let router = Router::new().route("/slow", get(async || sleep(2 * HEADER_TIMEOUT).await));
-        (client, tokio::spawn(converse(server, true, None, router, CancellationToken::new())))
+        (
+            client,
+            tokio::spawn(async { converse(server, true, &dates(), router, CancellationToken::new()).await }),
+        )
     }
 
     #[tokio::test(start_paused = true)]
@@ -291,8 +285,7 @@ mod tests {
         client.set_recv_buffer_size(PIECE_BYTES as u32).unwrap();
         let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
         let (socket, router) = (listener.accept().await.unwrap().0, Router::new().route("/", get(answer)));
-        let opened = Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() };
-        tokio::spawn(serve(socket, opened, None, router, CancellationToken::new()));
+        tokio::spawn(serve(socket, dates(), None, router, CancellationToken::new()));
         client.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
         client.read_u8().await.unwrap();
         sleep(Duration::from_millis(200)).await;

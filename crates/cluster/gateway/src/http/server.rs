@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     access::Access,
     connection::{self, Handshakes, STOP_GRACE},
+    dating::{Attention, Dates},
     routes::router,
 };
 use crate::{
@@ -123,8 +124,11 @@ impl Server {
         let (connections, stopping) =
             (Arc::new(Semaphore::new(MAX_CONNECTIONS as usize)), CancellationToken::new());
         let _stop_on_drop = stopping.drop_guard_ref();
+        let clock = gateway.clone();
+        let attention = Attention::new(move || clock.moment());
         tokio::select! {
-            () = self.accept(&gateway, &connections, &stopping) => {}
+            () = self.accept(&gateway, &attention, &connections, &stopping) => {}
+            () = attention.beat_forever() => {}
             () = self.reload_keys(&gateway) => {}
             () = stop => {}
         }
@@ -133,19 +137,25 @@ impl Server {
         let _ = timeout(STOP_GRACE, connections.acquire_many(MAX_CONNECTIONS)).await;
     }
 
-    async fn accept(&self, gateway: &Gateway, connections: &Arc<Semaphore>, stopping: &CancellationToken) {
+    async fn accept(
+        &self,
+        gateway: &Gateway,
+        attention: &Arc<Attention>,
+        connections: &Arc<Semaphore>,
+        stopping: &CancellationToken,
+    ) {
         let router = router(gateway.clone(), self.access.clone());
-        let mut none_waited = gateway.moment();
+        let mut none_waited = attention.now();
         while let Ok(permit) = connections.clone().acquire_owned().await {
             while MAX_CONNECTIONS as usize - connections.available_permits() > files_for_clients() {
                 sleep(ACCEPT_PAUSE).await;
             }
             let handshake = OptionFuture::from(self.tls.as_ref().map(Handshakes::turn)).await;
-            match self.next_connection(gateway, &mut none_waited).await {
+            match self.next_connection(attention, &mut none_waited).await {
                 Ok(socket) => {
                     let connection = connection::serve(
                         socket,
-                        none_waited,
+                        Dates::new(attention.clone(), none_waited),
                         handshake,
                         router.clone(),
                         stopping.child_token(),
@@ -164,14 +174,19 @@ impl Server {
     }
 
     /// Keeps `none_waited` at the last moment when the kernel's queue was empty. All that are in it have come since.
-    async fn next_connection(&self, gateway: &Gateway, none_waited: &mut Moment) -> io::Result<TcpStream> {
+    async fn next_connection(
+        &self,
+        attention: &Attention,
+        none_waited: &mut Moment,
+    ) -> io::Result<TcpStream> {
+        let before = attention.now();
         // Otherwise it is also pending when the task has had its turn.
         let mut accept = pin!(unconstrained(self.listener.accept()));
         if let Poll::Ready(queued) = poll!(&mut accept) {
             return Ok(queued?.0);
         }
         let accepted = accept.await;
-        *none_waited = gateway.moment();
+        *none_waited = attention.date(before);
         Ok(accepted?.0)
     }
 

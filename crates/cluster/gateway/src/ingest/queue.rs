@@ -15,7 +15,10 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::pulse::{Pulse, can_undo};
+use super::{
+    pulse::{Pulse, can_undo},
+    upload::has_waited,
+};
 use crate::{
     error::{from_log, overloaded, unavailable},
     metrics::Metrics,
@@ -179,9 +182,12 @@ async fn coalesce(
 }
 
 /// With a last commit, it would fail its neighbours by being late. If a rule took out a put, a neighbour's put of that
-/// revision would be compared in its place, and yet not replace its delete.
+/// revision would be compared in its place, and yet not replace its delete. If it waited unread, it can't be sorted among
+/// its neighbours, and only the leader compares their puts.
 fn goes_alone(submission: &Submission) -> bool {
-    submission.last_commit.is_some() || submission.marks_as_sent.is_some()
+    submission.last_commit.is_some()
+        || submission.marks_as_sent.is_some()
+        || submission.arrival.is_some_and(|it| has_waited(&it))
 }
 
 fn join<'a>(

@@ -46,6 +46,11 @@ impl Moment {
     }
 }
 
+/// Whether the head may have come well before it was read.
+pub fn has_waited(head: &Arrival) -> bool {
+    head.last - head.first >= LEAST_DELAY
+}
+
 /// For a body that has just come in whole.
 pub fn is_held_up(head: &Arrival, bytes: usize) -> bool {
     let allowed = Duration::from_millis((bytes / SLOW_BYTES_PER_MS) as u64).clamp(LEAST_DELAY, SLOW_UPLOAD);

@@ -7,8 +7,9 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
+    time::sleep,
 };
 
 use crate::harness::*;
@@ -177,7 +178,7 @@ async fn a_batch_that_waited_for_its_connection_replaces_only_what_came_before_i
     }
     // This goes over a connection that is open already.
     cluster.write("keyword", put("a", "corrected")).await;
-    tokio::time::sleep(Duration::from_millis(100)).await;
+    sleep(Duration::from_millis(100)).await;
     drop(idle);
 
     let statuses = join_all(waiting.into_iter().map(status)).await;
@@ -185,4 +186,89 @@ async fn a_batch_that_waited_for_its_connection_replaces_only_what_came_before_i
     let read = cluster.read("keyword", json!({"ids": ["a", "b"], "session": session})).await;
     assert_eq!([0, 1].map(|place| &read["documents"][place]["text"]), ["corrected"; 2]);
     assert_eq!(statuses, [503, 200]);
+}
+
+async fn connect(cluster: &Cluster) -> BufReader<TcpStream> {
+    BufReader::new(TcpStream::connect(cluster.url.trim_start_matches("http://")).await.unwrap())
+}
+
+async fn send_put(socket: &mut BufReader<TcpStream>, id: &str, text: &str) {
+    let body = json!({"ops": [{"op": "put", "id": id, "revision": 1, "text": text}]}).to_string();
+    let head = format!(
+        "POST /v1/indexes/keyword/write HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    socket.write_all((head + &body).as_bytes()).await.unwrap();
+}
+
+/// Reads an answer to its end, and returns its status.
+async fn answered(socket: &mut BufReader<TcpStream>) -> u16 {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        assert!(socket.read_line(&mut head).await.unwrap() > 0);
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    socket.read_exact(&mut vec![0; length.parse().unwrap()]).await.unwrap();
+    head[9..12].parse().unwrap()
+}
+
+async fn text_of(cluster: &Cluster, id: &str) -> Value {
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    cluster.read("keyword", json!({"ids": [id], "session": session})).await["documents"][0]["text"].take()
+}
+
+#[tokio::test]
+async fn of_two_batches_that_waited_for_their_connections_the_first_undoes_no_acknowledged_second() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.write("keyword", json!([])).await;
+    let idle = fill_with_idle_clients(&mut cluster).await;
+    let (ids, draft) = (names(0..12), String::from_iter((0..3000).map(|word| format!("w{word} "))));
+    let mut waiting = Vec::new();
+    for id in &ids {
+        for text in [&draft, "corrected"] {
+            waiting.push(connect(&cluster).await);
+            send_put(waiting.last_mut().unwrap(), id, text).await;
+            sleep(Duration::from_millis(25)).await;
+        }
+    }
+    drop(idle);
+
+    let statuses = join_all(waiting.iter_mut().map(answered)).await;
+    for (id, pair) in ids.iter().zip(statuses.chunks(2)) {
+        assert!(pair == [200, 503] || text_of(&cluster, id).await == "corrected", "{id}: {pair:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_waited_may_correct_its_own_acknowledged_draft() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.write("keyword", json!([])).await;
+    let idle = fill_with_idle_clients(&mut cluster).await;
+    let mut socket = connect(&cluster).await;
+    sleep(Duration::from_millis(150)).await;
+    drop(idle);
+    for text in ["draft", "corrected"] {
+        send_put(&mut socket, "a", text).await;
+        assert_eq!(answered(&mut socket).await, 200, "{text}");
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_lay_unread_through_a_short_pause_undoes_no_correction() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let mut open = connect(&cluster).await;
+    send_put(&mut open, "first", "first").await;
+    assert_eq!(answered(&mut open).await, 200);
+    cluster.node("gateway-1").pause();
+    sleep(Duration::from_millis(50)).await;
+    let mut new = connect(&cluster).await;
+    send_put(&mut new, "new", "draft").await;
+    send_put(&mut open, "open", "draft").await;
+    sleep(Duration::from_millis(150)).await;
+    let put = |id| json!({"op": "put", "id": id, "revision": 1, "text": "corrected"});
+    cluster.gateways[1].write("keyword", json!([put("new"), put("open")])).await;
+    sleep(Duration::from_millis(100)).await;
+    cluster.node("gateway-1").resume();
+    assert_eq!([answered(&mut new).await, answered(&mut open).await], [503; 2]);
 }
