@@ -23,3 +23,9 @@ A page of 1,000 hits can't be sorted by values that average over 4 kB; one of 60
 
 ## What failed
 On paper, cutting sort keys short would have changed the order. A limit on one value would have let one filing with a long caption stop every sort by captions.
+
+## A regression
+An independent test of the fix got 413 for facets of 11 kB. The limit was checked on the commonest values so far, and 2,000 long, rare values sorted before
+the common ones. Now only finished facets count. An unfinished one keeps 4 MiB and one more value, and once all together pass 4 MiB they are finished one
+at a time. So a search keeps up to about 12 MiB, and one that is too large is refused only after a facet's last round. The test is
+`long_rare_values_that_give_way_to_common_ones_do_not_count_against_the_size_of_facets`.

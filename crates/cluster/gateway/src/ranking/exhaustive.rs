@@ -3,6 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use tidemark_api::{ApiError, Direction, SearchRequest};
+use tidemark_core::limits::MAX_VALUE_BYTES;
 use tidemark_wire::shard::{FacetPart, SortPlace};
 
 use crate::error::check_at_most;
@@ -46,7 +47,8 @@ impl Exhaustive {
 /// them a run at a time, in the order of bytes, which bounds the size of a reply.
 #[derive(Default)]
 pub struct Commonest {
-    /// Of values that are equally common, the first by bytes are kept.
+    /// Of values that are equally common, the first by bytes are kept. The list ends with the value that takes it past
+    /// [`MAX_VALUE_BYTES`]. If that one keeps its place, the facet is too large; if not, no later one has a place either.
     values: Vec<(Reverse<u64>, String)>,
     pub has_more: bool,
 }
@@ -65,6 +67,15 @@ impl Commonest {
             self.values.select_nth_unstable(MAX_FACET_VALUES);
             self.values.truncate(MAX_FACET_VALUES);
             self.has_more = true;
+        }
+        if self.bytes() > MAX_VALUE_BYTES {
+            self.values.sort_unstable();
+            let mut bytes = 0;
+            self.values.retain(|(_, value)| {
+                let has_room = bytes <= MAX_VALUE_BYTES;
+                bytes += value.len();
+                has_room
+            });
         }
         next
     }

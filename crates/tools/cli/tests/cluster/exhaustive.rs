@@ -93,3 +93,19 @@ async fn every_eligible_match_is_counted_and_listed_in_order() {
     assert!(printed.replace(',', "").contains("Total: 1100 filings."), "{printed}");
     assert!(lines.contains(&vec!["scotus", "366"]), "{printed}");
 }
+
+#[tokio::test]
+async fn long_rare_values_that_give_way_to_common_ones_do_not_count_against_the_size_of_facets() {
+    let cluster = Cluster::start().await;
+    let common = Vec::from_iter((0..1000).map(|value| format!("z{value}")));
+    let filing = |rank| {
+        let value = if rank < 2 { json!(common) } else { json!(format!("{rank:03}{}", "a".repeat(30_000))) };
+        Filing { fields: json!({"one": value, "two": value}), ..Filing::ranked(rank) }
+    };
+    let session = cluster.load(&Vec::from_iter((0..200).map(filing))).await;
+    let found =
+        cluster.search(json!({"session": session, "facets": ["one", "two"], "timeout_ms": 60_000})).await;
+    let counts = Value::from_iter(common.iter().map(|value| (value, 2)));
+    assert_eq!(found["facets"], json!({"one": counts, "two": counts}));
+    assert_eq!(found["facets_cut"], json!(["one", "two"]));
+}

@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join;
-use tidemark_api::{Direction, SearchResponse};
+use tidemark_api::{ApiError, Direction, SearchResponse};
 use tidemark_core::{Index, PerIndex, View, limits::MAX_VALUE_BYTES};
 use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, PageWanted, Selection};
 
 use super::attempt::{Attempt, answer};
 use crate::{
-    error::check_at_most,
     ranking::{Commonest, Exhaustive, Place, Ranked},
     staleness::Evidence,
     view::Failure,
@@ -69,20 +68,34 @@ impl Attempt<'_> {
         mut runs: Vec<Vec<FacetPart>>,
     ) -> Result<BTreeMap<String, Commonest>, Failure> {
         let mut facets = BTreeMap::<String, Commonest>::new();
+        let (mut put_off, mut finished_bytes) = (Vec::new(), 0);
         count.page = None;
         loop {
             let mut partitions = Vec::from_iter(runs.into_iter().map(Vec::into_iter));
-            let unfinished = count.facets.into_iter().filter_map(|FacetWanted { field, .. }| {
+            let mut unfinished = Vec::new();
+            for FacetWanted { field, .. } in count.facets {
                 let runs = partitions.iter_mut().filter_map(Iterator::next).collect();
-                let from = facets.entry(field.clone()).or_default().add(runs)?;
-                Some(FacetWanted { field, from })
-            });
-            count.facets = unfinished.collect();
-            let bytes = facets.values().map(Commonest::bytes).sum();
-            check_at_most("the list of `facets` values", bytes, MAX_VALUE_BYTES, "bytes")?;
-            if count.facets.is_empty() {
+                let facet = facets.entry(field.clone()).or_default();
+                match facet.add(runs) {
+                    Some(from) => unfinished.push(FacetWanted { field, from }),
+                    None => finished_bytes += facet.bytes(),
+                }
+            }
+            if finished_bytes > MAX_VALUE_BYTES {
+                let message = format!(
+                    "the values of `facets` have over {MAX_VALUE_BYTES} bytes; ask for fewer fields, or narrow the search"
+                );
+                return Err(ApiError::too_large(message).into());
+            }
+            unfinished.append(&mut put_off);
+            if unfinished.is_empty() {
                 return Ok(facets);
             }
+            // Long values may yet give way to commoner ones. Meanwhile only one facet grows, which bounds the memory.
+            if facets.values().map(Commonest::bytes).sum::<usize>() > MAX_VALUE_BYTES {
+                put_off = unfinished.split_off(1);
+            }
+            count.facets = unfinished;
             runs = take_facets(&mut self.pin.ask_all(&count).await?);
         }
     }
