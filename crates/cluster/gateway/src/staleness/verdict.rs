@@ -42,15 +42,21 @@ pub struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// The limit applies to the stages in `bound`.
+    /// The limit applies to the stages in `bound`. Those also count the age of the other stages' commits, since they may
+    /// lack a document that another index has saved after its pinned commit.
     pub fn verdict(&self, bound: &[Index]) -> Verdict {
         if self.history.is_settling(self.now) {
             return Verdict::Wait;
         }
-        let stages = match PerIndex::try_from_fn(|index| self.stage(index).ok_or(index)) {
+        let mut stages = match PerIndex::try_from_fn(|index| self.stage(index).ok_or(index)) {
             Ok(stages) => stages,
             Err(index) => return Verdict::Unknown(index),
         };
+        if let Some((age, _)) = self.oldest_unbound(bound) {
+            for &index in bound {
+                stages[index].staleness_ms = stages[index].staleness_ms.max(age);
+            }
+        }
         let limit = self.max_staleness_ms.unwrap_or(u64::MAX);
         let too_stale = || bound.iter().copied().filter(|&index| stages[index].staleness_ms > limit);
         let Some(stalest) = too_stale().max_by_key(|&index| stages[index].staleness_ms) else {
@@ -59,6 +65,12 @@ impl Judge<'_> {
         let may_freshen = too_stale().all(|index| !self.is_named[index])
             && stages[stalest].staleness_ms < (limit + NEAR_MISS_MS).min(BEHIND_MS);
         if may_freshen && self.has_time_to_wait { Verdict::Wait } else { Verdict::TooStale(stalest, stages) }
+    }
+
+    /// The age and index of the oldest commit outside `bound`. A stage that is known has a known age.
+    fn oldest_unbound(&self, bound: &[Index]) -> Option<(u64, Index)> {
+        let unbound = self.evidence.stamps.iter().filter(|(index, _)| !bound.contains(index));
+        unbound.filter_map(|(index, stamp)| Some((self.history.age_ms(index, stamp, self.now)?, index))).max()
     }
 
     fn stage(&self, index: Index) -> Option<Stage> {
@@ -77,7 +89,14 @@ impl Judge<'_> {
 
     pub fn refusal(&self, index: Index, stages: Stages) -> ApiError {
         let (staleness, limit) = (stages[index].staleness_ms, self.max_staleness_ms.unwrap_or(u64::MAX));
-        let cause = self.cause(index, limit);
+        let is_fresh_itself = self.stage(index).is_some_and(|stage| stage.staleness_ms <= limit);
+        let cause = match self.oldest_unbound(&[index]).filter(|_| is_fresh_itself) {
+            Some((age, other)) => format!(
+                "it may lack what the {other} index has saved since its readable commit, which is {age} ms old. Check \
+                 that index's leader and `lag_ms` in /v1/status, or raise `max_staleness_ms`"
+            ),
+            None => self.cause(index, limit),
+        };
         let message =
             format!("the {index} stage is {staleness} ms stale, over the limit of {limit} ms: {cause}");
         ApiError { stages: Some(Box::new(stages)), ..ApiError::new(ErrorCode::TooStale, message) }

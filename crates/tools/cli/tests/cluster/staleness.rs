@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidemark_wire::map::Settings;
+use tidemark_wire::map::{Role, Settings};
 use tokio::{process::Command, time::sleep};
 
 use crate::harness::*;
@@ -76,4 +76,19 @@ async fn a_read_that_passes_its_limit_while_it_is_encoded_is_refused() {
         format!("{refused:?}").contains("large answer").then(|| refused.assert(503, "too_stale", "token"))
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_read_is_as_stale_as_the_filing_that_a_lagging_index_has_saved_and_its_own_lacks() {
+    let delay = |node: &mut tidemark_local::Node| {
+        node.arguments.extend((node.plan.role == Role::Shard).then(|| "--apply-delay=keyword=3s".into()));
+    };
+    let cluster = Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, delay).await;
+    cluster.write("keyword", json!([Filing::ranked(1).put("keyword")])).await;
+    sleep(Duration::from_millis(1000)).await;
+
+    let (path, read) = ("/v1/indexes/dense/read", json!({"ids": [name(1)]}));
+    let limited = with(read.clone(), json!({"max_staleness_ms": 1000}));
+    cluster.post(path, limited).await.unwrap_err().assert(503, "too_stale", "dense");
+    assert!(cluster.read("dense", read).await["documents"][0]["revision"].is_null());
 }
