@@ -267,7 +267,7 @@ async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejo
         cluster.bed.disk("shard1:1").remove(path).unwrap();
         cluster.start("shard1:1").await.unwrap();
         cluster.joined("shard1:1").await.unwrap();
-        assert_eq!(cluster.bed.disk("shard1:1").read(path).ok().as_ref(), Some(&folder[path]));
+        assert_eq!(cluster.bed.disk("shard1:1").read(path).unwrap(), folder[path]);
     }
 
     // Damage must not pass a foreign folder off as a new one.
