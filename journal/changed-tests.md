@@ -60,6 +60,9 @@ The testers of later fixes read the tests that those changed:
 | Vector, recall after later seals | Its fix replaced the cases with smaller ones | The first cases are back |
 | `check`'s watermarks | They have `land_within` | The same oracle. Those batches no longer meet the guard against overtaking |
 | Backup `known_issues`, `old_disks`, text `open_bugs` | Bugs were fixed | Their replacements are as strict or stricter. One query is now refused, not matched |
+| The simulation's check of a ready log node's batches | A false alarm: [any log node's trim](simulated-mishaps.md#a-false-alarm) now excuses a batch | Slightly weaker, and sound on one log. Seeds with a forced recovery skip that check |
+| Python's receipt with two conditions, `paused_gateway`, import's `formats` | Bugs were fixed | Stricter |
+| `late_calls`' proxy, `limits`, the connection's and the values' unit tests | Their helpers were shared with new tests | As strict |
 
 ## The recorded searches
 

@@ -93,3 +93,18 @@ tried once on a small cluster, without faults, and all matched as documented.
 
 Three changes to the nodes followed 255d95b: turns measured in CPU time, a receipt's era, and one error's wording. The check ran once more on a development
 build with those, for 400 s on one machine (`--seed 48 --erase-after 20 --documents 20000 --changes 200`). It found no violation in 5.2 million checks over 34 faults.
+
+## An independent record of 72ac674
+
+A tester who wrote none of the code recorded clients under faults on one machine, with a checker of its own. It caught all 11 kinds of planted lie.
+
+| Load | Runs | Faults | Requests | Checks |
+| --- | --- | --- | --- | --- |
+| An exact model of every commit | 10 | 283 | 355,911 | 36 million |
+| The Python client and the commands, some killed and run again | 4 | 69 | 38,569 | 22,967 |
+| Forced recoveries under load | 2 | 23 | 34,081 | 1.2 million |
+
+The longest run took half an hour, with three replicas and up to 72,000 documents. The faults included power cuts that drop unsynced writes, frozen and failing disks, and disks rolled back by seconds.
+No run lost an acknowledged write or showed sealed content. Three found that a restore withheld a public hit from a receipt.
+
+In the long run, half the answers were not checked for scores, order or counts, since the model could not tell which of two puts of one revision had won. Upgrades, models, S3, real text and old disks on most voters were left out.
