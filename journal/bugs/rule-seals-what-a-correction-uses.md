@@ -16,7 +16,7 @@ A put that is known to be replaced is only not stored.
 A gateway knows from what the index and the batch hold. A restore knows because the old cluster's sweep left no delete for it.
 If the seal comes after the put was restored, the restore copies the old cluster's keyword put over it.
 
-With `--seals-from`, the old cluster's later revisions take the place of a covered one that it no longer uses. It used to be left out, with
+With `--seals-from`, a covered revision that the old cluster no longer uses is left out of all three indexes. It used to be left out of one, with
 its vectors readable and the filing missing. Without the old cluster that remains: the vectors may be the filing's present ones.
 
 ## Test

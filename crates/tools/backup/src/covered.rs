@@ -1,14 +1,15 @@
 //! The backup's keyword puts that a seal by filter covers, and that no delete hides.
 //!
 //! The old cluster's sweep passed over such a put, so it had been replaced there. It must not be shown. But a delete binds its
-//! revision in every index, and the replacement may have the same revision, or still use its vectors. It also binds the lower
-//! revisions, which receipts may cite. So the put is left out, or replaced by what the old cluster has.
+//! revision in every index, and the replacement may have the same revision, or still use its vectors. So the put is left out, or
+//! replaced if it has been restored already. It is deleted only if the old cluster has no use for its revision, and nothing else
+//! would keep it out of sight: a delete also binds the lower revisions, which receipts may cite.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use tidemark_core::{
-    Commit, DocKey, Index, View,
+    Commit, DocKey, Index, Revision, View,
     record::{Delete, Put},
     sealing::may_be_in_use,
 };
@@ -18,10 +19,7 @@ use tidemark_wire::{
     shard::{Content, ExportPuts, GetStandings, Held, Read, ShardCall, Standing},
 };
 
-use crate::{Backup, Cluster, cluster::Failure, error::Result, restore::submissions};
-
-/// Those that are replaced together share commits.
-const REPLACEMENTS_AT_ONCE: usize = 16;
+use crate::{Backup, Cluster, cluster::Failure, error::Result};
 
 pub(crate) struct Cover<'a> {
     pub seals: Vec<PastSeal>,
@@ -31,19 +29,28 @@ pub(crate) struct Cover<'a> {
 }
 
 impl Cover<'_> {
+    /// For each covered put that the old cluster no longer uses, the revision through which no index is to be restored.
+    pub async fn retire_unused(&self, backup: &Backup) -> Result<BTreeMap<DocKey, Revision>> {
+        let mut retired = BTreeMap::new();
+        let Some(old_cluster) = self.old_cluster.filter(|_| !self.seals.is_empty()) else {
+            return Ok(retired);
+        };
+        let mut files = std::pin::pin!(backup.keyword_puts());
+        while let Some(puts) = files.try_next().await? {
+            let mut unused = self.covered(&puts).await?;
+            let standings = old_cluster.standings(&unused).await?;
+            unused.retain(|put| !is_in_use(put.revision, &standings[&put.key]));
+            retired.extend(unused.iter().map(|put| (put.key, put.revision)));
+            // A rule also stops a writer that delivers the put again. A past seal does not.
+            let past_seals = self.seals.iter().filter(|seal| seal.swept_before.is_some());
+            self.delete(matching(past_seals, &unused).into_iter().map(delete).collect()).await?;
+        }
+        Ok(retired)
+    }
+
     /// Takes the covered puts out of those that are about to be restored.
     pub async fn keep_out(&self, puts: &mut Vec<Put>) -> Result<()> {
         let covered = self.covered(puts).await?;
-        if let Some(old_cluster) = self.old_cluster {
-            let standings = old_cluster.standings(&covered).await?;
-            let is_unused = |put: &&Put| !may_be_in_use(put.revision, standings[&put.key].held);
-            // Later revisions keep it out of sight if a writer delivers it again, and replace its vectors.
-            let replacements = covered.iter().copied().filter(is_unused).map(|put| self.replace(put));
-            stream::iter(replacements)
-                .buffer_unordered(REPLACEMENTS_AT_ONCE)
-                .try_for_each(async |_| Ok(()))
-                .await?;
-        }
         let keys = BTreeSet::from_iter(covered.iter().map(|put| put.key));
         puts.retain(|put| !keys.contains(&put.key));
         Ok(())
@@ -67,22 +74,28 @@ impl Cover<'_> {
         Ok(())
     }
 
-    /// Puts what the old cluster has in its place, unless that has sealed or lost it.
+    /// Puts what the old cluster has in its place, unless a delete would do no harm.
     async fn replace(&self, put: &Put) -> Result<bool> {
         let Some(old_cluster) = self.old_cluster else { return Ok(false) };
-        let standing = old_cluster.standings(&[put]).await?[&put.key];
-        if standing.sealed >= put.revision || standing.held.keyword < Some(put.revision) {
+        let is_wanted = async || -> Result<bool> {
+            let standing = old_cluster.standings(&[put]).await?[&put.key];
+            Ok(is_in_use(put.revision, &standing) && standing.held.keyword >= Some(put.revision))
+        };
+        if !is_wanted().await? {
             return Ok(false);
         }
-        let is_wanted = |&index: &Index| index == Index::Keyword || standing.held[index] > Some(put.revision);
-        for index in Index::ALL.into_iter().filter(is_wanted) {
-            let export = |view: View| ExportPuts { index, at: view.at[index], keys: vec![put.key] };
-            let puts = old_cluster.ask_about(put.key, export).await?;
-            let is_yielding = puts.iter().all(|newer| newer.revision > put.revision);
-            for submission in submissions(index, puts) {
-                self.cluster.submit(index, Submission { is_yielding, ..submission }).await?;
-            }
+        let export =
+            |view: View| ExportPuts { index: Index::Keyword, at: view.at.keyword, keys: vec![put.key] };
+        let puts = old_cluster.ask_about(put.key, export).await;
+        // The old cluster may have sealed it just now.
+        if puts.is_err() && !is_wanted().await? {
+            return Ok(false);
         }
+        let puts = puts?;
+        let is_yielding = puts.iter().all(|newer| newer.revision > put.revision);
+        let text_bytes = puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content)).sum();
+        let submission = Submission { puts, is_yielding, text_bytes, ..Submission::default() };
+        self.cluster.submit(Index::Keyword, submission).await?;
         Ok(true)
     }
 
@@ -90,8 +103,7 @@ impl Cover<'_> {
         if self.seals.is_empty() {
             return Ok(Vec::new());
         }
-        let covered = PastSeal::cover(self.seals.iter(), puts.iter().map(|put| (put.revision, fields(put))));
-        self.cluster.unsealed(puts.iter().zip(covered).filter(|it| it.1).map(|it| it.0).collect()).await
+        self.cluster.unsealed(matching(self.seals.iter(), &Vec::from_iter(puts))).await
     }
 
     async fn delete(&self, deletes: Vec<Delete>) -> Result<()> {
@@ -100,6 +112,15 @@ impl Cover<'_> {
         }
         Ok(())
     }
+}
+
+fn matching<'a: 'b, 'b>(seals: impl Iterator<Item = &'b PastSeal>, puts: &[&'a Put]) -> Vec<&'a Put> {
+    let covered = PastSeal::cover(seals, puts.iter().map(|put| (put.revision, fields(put))));
+    puts.iter().zip(covered).filter(|it| it.1).map(|it| *it.0).collect()
+}
+
+fn is_in_use(revision: Revision, standing: &Standing) -> bool {
+    standing.sealed < revision && may_be_in_use(revision, standing.held)
 }
 
 fn fields(put: &Put) -> &str {

@@ -6,9 +6,13 @@
 //! While it runs, the restore is a writer of each index, with a watermark in 1970. That tells a second run that
 //! the documents it finds are its own, and keeps the cluster closed to analysts.
 
+use std::collections::BTreeMap;
+
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, Model, Timestamp, limits::OFFSET_PER_SECOND, record::Put};
+use tidemark_core::{
+    Commit, DocKey, Index, Model, Revision, Timestamp, limits::OFFSET_PER_SECOND, record::Put,
+};
 use tidemark_log::Submission;
 use tidemark_wire::{
     log::RESTORE_PREFIX,
@@ -85,7 +89,8 @@ impl<'a> Restore<'a> {
         self.send_seals(self.backup, progress).await?;
         let seals = self.backup.seals_by_filter(|rule| rule.swept).await?;
         let cover = &Cover { seals, cluster: self.cluster, old_cluster: self.old_cluster };
-        let put = |(index, puts)| self.put(index, puts, cover, progress);
+        let retired = &cover.retire_unused(self.backup).await?;
+        let put = |(index, puts)| self.put(index, puts, cover, retired, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
         let seals = self.send_last_seals().await?;
         // The old cluster may have been recovered by force meanwhile.
@@ -122,7 +127,6 @@ impl<'a> Restore<'a> {
         if backup.seals.contents() != self.backup.seals.contents() {
             self.send_seals(&backup, &ProgressBar::hidden()).await?;
         }
-        backup.lift_rules_of(self.backup, self.cluster).await?;
         Ok(backup.seals)
     }
 
@@ -153,6 +157,8 @@ impl<'a> Restore<'a> {
             Ok(())
         };
         backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await?;
+        // What is copied from the old cluster next must not meet a rule that it has lifted.
+        backup.lift_rules_of(self.backup, self.cluster).await?;
         backup.restore_rules(self.cluster, self.old_cluster).await
     }
 
@@ -179,12 +185,14 @@ impl<'a> Restore<'a> {
         index: Index,
         mut puts: Vec<Put>,
         cover: &Cover<'_>,
+        retired: &BTreeMap<DocKey, Revision>,
         progress: &ProgressBar,
     ) -> Result<()> {
         let mut partitions: Vec<_> =
             puts.iter().map(|put| put.key.partition(self.cluster.settings.partitions)).collect();
         partitions.dedup();
         let rows = puts.len() as u64;
+        puts.retain(|put| retired.get(&put.key) < Some(&put.revision));
         if index == Index::Keyword {
             cover.keep_out(&mut puts).await?;
         }
@@ -223,7 +231,7 @@ fn check_vectors(backup: &Settings, cluster: &Settings) -> Result<()> {
 }
 
 /// Cuts a file's puts by the unpacked size of their texts, since a shard indexes each submission all at once.
-pub(crate) fn submissions(index: Index, puts: Vec<Put>) -> Vec<Submission> {
+fn submissions(index: Index, puts: Vec<Put>) -> Vec<Submission> {
     const FULL_TEXT_BYTES: usize = 32 << 20;
     let mut submissions = vec![Submission::default()];
     for put in puts {

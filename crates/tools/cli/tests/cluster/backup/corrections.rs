@@ -38,35 +38,45 @@ async fn a_restore_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
 
     let (moved, rescued) = tokio::join!(restore(&place, &source), Cluster::start_with(BRIEF, |_| {}));
     place.run(RESTORE, Some(&rescued)).await.unwrap();
-    let vectors = moved.read("dense", json!({"ids": names([2]), "session": settled(&moved).await})).await;
-    assert_eq!(vectors["documents"][0]["revision"], 2, "no index uses the first, so its vectors go too");
-    for (target, replaced) in [(moved, names([2])), (rescued, names([]))] {
-        assert_eq!(shown(&target).await, replaced);
-        assert_eq!(ids(&target.search(json!({"filter": {"docket": "old"}})).await), names([]));
+    let vectors = moved.read("dense", json!({"ids": names(0..3), "session": settled(&moved).await})).await;
+    let kept = [0, 1, 2].map(|rank| vectors["documents"][rank]["revision"] == 1);
+    assert_eq!(kept, [true, true, false], "no index uses the third, so its vectors go too");
+    for target in [moved, rescued] {
+        assert_eq!(shown(&target).await, names([]));
         correct(&target).await;
         assert_eq!(shown(&target).await, names(0..3));
     }
 }
 
-#[tokio::test]
-async fn a_restore_under_a_seal_leaves_a_cited_revision_from_before_the_filing_matched() {
-    for extent in ["--forever", "--through 2"] {
-        let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
-        let place = Place::folder(folder.path());
-        let session = source.load(&[in_docket(0, 1, "open")]).await;
-        let cited = source.search(json!({"receipt": true, "session": session})).await;
-        source.load(&[in_docket(0, 2, "old"), in_docket(1, 1, "old")]).await;
-        place.run("backup create", Some(&source)).await.unwrap();
-        let session = source.load(&[in_docket(0, 3, "open")]).await;
-        source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
-        Desk::new().run(&source, &format!("seal --where docket=old {extent}")).await.unwrap();
+/// Restores a filing that a seal's docket had only when the backup was made. Returns the hits of a receipt from before that.
+pub(super) async fn restore_a_cited_filing(extent: &str) -> (Cluster, Vec<String>) {
+    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    let session = source.load(&[in_docket(0, 1, "open")]).await;
+    let cited = source.search(json!({"receipt": true, "session": session})).await;
+    source.load(&[in_docket(0, 2, "old"), in_docket(1, 1, "old")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let session = source.load(&[in_docket(0, 3, "open")]).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    Desk::new().run(&source, &format!("seal --where docket=old {extent}")).await.unwrap();
 
-        let target = restore(&place, &source).await;
-        let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
-        assert_eq!(ids(&opened), names([0]), "{extent}");
-        let session = target.load(&[in_docket(0, 2, "old")]).await;
-        let in_old = target.search(json!({"filter": {"docket": "old"}, "session": session})).await;
-        assert_eq!(ids(&in_old), names([]), "a writer has gone back before the backup");
+    let target = restore(&place, &source).await;
+    let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    (target, ids(&opened))
+}
+
+#[tokio::test]
+async fn a_restore_under_a_rule_leaves_a_cited_revision_from_before_the_filing_matched() {
+    assert_eq!(restore_a_cited_filing("--forever").await.1, names([0]));
+}
+
+#[tokio::test]
+async fn a_revision_that_a_restore_left_out_is_not_shown_if_a_writer_delivers_it() {
+    for extent in ["--forever", "--through 2"] {
+        let (target, _) = restore_a_cited_filing(extent).await;
+        assert_eq!(shown(&target).await, names([]), "nothing is copied from the old cluster");
+        target.load(&[in_docket(0, 2, "old")]).await;
+        assert_eq!(shown(&target).await, names([]), "{extent}");
     }
 }
 

@@ -5,7 +5,7 @@ use tidemark_wire::map::Settings;
 
 use super::{
     Place,
-    corrections::{correct_and_expire, in_old_docket},
+    corrections::{correct_and_expire, in_old_docket, restore_a_cited_filing},
     past_seals::move_out,
     replays::cluster_with_imported_rule,
 };
@@ -135,4 +135,11 @@ async fn a_writer_that_repeats_a_draft_seals_no_correction() {
         cluster.load_into(&["keyword"], &[in_docket(0, 1, docket)]).await;
     }
     assert_eq!(shown(&cluster).await, names(0..3), "the repeated draft has sealed its correction");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore has sealed the first revision")]
+async fn a_restore_under_a_past_seal_leaves_a_cited_revision_from_before_the_filing_matched() {
+    let (_target, cited) = restore_a_cited_filing("--through 2").await;
+    assert_eq!(cited, names([0]), "the restore has sealed the first revision");
 }

@@ -67,7 +67,7 @@ impl Move {
 }
 
 #[tokio::test]
-async fn a_rule_that_the_old_cluster_takes_meanwhile_takes_back_the_restored_revisions() {
+async fn a_rule_that_the_old_cluster_takes_meanwhile_seals_the_restored_revisions() {
     let (job, desk) = (Move::prepare().await, Desk::new());
     let session = job.source.load(&[in_docket(0, 2, "open")]).await;
     job.source.outlive(&commits(&job.source.search(json!({"session": session})).await)).await;
@@ -76,9 +76,10 @@ async fn a_rule_that_the_old_cluster_takes_meanwhile_takes_back_the_restored_rev
     assert_eq!(desk.json(&job.source, "seal --where docket=old --forever").await["documents"], json!([]));
     job.finish(restore).await;
 
-    assert_eq!(shown(&job.target).await, names(0..3));
-    assert_eq!(ids(&job.target.search(json!({"filter": {"docket": "old"}})).await), names([]));
+    assert_eq!(shown(&job.target).await, names([1, 2]));
     assert_eq!(desk.json(&job.target, "seals rules").await["rules"][0]["swept"], true);
+    job.target.load(&[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&job.target).await, names(0..3));
 }
 
 #[tokio::test]
@@ -153,6 +154,20 @@ async fn a_seal_that_the_old_cluster_takes_meanwhile_hides_no_correction() {
 }
 
 #[tokio::test]
+async fn a_correction_that_the_restore_copies_meets_no_rule_that_was_lifted_meanwhile() {
+    let (job, desk) = (Move::prepare().await, Desk::new());
+    let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    job.source.load_into(&["keyword"], &[in_docket(0, 2, "later")]).await;
+    let session = job.source.load(&[]).await;
+    job.source.outlive(&commits(&job.source.search(json!({"session": session})).await)).await;
+    desk.run(&job.source, "seal --where docket=old --forever").await.unwrap();
+    job.finish(restore).await;
+    assert_eq!(shown(&job.target).await, names(0..3));
+}
+
+#[tokio::test]
 async fn a_forced_recovery_of_the_old_cluster_meanwhile_leaves_the_new_one_closed() {
     let mut job = Move::prepare().await;
     let restore = job.restore_until("dense/0/puts-000000").await;
@@ -192,7 +207,7 @@ async fn an_import_after_the_restore_seals_no_revision_that_it_took_back() {
     desk.run(&job.source, "seals export seals.jsonl").await.unwrap();
     desk.run(&job.target, "seals import seals.jsonl").await.unwrap();
     desk.run(&job.target, "seal --where docket=old --forever").await.unwrap();
-    assert_eq!(shown(&job.target).await, names(0..3));
+    assert_eq!(shown(&job.target).await, names(0..2));
 
     job.target.load(&[in_docket(0, 2, "moved")]).await;
     let sealed = desk.json(&job.target, "seal --where docket=open --through 1").await;

@@ -30,7 +30,7 @@ pub(super) async fn seal_and_lift(desk: &Desk, cluster: &Cluster, docket: &str) 
 }
 
 #[tokio::test]
-async fn a_restore_replaces_the_revisions_that_had_expired_before_their_seal() {
+async fn a_restore_seals_the_revisions_that_had_expired_before_their_seal() {
     let (source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let folder = tempfile::tempdir().unwrap();
     let place = Place::folder(folder.path());
@@ -47,8 +47,9 @@ async fn a_restore_replaces_the_revisions_that_had_expired_before_their_seal() {
     source.post("/v1/receipts/withhold", withhold).await.unwrap();
 
     let target = restore(&place, &source).await;
-    assert_eq!(shown(&target).await, names([0, 2, 3, 4]));
-    assert_eq!(ids(&target.search(json!({"filter": {"docket": "open"}})).await), names([0, 2]));
+    assert_eq!(shown(&target).await, names([3, 4]));
+    move_out(&target, &[0, 2]).await;
+    assert_eq!(shown(&target).await, shown(&source).await);
 }
 
 #[tokio::test]
@@ -196,8 +197,7 @@ async fn a_seal_by_filter_that_is_repeated_from_the_audit_log_binds_backups() {
     source.post("/v1/seals", json!({"seals": [], "past_seals": texts})).await.unwrap();
     crate::closure::open(&source).await;
     let target = restore(&place, &source).await;
-    assert_eq!(shown(&target).await, names([0, 2]));
-    assert_eq!(ids(&target.search(json!({"filter": {"docket": "open"}})).await), names([0]));
+    assert_eq!(shown(&target).await, names([2]));
 }
 
 #[tokio::test]
