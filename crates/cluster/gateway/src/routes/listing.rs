@@ -26,14 +26,25 @@ const PAGE: usize = 2000;
 /// Long enough for the tries of `tidemark seal` to outlast the default retention.
 const EXPIRY_PAUSE: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Own,
+    /// The sweep for another cluster's rule. What that cluster's sweep found has come as deletes.
+    Import,
+}
+
 impl Gateway {
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
         self.check_unless_a_rules(&request.filter.0).await?;
-        self.list_any(request).await
+        self.list_any(request, Purpose::Own).await
     }
 
     /// Takes a stored rule's filter too.
-    pub(super) async fn list_any(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
+    pub(super) async fn list_any(
+        &self,
+        request: ListRequest,
+        purpose: Purpose,
+    ) -> Result<ListResponse, ApiError> {
         let Services { cluster, log, views, ingest, .. } = self.services()?;
         let filter = checked_filter(request.filter.0)?;
         let cursors = Cursors::new(*cluster, &("list", &filter, request.past_revisions, request.in_doubt));
@@ -58,13 +69,14 @@ impl Gateway {
             pin.ask_all(&call).await
         });
         let mut found: Vec<_> = pages.await?.into_iter().flatten().collect();
-        // Writers are delivering again, so this revision may have expired long ago in the history that was lost. Sealing
-        // it would hide its correction. No analyst can read it meanwhile.
-        if views.closed().is_some() && found.iter().any(|document| document.is_expiring) {
+        // This revision may have expired long ago in the history that writers have delivered again, and sealing it would
+        // hide its correction. Until it expires here, a closed cluster shows it to no analyst, and an import is unfinished.
+        let is_replayed = views.closed().is_some() || purpose == Purpose::Import;
+        if is_replayed && found.iter().any(|document| document.is_expiring) {
             sleep(EXPIRY_PAUSE).await;
             return Err(unavailable(
-                "the cluster is closed, and a revision that matches has just been replaced. Try again once the retention \
-                 has passed, so that its correction stays public",
+                "a revision that matches has just been replaced, perhaps by writers that deliver again. Try again once the \
+                 retention has passed, so that its correction stays public",
             ));
         }
         found.sort_unstable_by_key(|document| document.key);

@@ -22,7 +22,7 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use super::seal_transfer::audit_of;
+use super::{listing::Purpose, seal_transfer::audit_of};
 use crate::{
     audit::{Audit, DeleteList},
     error::{from_log, not_found, unavailable},
@@ -148,8 +148,9 @@ impl Gateway {
     ) -> Result<SealRuleResponse, ApiError> {
         let Services { log, ingest, .. } = self.services()?;
         let filter = rule.filter.clone();
-        let page =
-            self.list_any(ListRequest { filter, past_revisions: true, ..ListRequest::default() }).await?;
+        let purpose = if sweep == Sweep::Matching { Purpose::Import } else { Purpose::Own };
+        let request = ListRequest { filter, past_revisions: true, ..ListRequest::default() };
+        let page = self.list_any(request, purpose).await?;
         let (mut listed, mut deletes) = (DeleteList::default(), Vec::new());
         for document in &page.documents {
             let others = if sweep == Sweep::Forever { document.others() } else { Others::MayBeLater };
@@ -246,7 +247,8 @@ impl Gateway {
         let mut cursor = None;
         loop {
             let filter = SearchFilter(filter.clone());
-            let page = self.list_any(ListRequest { filter, cursor, ..ListRequest::default() }).await?;
+            let request = ListRequest { filter, cursor, ..ListRequest::default() };
+            let page = self.list_any(request, Purpose::Own).await?;
             let is_shown = page.documents.iter().any(|document| document.revision <= through);
             cursor = page.cursor;
             if is_shown || cursor.is_none() {

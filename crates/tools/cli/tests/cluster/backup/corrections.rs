@@ -99,6 +99,22 @@ async fn a_lost_rule_that_is_made_again_just_after_the_replay_seals_no_correctio
 }
 
 #[tokio::test]
+async fn an_import_just_after_the_replay_seals_no_correction() {
+    let (source, target) = tokio::join!(
+        Cluster::start_with(BRIEF, |_| {}),
+        Cluster::start_with(Settings { retention_ms: 5000, ..BRIEF }, |_| {})
+    );
+    let desk = Desk::new();
+    desk.run(&source, "seal --where docket=old --forever").await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    target.load(&in_old_docket()).await;
+    target.load(&[in_docket(3, 1, "old")]).await;
+    correct(&target).await;
+    desk.run(&target, "seals import seals.jsonl --caught-up").await.unwrap();
+    assert_eq!(shown(&target).await, names(0..3));
+}
+
+#[tokio::test]
 async fn a_late_copy_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
     let cluster = Cluster::start_with(BRIEF, |_| {}).await;
     cluster.load(&in_old_docket()).await;
