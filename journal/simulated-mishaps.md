@@ -41,4 +41,4 @@ It also found [one new bug](bugs/old-disk-never-finds-the-cluster.md).
 Seed 622 of 5ebdb26 said that a log node was ready without a batch. The log nodes' disks were full, and the node was just back from a cut. A traced replay showed it dropping all but one of its 16
 batches' records just before it became ready, so it had learnt from another voter that they were trimmed. The check read the trim point from the node's own copy of the log, which was still behind.
 Before it reports a missing batch, it now asks every log node whether that commit is trimmed. Seed 622 fails on 72ac674, plain and with `--load rules`, and both pass with this alone.
-The question is asked only then, so no seed that passed is reshuffled.
+The question is asked only then, so no seed that passed is reshuffled. With a log node made ready before it has its batches, the check still fails 11 of seeds 0..60.
