@@ -14,8 +14,8 @@ Each of these was imported without a warning, and then missed by a filter or a s
 Import looked only inside files, refused a decimal id only if the format called it a number, and knew lists in braces only under `--type x=list`.
 
 ## Fix
-In CSV, which has no types, the id and the list are refused, with the cause and the option that overrides it. A list is known by PostgreSQL's form: braces, and
-no space outside quotes. A JSON object and a Windows GUID are not lists.
+In CSV, which has no types, the id and the list are refused, with the cause and the option that overrides it. A list has braces, and
+no space outside quotes, a comma with no space after it, or Python's quotes. A JSON object and a Windows GUID are not lists.
 
 Folders' names are not read. That is no bug: the user names files, and all that those hold is stored. The manual says so.
 
@@ -33,6 +33,8 @@ An independent test of the first fix found that it was wrong in all three parts:
   took those files rightly. Nothing says where a table's folders begin, so the check was taken out.
 - It refused the JSON string `"101.0"` as an id, though no data frame writes a number so.
 - It knew a list by a comma and no colon, and so missed `{24-1138}` and `{1:24-cv-01138,1:24-cv-01139}`.
+
+The second fix knew only PostgreSQL's form, and a further test found that it let `{'Van Dyke', 'Lynch'}` and `{{a,b},{c,d}}` through again. `{Acme Inc, Stahl}` still passes for a remark.
 
 ## What was left
 The id `#REF!` is no bug: it is stored as the file has it, and import reports rows that share an id.

@@ -120,13 +120,16 @@ fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
     }
 }
 
-/// Whether it is a list as PostgreSQL writes one: `{Lynch,"Van Dyke"}`. Items with spaces or braces stand in quotes.
+/// Whether it is a list in braces, such as PostgreSQL's `{Lynch,"Van Dyke"}` or Python's `{'Van Dyke'}`, and not a remark.
 fn is_database_list(text: &str) -> bool {
     let Some(items) = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')) else { return false };
     let unquoted: String = items.replace(r"\\", "").replace(r#"\""#, "").split('"').step_by(2).collect();
-    let is_item = |item: &str| !item.trim().contains([' ', '{', '}', '\\']);
-    let is_object = serde_json::from_str::<Map<_, _>>(text).is_ok();
-    unquoted.split(',').all(is_item) && !is_object && !is_windows_guid(items)
+    if serde_json::from_str::<Map<_, _>>(text).is_ok() || items.contains("':") || is_windows_guid(items) {
+        return false;
+    }
+    let is_of_words = unquoted.split(',').all(|item| !item.trim().contains([' ', '{', '}', '\\']));
+    let has_bare_comma = unquoted.split(',').skip(1).any(|item| !item.starts_with(' '));
+    is_of_words || has_bare_comma || (items.starts_with('\'') && items.ends_with('\''))
 }
 
 /// Windows writes a GUID in braces too, but in capitals.

@@ -633,6 +633,9 @@ fn a_databases_list_is_refused_and_other_braces_are_text() {
         r#"{"No. 24-1138"}"#,
         r#"{"In re: \"A B\"",NULL}"#,
         "{'Arden', 'Bell'}",
+        "{'Van Dyke', 'Lynch'}",
+        "{{Arden,Bell},{Cole,Dunn}}",
+        "{Acme Inc,Stahl}",
         "{3f2504e0-4f89-11d3-9a0c-0305e82c3301}",
     ] {
         assert_refused("f.csv", csv(cell), "--quotes double", "a database's list");
@@ -645,6 +648,7 @@ fn a_databases_list_is_refused_and_other_braces_are_text() {
         r#"{"a":1,"b":2}"#,
         "{}",
         "{'a': 1}",
+        "{'a': 'b c'}",
         "{see the note, below}",
         "{a}-{b}",
         "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}",

@@ -102,9 +102,10 @@ impl Input {
                 0,
                 "--backslashes is for CSV, and no file is read as that; leave it out, or give --format csv",
             ),
-            _ if self.backslashes == Some(Backslashes::Escape) && self.quotes == Some(Quotes::Backslash) => {
-                (0, "--backslashes escape can't be combined with --quotes backslash; leave --quotes out")
-            }
+            _ if self.backslashes == Some(Backslashes::Escape) && self.quotes == Some(Quotes::Backslash) => (
+                0,
+                "--backslashes escape can't be combined with --quotes backslash; give --quotes double if cells stand in quotes, and otherwise leave it out",
+            ),
             _ => return Ok(()),
         };
         Err(Place::file(&self.files[file]).bad(cause))
