@@ -49,3 +49,19 @@ Again the same command, three runs each in turn:
 
 The checks of the answers passed in all six runs. Most of the new cost is [codebook version 5](bugs/recall-after-later-seals.md), which makes every search look further for the sake
 of replays after many seals. It was not timed alone, nor on 20 million documents, where the dense stage weighs differently. The token stage and the gateway also rose by 12-15%, which was not traced.
+
+## With dated requests and the new trim
+
+| Median (range) | 0.2.0 | 69d8a47 | Change |
+| --- | --- | --- | --- |
+| CPU a search, µs | 4,240 (4,178-4,246) | 5,337 (4,925-5,883) | +26% |
+| Of that, dense | 1,772 (1,712-1,798) | 2,606 (2,497-3,006) | +47% |
+| CPU a write, µs | 173 (156-194) | 209 (191-209) | +20%, with a little overlap |
+| Of that, the gateway | 31 (27-34) | 39 (37-40) | +26% |
+| p50, ms | 11.1 (11.1-11.9) | 13.5 (13.0-14.9) | +22% |
+| p99, ms | 27.1 (23.6-27.3) | 28.2 (27.3-33.5) | +4% |
+| The host's CPU for the whole run, s | 769 (734-810) | 884 (879-951) | +15% |
+| Memory that can't be paged out, bytes a document | 3,271 (3,106-3,307) | 3,645 (3,580-3,722) | +11% |
+
+The checks of the answers passed in all six runs. 0.2.0 itself was slower than in the runs above, so the smaller figures for searches show no gain. The whole run's cost is the same 15%.
+The rise for writes was not traced; 0.2.0's own figure varies by as much.
