@@ -23,7 +23,7 @@ A recovery from former voters needs a running shard that knows one of them, and 
 
 ## What remains
 If a shard is cut off together with that node, or the node never learnt that it was replaced, the recovery is accepted. From there it looks just like the loss of the voters.
-`one_log::nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` is expected to fail. Asking for most of the shards would block a recovery after the loss of a site.
+`one_log::nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` is expected to fail: a read of the index then shows a filing that was sealed since. Asking for most of the shards would block a recovery after the loss of a site.
 
 ## What failed
 The leader of a recovered map turned nodes away if it saw a leader of an earlier era before any shard or gateway had come to it. An independent test of recoveries

@@ -310,9 +310,10 @@ async fn insist<M: Message>(
     loop {
         match call(rpc, node, &request, deadline).await {
             Ok(reply) => return Ok(reply),
-            Err(error)
-                if Instant::now() >= deadline || matches!(error, CallError::Refused(Refusal::Invalid(_))) =>
-            {
+            Err(CallError::Refused(Refusal::Invalid(reason))) => {
+                return Err(AdminError::Refused { node: node.clone(), reason });
+            }
+            Err(error) if Instant::now() >= deadline => {
                 return Err(AdminError::Unfinished { group, cause: format!("{node}: {error}") });
             }
             Err(_) => sleep(RETRY_PAUSE).await,

@@ -75,6 +75,8 @@ pub enum AdminError {
          by itself, and `tidemark admin voters` changes their number"
     )]
     Healthy,
+    #[error("{node} refused: {reason}")]
+    Refused { node: Address, reason: String },
     /// Repeating the call goes on from where it stopped.
     #[error("the {group} group did not finish in time: {cause}")]
     Unfinished { group: GroupId, cause: String },

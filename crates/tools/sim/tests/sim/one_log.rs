@@ -147,7 +147,7 @@ async fn a_former_voter_that_is_cut_off_is_not_forced_until_the_cluster_has_lost
             cluster.boot(&former);
         }
         let refusal = force_recovery(&cluster, &former).await.unwrap_err().to_string();
-        assert!(refusal.contains("is no longer a voter"), "{refusal}");
+        assert!(refusal.contains("is no longer a voter") && !refusal.contains("in time"), "{refusal}");
     }
     assert!(tokio::join!(force_recovery(&cluster, &former), restart_shard).0.is_err());
     client.search(filings::query(0)).await.unwrap();
@@ -170,7 +170,7 @@ async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
 
 /// journal/bugs/rival-recovery-takes-over.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cluster is closed")]
+#[should_panic(expected = "the seal is lost")]
 async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() {
     let (cluster, client, former, voters) = with_a_rival_log().await;
     let shards = cluster.with_role(Role::Shard);
@@ -182,7 +182,6 @@ async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() 
     sleep(seconds(15)).await;
     voters[1..].iter().for_each(|voter| cluster.boot(voter));
     sleep(seconds(15)).await;
-    client.search(filings::query(0)).await.unwrap();
     assert_eq!(count_held(&client, 0..1, Session::default()).await, 0, "the seal is lost");
     client.search(SearchRequest { session: Some(session), ..filings::query(0) }).await.unwrap();
 
