@@ -1,4 +1,5 @@
-//! Calls between the replicas of one partition: copying files, and passing commits down a tree.
+//! Calls between the replicas of one partition: copying files, and passing commits down a tree. Gateways also ask after
+//! their disks.
 
 use std::sync::Arc;
 
@@ -10,6 +11,15 @@ use tidemark_core::{
 };
 
 use crate::{Call, Link};
+
+/// Asks a shard whether its disk has hung or failed for so long that another shard is wanted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskFails;
+
+impl Call for DiskFails {
+    const METHOD: u16 = 445;
+    type Reply = bool;
+}
 
 /// Asks a peer to set its last checkpoint aside for the caller. Asking again replaces it with a newer one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

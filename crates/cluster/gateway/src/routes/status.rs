@@ -16,6 +16,7 @@ use tidemark_wire::{
     Address,
     log::{IsReady, SequencerStatus},
     map::{self, ClusterMap, Member, Role, Vitals},
+    replica::DiskFails,
     shard::Progress,
 };
 use tokio::time::Instant;
@@ -86,7 +87,7 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
     let sequencers = for_each_index(|index| async move { log.status(index, deadline).await.ok() });
     let (sequencers, drained, logs, vitals, ()) = join5(
         sequencers,
-        drained(log, &map, deadline),
+        drained(log, rpc, &map, deadline),
         log_states(rpc, &map, deadline),
         keeper.all_vitals(deadline),
         shards.refresh(deadline),
@@ -134,11 +135,19 @@ async fn log_states(rpc: &Rpc, map: &ClusterMap, deadline: Instant) -> Vec<(Addr
     .await
 }
 
-/// The nodes whose drain has ended. A log node's batches may be last copies until they are trimmed.
-async fn drained(log: &LogClient, map: &ClusterMap, deadline: Instant) -> Vec<Address> {
+/// The nodes whose drain has ended. A log node's batches may be last copies until they are trimmed. So may a shard's
+/// files until it is ready as a spare, which it never is on a disk that fails.
+async fn drained(log: &LogClient, rpc: &Rpc, map: &ClusterMap, deadline: Instant) -> Vec<Address> {
     let relieved = map.members.iter().filter(|it| it.draining && !it.voter && it.partition.is_none());
     let drained = relieved.cloned().collect::<Vec<_>>().into_iter().map(|member| async move {
-        (member.role != Role::Log || log.is_empty(&member.address, deadline).await).then_some(member.address)
+        let can_stop = match member.role {
+            Role::Log => log.is_empty(&member.address, deadline).await,
+            Role::Shard if member.state == map::NodeState::CatchingUp => {
+                matches!(rpc.call(&member.address, &DiskFails, deadline).await, Ok(true))
+            }
+            Role::Shard | Role::Gateway => true,
+        };
+        can_stop.then_some(member.address)
     });
     join_all(drained).await.into_iter().flatten().collect()
 }
