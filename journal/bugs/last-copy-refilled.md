@@ -34,6 +34,9 @@ An independent test of the handover found these.
 | A replica that lost its peer while handing over waited for ever, unseen by `force-recovery` | Its store counted as closed | It goes back to waiting with an open store |
 | A replica that was moved or drained as it returned lost its filings | Its files became a kept copy, which is removed with no handover | A shard leaves a store only once the log has said that it has no recovery to pass, or it has handed over. With no peer, it claims the partition back |
 | A handover and a full log waited for each other, so all puts were refused | The log is trimmed only once the replica has copied its peer | What the log refuses is saved apart from the store, and sent after the copy |
+| A drained replica was stopped before it had handed over | `drained` asked only that it have no partition | It must be ready as a spare too. One whose disk fails never is, so the gateway asks about that in a new call, `DiskFails` |
+| The last replica stayed unready, with its handover waiting for a full log | The log waited for a second copy, and the empty peer for a ready replica | With no ready peer it serves what its peer served, and sends the rest when there is room |
+| From reading: an erasure counted a spare clean that had only its folder `handover` | Only a shard with a store or a partition was waited for | The folder itself is looked for |
 
 Having the map leave such a replica alone was dropped: a drain or a rolled-back map takes its partition all the same.
 For the full log, a time limit would destroy the last copy, trimming would leave saved writes on one disk, and the log's reserve covers only a small handover.
@@ -43,7 +46,18 @@ It stayed behind, since putting it again could undo a later correction. Each doc
 numbers than the lost ones. So a put is a lost correction if its commit is lost and later than the peer's. The guard against
 [overtaken requests](paused-gateway-undoes-correction.md) makes the put conditional: dated before every request, it loses to any other content since the comparison.
 
+An independent test then found that a new codebook hid such corrections: a move puts each vector again, so the peer's old one looked like a later put.
+Now the replica reads the dense log from the partition's basis on, and gives a vector back if no later put of its revision is there. That costs one read of the
+partition's part of that log, and only when a moved vector is in question.
+
 ## What remains
+If the log has been trimmed past the basis, as when a successor has taken the replica's place or its handover has waited for room, a moved vector stays as the peer has it.
+A row has one commit for both puts and moves, so more needs a new format of the store. Comparing contents was dropped: a writer may have gone back to the old vector on purpose.
+`a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on` is expected to fail. The same holds if the basis itself is later than the lost commit.
+
+A shard whose store fails to open with I/O errors stays with that store when it is moved. That is meant: the files may be a last copy, and after 10 s the shard
+reports a failing disk and is replaced. Letting it go after a time would turn a passing fault into a loss.
+
 Two replicas that are not chosen may have different lost contents under one revision. The first to hand over wins, since its put then looks like a writer's.
 Telling them apart needs the lost commit's number in each row, which is a new format of the store.
 `of_two_witnesses_with_different_lost_corrections_the_later_wins` is expected to fail.

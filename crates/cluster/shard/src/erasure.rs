@@ -18,6 +18,7 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    recovery,
     replica::{Ended, Replica},
     shard::Shard,
     upkeep,
@@ -269,12 +270,16 @@ async fn cleanness(shard: &Shard, goal: Goal) -> Cleanness {
             return waiting("another shard is copying its earlier files");
         }
     }
-    match (shard.on_disk(Shelf::folders).await, replica) {
+    let folders = shard.on_disk(Shelf::folders).await;
+    // Asked second, since a handover writes its parcels before its store goes.
+    let has_parcels = recovery::has_parcels(shard).await;
+    match (folders, replica) {
         (Err(error), _) => waiting(&format!("its disk failed: {error}")),
         (Ok(folders), _) if folders.has_kept => {
             waiting("it keeps a copy of a partition until that has its other replicas")
         }
         (Ok(folders), Err(cause)) if folders.has_store || shard.partition().is_some() => waiting(&cause),
+        _ if has_parcels => waiting("it keeps writes that a forced recovery lost until the log takes them"),
         // An erasure that nobody asked for leaves all that holds keep.
         (_, Ok(replica)) if goal.forced != Commits::default() => {
             replica.store.old_codebooks().map_or(Cleanness::Clean, Cleanness::HasOldCodebook)

@@ -4,7 +4,7 @@
 //! - A put replaces one of its own revision only if that came before it, since a writer may have corrected it meanwhile.
 //! - A put is left out if it has been sealed since, by id or by filter. No new seal is made of it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
     Commit, CommitStamp, DocKey, Index, ReadTerms, Revision, SlotRange, Timestamp, View,
@@ -19,9 +19,12 @@ use tidemark_wire::{
     seals::PastSeal,
     shard::{self as calls, Addressed, GetStandings, Guarded, ReadError, Standing},
 };
-use tokio::time::Instant;
+use tokio::{sync::Mutex, time::Instant};
 
-use super::parcels::{Contents, LostPut, Parcel};
+use super::{
+    later_puts::LaterPuts,
+    parcels::{Contents, LostPut, Parcel},
+};
 use crate::{replica::Replica, shard::Shard};
 
 /// A shard indexes each batch all at once.
@@ -58,7 +61,8 @@ impl Obstacle {
 /// Some documents as the partition has them, with all that has been acknowledged.
 pub(super) struct Present {
     pub standings: Vec<Standing>,
-    pub terms: ReadTerms,
+    partition: u16,
+    terms: ReadTerms,
     view: View,
 }
 
@@ -70,39 +74,61 @@ pub(super) enum Need {
     Correction,
 }
 
-impl Need {
-    pub fn of(
-        index: Index,
-        revision: Revision,
-        born: Commit,
-        now: &Standing,
-        terms: &ReadTerms,
-    ) -> Option<Self> {
-        // Every commit since a loss has a higher number than the lost ones.
-        let mut lost = terms.lost.iter().chain(&terms.skipped);
-        let mut is_later =
-            || now.born[index] < born && lost.any(|(of, range)| *of == index && range.contains(&born));
-        if revision <= now.sealed {
-            None
-        } else if now.held[index] < Some(revision) {
-            Some(Self::Revision)
-        } else {
-            (now.held[index] == Some(revision) && is_later()).then_some(Self::Correction)
-        }
-    }
-}
-
 pub(super) struct Courier<'a> {
     shard: &'a Shard,
     /// The shard's own client may expect a longer log than there now is.
     log: LogClient,
     /// The shard's own replica, if that is past the recovery and follows the log.
     following: Option<&'a Replica>,
+    /// With the partition and the era that they were read for.
+    later_puts: Mutex<Option<((u16, u64), LaterPuts)>>,
 }
 
 impl<'a> Courier<'a> {
     pub fn new(shard: &'a Shard, following: Option<&'a Replica>) -> Self {
-        Self { shard, log: shard.log.afresh(), following }
+        Self { shard, log: shard.log.afresh(), following, later_puts: Mutex::default() }
+    }
+
+    /// Why the partition needs a put that this replica got at commit `born`, if it does. `now` is the document's standing.
+    pub async fn need(
+        &self,
+        index: Index,
+        (key, revision): (DocKey, Revision),
+        born: Commit,
+        now: &Standing,
+        &Present { partition, ref terms, view, .. }: &Present,
+    ) -> Result<Option<Need>, Obstacle> {
+        if revision <= now.sealed {
+            return Ok(None);
+        } else if now.held[index] < Some(revision) {
+            return Ok(Some(Need::Revision));
+        }
+        let mut lost = terms.lost.iter().chain(&terms.skipped);
+        if now.held[index] != Some(revision) || !lost.any(|(of, range)| *of == index && range.contains(&born))
+        {
+            return Ok(None);
+        }
+        // Every commit since a loss has a higher number than the lost ones.
+        let is_last = match now.born[index].cmp(&born) {
+            Ordering::Less => true,
+            Ordering::Greater if index == Index::Dense => {
+                let (mut cached, read_for) = (self.later_puts.lock().await, (partition, terms.era));
+                let later_puts = match &mut *cached {
+                    Some((of, later_puts)) if *of == read_for => later_puts,
+                    other => {
+                        let later_puts = LaterPuts::new(&self.log, partition, self.slots(partition)).await?;
+                        &mut other.insert((read_for, later_puts)).1
+                    }
+                };
+                later_puts.is_last(&self.log, (key, revision), born, view.at.dense).await?
+            }
+            Ordering::Greater | Ordering::Equal => false,
+        };
+        Ok(is_last.then_some(Need::Correction))
+    }
+
+    fn slots(&self, partition: u16) -> SlotRange {
+        SlotRange::of_partition(partition, self.shard.map().settings.partitions)
     }
 
     /// Keyword puts must come before the others. Those that a seal by filter covers join `covered`, and are left out
@@ -134,18 +160,17 @@ impl<'a> Courier<'a> {
         puts: &[LostPut],
         covered: &mut BTreeSet<DocKey>,
     ) -> Result<usize, Obstacle> {
-        let Present { standings, terms, view } =
-            self.look_up(partition, puts.iter().map(|lost| lost.put.key).collect()).await?;
+        let present = self.look_up(partition, puts.iter().map(|lost| lost.put.key).collect()).await?;
         let (mut submission, mut done) = (Submission { is_yielding: true, ..Submission::default() }, 0);
-        for (LostPut { put, born }, now) in puts.iter().zip(&standings) {
+        for (LostPut { put, born }, now) in puts.iter().zip(&present.standings) {
             done += 1;
-            let need = Need::of(index, put.revision, *born, now, &terms);
+            let need = self.need(index, (put.key, put.revision), *born, now, &present).await?;
             if need.is_none() || covered.contains(&put.key) {
                 continue;
             }
             if need == Some(Need::Correction) {
                 submission.is_yielding = false;
-                submission.arrival = Some(yielding_to_puts_after(view.at[index]));
+                submission.arrival = Some(yielding_to_puts_after(present.view.at[index]));
             }
             if index == Index::Keyword {
                 submission.text_bytes += tidemark_keyword::text_bytes(&put.content);
@@ -182,7 +207,7 @@ impl<'a> Courier<'a> {
     }
 
     pub async fn look_up(&self, partition: u16, keys: Vec<DocKey>) -> Result<Present, Obstacle> {
-        let Self { shard, log, following } = self;
+        let Self { shard, log, following, .. } = self;
         let deadline = Instant::now() + CALL_TIME;
         let passed = log.pass_barrier(deadline).await?;
         let at = passed.stamps.map(|stamp| stamp.commit);
@@ -196,7 +221,7 @@ impl<'a> Courier<'a> {
             let history = passed.stamps.map(|stamp| (stamp.commit, stamp.hash));
             self.ask_peer(partition, Guarded { history, fence: Commit::ZERO, call }, deadline).await?
         };
-        Ok(Present { standings, terms: passed.terms.clone(), view })
+        Ok(Present { standings, partition, terms: passed.terms.clone(), view })
     }
 
     async fn ask_peer(
@@ -212,8 +237,7 @@ impl<'a> Courier<'a> {
             return Err(Obstacle::NoPeer);
         }
         let peer = &peers[shard.env.random() as usize % peers.len()];
-        let slots = SlotRange::of_partition(partition, shard.map().settings.partitions);
-        let request = Addressed::<GetStandings>::new(slots, vec![calls::encode(&call)]);
+        let request = Addressed::<GetStandings>::new(self.slots(partition), vec![calls::encode(&call)]);
         let malformed = || CallError::from(LinkError::Malformed);
         let (_, reply) =
             shard.rpc.call(peer, &request, deadline).await?.answers.pop().ok_or_else(malformed)?;

@@ -13,7 +13,7 @@ use tidemark_wire::shard::{ExportPuts, GetStandings, Inventory, ReadError, Stand
 use tokio::time::{sleep, timeout};
 
 use super::{
-    courier::{Courier, Need, Obstacle, Present},
+    courier::{Courier, Obstacle},
     parcels::{self, Contents, LostPut, Parcel},
 };
 use crate::{
@@ -79,7 +79,7 @@ pub(super) async fn all_that_peers_lack(
 }
 
 /// True too if the disk does not say.
-pub(super) async fn has_parcels(shard: &Shard) -> bool {
+pub(crate) async fn has_parcels(shard: &Shard) -> bool {
     !shard.on_disk(parcels::names).await.is_ok_and(|names| names.is_empty())
 }
 
@@ -111,10 +111,12 @@ async fn deliver_parcels(
 
 fn explain(shard: &Shard, obstacle: &Obstacle) {
     let reason = format!("the shard keeps its files until the log has all that only they hold: {obstacle}");
-    let replica = &mut *shard.replica.write();
-    if replica.as_ref().err() != Some(&reason) {
+    // A last replica serves meanwhile.
+    if let Err(shown) = &mut *shard.replica.write()
+        && *shown != reason
+    {
         tracing::warn!("{reason}");
-        *replica = Err(reason);
+        *shown = reason;
     }
 }
 
@@ -159,18 +161,19 @@ impl<'a> Handover<'a> {
         part: &[Stocked],
     ) -> Result<(Vec<Delete>, Vec<DocKey>), Obstacle> {
         let keys = Vec::from_iter(part.iter().map(|stocked| stocked.key));
-        let Present { standings, terms, .. } =
-            self.courier.look_up(self.replica.partition, keys.clone()).await?;
+        let present = self.courier.look_up(self.replica.partition, keys.clone()).await?;
         let (mut deletes, mut puts) = (Vec::new(), Vec::new());
-        for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(standings) {
+        for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(&present.standings) {
             let is_lacked = |delete: &Delete| {
                 peers.sealed < delete.revision
                     || peers.held[index].is_some_and(|held| held <= delete.revision)
             };
             deletes.extend(stocked.delete().filter(is_lacked));
-            let unsealed = own.held[index].filter(|held| *held > own.sealed);
-            let need = unsealed.and_then(|held| Need::of(index, held, own.born[index], &peers, &terms));
-            puts.extend(need.map(|_| stocked.key));
+            if let Some(held) = own.held[index].filter(|held| *held > own.sealed) {
+                let need =
+                    self.courier.need(index, (stocked.key, held), own.born[index], peers, &present).await?;
+                puts.extend(need.map(|_| stocked.key));
+            }
         }
         Ok((deletes, puts))
     }

@@ -8,6 +8,7 @@
 mod courier;
 mod custody;
 mod handover;
+mod later_puts;
 mod parcels;
 mod refill;
 
@@ -19,6 +20,7 @@ use futures::{
     future::{select_all, try_join},
 };
 use handover::WithoutPeer;
+pub(crate) use handover::has_parcels;
 use tidemark_core::{Commit, Index, SlotRange};
 use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
@@ -139,7 +141,7 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
         }
         *shard.replica.write() = Err("the shard is a spare".into());
         shard.health.set_stuck(Task::Open, false);
-        if handover::has_parcels(shard).await {
+        if has_parcels(shard).await {
             // The log may have no room for them until this shard is a replica again.
             let assigned = async {
                 while shard.partition().is_none() {
@@ -188,8 +190,8 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>) -> Ended {
 async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ended {
     tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
     let replica = Arc::new(replica);
-    // An erasure waits for a shard that shows no store.
-    if must_rejoin || !handover::has_parcels(shard).await {
+    // With parcels, the shard shows what they wait for instead.
+    if must_rejoin || !has_parcels(shard).await {
         *shard.replica.write() = Ok(replica.clone());
     }
     let ended = if shard.partition() != Some(replica.partition) {
@@ -246,7 +248,12 @@ async fn become_ready(shard: &Shard, replica: &Arc<Replica>) -> Ended {
         // After a long absence, what was warmed at first is out of date.
         try_join(catch_up(shard, replica), warm_up()).await?;
         if shard.open_replica().is_err() {
-            handover::saved_parcels(shard, Some(replica)).await;
+            // The log makes room for the parcels once there is a second copy, which only a ready replica lends.
+            tokio::select! {
+                biased;
+                () = handover::saved_parcels(shard, Some(replica)) => {}
+                () = until_no_peer_is_ready(shard, replica.partition) => {}
+            }
             *shard.replica.write() = Ok(replica.clone());
         }
         warm_up().await
@@ -256,7 +263,16 @@ async fn become_ready(shard: &Shard, replica: &Arc<Replica>) -> Ended {
     }
     tracing::info!(commits = %replica.state().applied, "the shard has caught up");
     replica.update(|state| state.caught_up = true);
+    if has_parcels(shard).await {
+        handover::saved_parcels(shard, Some(replica)).await;
+    }
     std::future::pending().await
+}
+
+async fn until_no_peer_is_ready(shard: &Shard, partition: u16) {
+    while shard.ready_replicas(partition).iter().any(|peer| *peer != shard.address) {
+        sleep(PAUSE).await;
+    }
 }
 
 /// Returns once the replica has applied a recent commit of each index, as their leaders know them.

@@ -1,7 +1,8 @@
 //! The parts of a handover, and the folder in which they wait while the log is full.
 //!
 //! A full log is trimmed only once this replica has copied its peer, which replaces its files. So what the log has no
-//! room for is saved apart from those. The shard is not ready, and no erasure counts it clean, until the folder has gone.
+//! room for is saved apart from those. Until the folder has gone, no erasure counts the shard clean, and it becomes ready
+//! only if no peer is.
 
 use std::io;
 

@@ -5,11 +5,15 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use serde_json::json;
 use tidemark_api::{Op, OpenRequest, ReadRequest, SealRuleRequest, Session};
 use tidemark_check::Gateway;
-use tidemark_core::{Index, Revision, Timestamp};
-use tidemark_env::{Clock, Disk};
+use tidemark_core::{Commits, Index, Revision, Timestamp};
+use tidemark_env::{Clock, Disk, state_file};
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
-use tidemark_wire::{Address, map::Role};
+use tidemark_wire::{
+    Address,
+    erasure::{Clean, Cleanness, Goal},
+    map::Role,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{beyond_the_copies::force_recovery, old_disks::until_closed, support::*};
@@ -355,6 +359,57 @@ async fn a_lost_correction_undoes_no_later_one_whenever_that_lands() {
     }
 }
 
+/// Gives filing `number`, under revision 1, the vector of filing `of`.
+async fn put_vector(client: &Client, number: u64, of: u64) {
+    let mut put = json!(filings::put(Index::Dense, of, 1));
+    put["id"] = filings::id(number).into();
+    write(client, Index::Dense, serde_json::from_str(&put.to_string()).unwrap()).await.unwrap();
+}
+
+/// Filings 1 and 2 get the vector of 50 in lost commits, and 2 then gets that of 51. A new codebook moves both.
+async fn with_moved_vectors() -> Story {
+    let story = Story::after_recovery(Shape { partitions: 1, ..Shape::default() }, async |client| {
+        put_vector(client, 1, 50).await;
+        put_vector(client, 2, 50).await;
+    })
+    .await;
+    put_vector(&story.client, 2, 51).await;
+    for first in (1000..21_000).step_by(5000) {
+        let ops = Vec::from_iter((first..first + 5000).map(|number| filings::put(Index::Dense, number, 1)));
+        story.client.write(Index::Dense, ops.into()).await.unwrap();
+    }
+    sleep(seconds(30)).await;
+    story
+}
+
+async fn assert_has_last_vectors(story: &Story) {
+    story.cluster.boot(&story.witness);
+    story.until_healthy().await;
+    let request = ReadRequest { ids: [1, 2, 50, 51].map(filings::id).into(), ..ReadRequest::default() };
+    let documents = story.client.read(Index::Dense, request).await.unwrap().documents;
+    let vectors = Vec::from_iter(documents.into_iter().map(|document| document.vector.unwrap()));
+    let are_close =
+        |a: usize, b: usize| vectors[a].iter().zip(&vectors[b]).all(|(a, b)| (a - b).abs() < 0.01);
+    assert!(are_close(1, 3), "the later correction is undone");
+    assert!(are_close(0, 2), "the lost correction is gone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_to_a_new_codebook_hides_neither_a_lost_correction_nor_a_later_one() {
+    assert_has_last_vectors(&with_moved_vectors().await).await;
+}
+
+/// journal/bugs/last-copy-refilled.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost correction is gone")]
+async fn a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on() {
+    let story = with_moved_vectors().await;
+    story.cluster.administer(&story.witness, NodeAction::Forget).await.unwrap();
+    story.cluster.add(Role::Shard, false);
+    sleep(seconds(2 * LOG_MOVES_ON)).await;
+    assert_has_last_vectors(&story).await;
+}
+
 /// journal/bugs/last-copy-refilled.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the last correction is gone")]
@@ -421,6 +476,39 @@ async fn a_witness_hands_over_though_it_is_drained_as_it_returns() {
     assert_hands_over_despite_drain(&story, &story.witness, None).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_witness_shows_as_drained_only_once_it_has_handed_over() {
+    let Story { cluster, client, witness, .. } = &with_a_surplus_witness().await;
+    cluster.boot(witness);
+    cluster.bed.speed(witness).set_disk_time(Duration::from_millis(500));
+    sleep(seconds(2)).await;
+    cluster.administer(witness, NodeAction::Drain).await.unwrap();
+    until_drained(client, witness).await;
+    cluster.retire(witness);
+    sleep(seconds(2)).await;
+    assert_eq!(count_held(client, 100..120, Session::default()).await, 10, "the lost filings are gone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_whose_disk_fails_shows_as_drained_though_it_is_never_ready() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let leaver = replicas(&cluster, 0).await.remove(0);
+    cluster.add(Role::Shard, false);
+    cluster.bed.disk(&leaver).fail_after(0);
+    sleep(seconds(20)).await;
+    cluster.administer(&leaver, NodeAction::Drain).await.unwrap();
+    until_drained(&client, &leaver).await;
+}
+
+async fn until_drained(client: &Client, shard: &Address) {
+    let is_drained = async || {
+        let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        let drained = status.nodes.into_iter().find(|node| *node.address == **shard && node.drained);
+        drained.ok_or("it is still draining")
+    };
+    within(seconds(120), is_drained).await.unwrap();
+}
+
 /// The witness alone has a seal, a correction and two filings. The log has filled while it was away.
 async fn with_a_full_log() -> Story {
     let story = Story::after_recovery(Shape { partitions: 1, ..Shape::default() }, async |client| {
@@ -431,12 +519,66 @@ async fn with_a_full_log() -> Story {
     })
     .await;
     lift_rule(&story.client, make_rule(&story.client, "sealed").await).await;
+    fill_log(&story).await;
+    story
+}
+
+async fn fill_log(story: &Story) {
     story.logs.iter().for_each(|log| story.cluster.bed.disk(log).set_capacity(1 << 20));
     for count in [200, 1] {
         let ops = Vec::from_iter((1000..1000 + count).map(|number| filings::put(Index::Keyword, number, 1)));
         while story.client.write(Index::Keyword, ops.clone().into()).await.is_ok() {}
     }
-    story
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_whose_handover_waits_for_room_serves_once_it_is_the_last_replica() {
+    // They take more room than the witness's own copy frees.
+    let text = String::from_iter((0..8000u32).map(|word| format!("{:x} ", word.wrapping_mul(2_654_435_761))));
+    let story = Story::after_recovery(Shape { partitions: 2, ..Shape::default() }, async |client| {
+        for number in 100..120 {
+            put_text(client, number, &text, "public").await;
+        }
+    })
+    .await;
+    let Story { cluster, client, witness, .. } = &story;
+    let peer = replicas(cluster, 0).await.into_iter().find(|shard| shard != witness).unwrap();
+    // Its absence keeps the log full.
+    let absent = replicas(cluster, 1).await.remove(0);
+    cluster.kill(&absent);
+    fill_log(&story).await;
+    cluster.boot(witness);
+    sleep(seconds(15)).await;
+    assert!(!cluster.bed.disk(witness).list("handover").unwrap().is_empty());
+    cluster.kill(&peer);
+    sleep(seconds(10)).await;
+    client.search(filings::query(0)).await.unwrap();
+
+    cluster.bed.disk(&peer).restore(&Default::default());
+    [&peer, &absent].into_iter().for_each(|shard| cluster.boot(shard));
+    let is_handed_over =
+        async || cluster.bed.disk(witness).list("handover").unwrap().pop().map_or(Ok(()), Err);
+    story.logs.iter().for_each(|log| cluster.bed.disk(log).set_capacity(1 << 30));
+    within(seconds(120), is_handed_over).await.unwrap();
+    story.until_healthy().await;
+    assert_eq!(count_held(client, 100..120, Session::default()).await, 10, "the lost filings are gone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_waits_for_a_spare_that_has_nothing_but_its_handover() {
+    let (cluster, _) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let spare = cluster.add(Role::Shard, true);
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    let cleanness = async || {
+        let start = Commits::default();
+        let request = Clean { goal: Goal { cut: start, settled: start, forced: start }, has_turn: true };
+        cluster.operator.call(&spare, &request, Instant::now() + seconds(1)).await.unwrap()
+    };
+    assert_eq!(cleanness().await, Cleanness::Clean);
+    // One of a later version is never delivered, as if the log were full.
+    state_file::save(&cluster.bed.disk(&spare), "handover/parcel", u32::MAX, &"sealed text").unwrap();
+    sleep(seconds(1)).await;
+    assert!(matches!(cleanness().await, Cleanness::Waiting(_)));
 }
 
 #[tokio::test(start_paused = true)]
