@@ -106,7 +106,12 @@ async fn voters_that_are_called_back_show_as_ready_only_once_a_disk_may_be_lost(
     set_voter_count(&cluster, 3).await;
     until_ready_voters(&client, 3, seconds(60)).await;
     replace_disk(&cluster, &sole);
-    cluster.until_healthy(seconds(60)).await.unwrap();
+    // For a moment the map still shows it as ready.
+    let is_refilled = async || {
+        anyhow::ensure!(cluster.is_ready(&sole), "{sole} is not ready");
+        cluster.health().await
+    };
+    within(seconds(60), is_refilled).await.unwrap();
     delete(&client, 0).await.unwrap();
 }
 
