@@ -17,7 +17,7 @@ The log's 30 s of slack and its archive would usually hide that, and full disks 
 A partition's points form a chain. The old point is now only the next aim, and is allowed once two replicas have each reached it in all three indexes. Drains and moves wait for two such replicas.
 
 A new leader does not know the last point. It is at most the second newest checkpoint of each index, with a silent replica counted as the newest, so the chain starts there.
-If too many are silent for that, it waits 30 s for earlier points to have had their effect, and starts no lower than the log nodes report having trimmed.
+If too many are silent for that, it waits 30 s for earlier points to have had their effect. Either way it waits to hear a log node, and starts no lower than those report having trimmed.
 
 `forget` and the removal of kept copies count ready replicas, and an erasure takes the least of all checkpoints, so they did not have this mistake.
 
@@ -32,3 +32,9 @@ After a change of leader it pauses for 30 s if two replicas of a partition are s
 Taking the best pair at each moment was dropped before it was written. Pairs that are up in turn allow 10.10.90, 90.10.10 and 10.90.10, and the log is trimmed to 90.90.90.
 Allowing the old point only at moments when two replicas reach it would never trim while each trails in another index.
 The first fix trusted the ready replicas' checkpoints after those 30 s. Two that stayed behind in one index could then still strand all four.
+The second used the log nodes' word only after that wait. An independent test of it pointed out that a wiped replica is not silent, and yet has lost the point that it had reached.
+With four replicas, a unit test then showed a point that left behind the only one able to go on. It was not tried on real processes.
+
+## What remains
+The log nodes report what they have trimmed, which trails what they were allowed to. A new leader can still start too low if a disk is wiped in that time, or if the only log node
+that it has heard is behind. A proof would need the point in the map's Raft log, which would then get several entries a second.

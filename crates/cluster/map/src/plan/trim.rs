@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tidemark_core::{Commit, Commits};
-use tidemark_wire::map::{Member, Report, TrimPoint};
+use tidemark_wire::map::{Member, Report, Role, TrimPoint};
 
 use super::{Observations, REPLACE_AFTER, copies::Copies, served::served};
 use crate::roster::Roster;
@@ -27,9 +27,10 @@ pub(super) struct Chain {
 
 impl Chain {
     /// Until a point has been allowed, aims for the least that is known to reach those of earlier leaders.
-    fn start_from(&mut self, earlier: Commits) {
+    /// Checkpoints alone understate those if a replica that had reached one has lost its disk.
+    fn start_from(&mut self, earlier: Commits, trimmed: Commits) {
         if self.allowed.is_none() {
-            self.next = Some(least(&[self.next.unwrap_or(earlier), earlier]));
+            self.next = Some(least(&[self.next.unwrap_or(earlier), earlier]).merge(trimmed));
         }
     }
 
@@ -54,15 +55,21 @@ pub(crate) fn follow_checkpoints(roster: &Roster, seen: &mut Observations) {
         replicas[usize::from(partition)] += 1;
     }
     let copies = Copies::count(roster, seen);
-    let trimmed = seen.recent().map(|it| it.report.trimmed).fold(Commits::default(), Commits::merge);
+    let logs = seen.recent().filter(|it| it.identity.role == Role::Log);
+    let trimmed = logs.map(|it| it.report.trimmed).reduce(Commits::merge);
     for (number, checkpoints) in checkpoints(&copies).enumerate() {
         // Those that reached an earlier leader's point may be among the silent ones.
         let silent = replicas[number] - checkpoints.len();
-        if silent < needed {
-            chains[number].start_from(reached_by(&checkpoints, needed - silent));
+        let earlier = if silent < needed {
+            Some(reached_by(&checkpoints, needed - silent))
         } else if seen.listened() >= REPLACE_AFTER && copies.has_ready(number as u16) {
             // They may never return. By now the log has done all the trimming that earlier leaders allowed.
-            chains[number].start_from(trimmed.merge(reached_by(&checkpoints, 1)));
+            Some(reached_by(&checkpoints, 1))
+        } else {
+            None
+        };
+        if let Some((earlier, trimmed)) = earlier.zip(trimmed) {
+            chains[number].start_from(earlier, trimmed);
         }
         chains[number].advance(&checkpoints, needed);
     }

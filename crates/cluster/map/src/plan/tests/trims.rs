@@ -106,6 +106,45 @@ fn a_new_leader_does_not_trim_by_replicas_that_are_behind_the_log_in_one_index()
 }
 
 #[test]
+fn a_new_leader_starts_no_lower_than_the_log_although_a_replica_that_had_reached_it_was_wiped() {
+    for (is_other_silent, hears_log_late) in [(true, false), (false, false), (true, true)] {
+        let mut trimmed = Trimmed::new(4, "a1 b1 c1 d1");
+        ["a1", "b1"].into_iter().for_each(|name| trimmed.checkpoint(name, "10.10.90"));
+        ["c1", "d1"].into_iter().for_each(|name| trimmed.checkpoint(name, "90.90.10"));
+        let Trimmed { mut cluster, log, .. } = trimmed;
+        assert_eq!(log.to_string(), "10.10.90");
+        cluster.checkpoint("a1", "0.0.0");
+        if is_other_silent {
+            cluster.stop("b1");
+        }
+        cluster.seen = Observations::default();
+        if hears_log_late {
+            let logs = ["a-log", "b-log", "c-log"].map(|name| cluster.running.remove_entry(name).unwrap());
+            cluster.wait(1);
+            cluster.running.extend(logs);
+        }
+        cluster.wait(1);
+        // Only b1 can go on, and 90.90.10 would leave it behind too.
+        assert_eq!(cluster.trim_point()[0], "0.0.0");
+        cluster.checkpoint("c1 d1", "99.99.99");
+        assert_eq!(cluster.trim_point()[0], "99.99.99");
+    }
+}
+
+#[test]
+#[should_panic(expected = "b1 is left behind")]
+fn a_new_leader_keeps_to_a_point_that_the_log_has_yet_to_act_on_although_a_replica_was_wiped() {
+    let Trimmed { mut cluster, .. } = Trimmed::new(4, "a1 b1 c1 d1");
+    cluster.checkpoint("a1 b1", "10.10.90");
+    cluster.checkpoint("c1 d1", "90.90.10");
+    assert_eq!(cluster.trim_point()[0], "10.10.90");
+    cluster.checkpoint("a1", "0.0.0");
+    cluster.seen = Observations::default();
+    cluster.wait(1);
+    assert_ne!(cluster.trim_point()[0], "90.90.10", "b1 is left behind");
+}
+
+#[test]
 fn trimming_goes_on_although_each_replica_always_trails_in_some_index() {
     let mut trimmed = Trimmed::new(3, "a1 b1 c1");
     for now in 20..100 {
