@@ -1,6 +1,6 @@
 //! Sealed content leaves every node's files, and nothing else changes.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidemark_api::{
     Erasure, ErasureNode, ErasurePhase, ErasureState, ErrorCode, Hold, HoldRequest, Op, ReadRequest,
@@ -578,6 +578,14 @@ fn a_replica_whose_disk_fails_serves_again_as_the_last_unless_an_erasure_has_fin
                 loaded(Shape { replicas: replica_count, voters: 1, retention: seconds(5), ..small() }).await;
             let shards = replicas(&cluster, 0).await;
             file(&client, SECRET).await;
+            let hits = async || {
+                let every = SearchRequest { limit: Some(1000), ..filings::query(1) };
+                let answer = client.search(every).await.ok()?;
+                Some(BTreeSet::from_iter(answer.hits.into_iter().map(|hit| hit.id)))
+            };
+            let mut public = hits().await.unwrap();
+            assert!(public.remove(&SECRET.id()));
+            assert_eq!(public, FILINGS.map(filings::id).collect());
             seal(&client, Index::Keyword, SECRET).await;
             cluster.bed.disk(&shards[0]).use_up_inodes();
             begin(&client).await;
@@ -589,7 +597,7 @@ fn a_replica_whose_disk_fails_serves_again_as_the_last_unless_an_erasure_has_fin
             shards[1..].iter().for_each(|shard| cluster.cut_power(shard));
             sleep(seconds(15)).await;
             assert_eq!(cluster.is_ready(&shards[0]), !has_finished);
-            assert_eq!(client.search(filings::query(1)).await.is_ok(), !has_finished);
+            assert_eq!(hits().await, (!has_finished).then_some(public));
         });
     }
 }
