@@ -13,14 +13,22 @@ Large disks had a milder form. A file could be 12% of the store, which is more t
 ## Fix
 A merge makes no file over a 16th of the disk, and a checkpoint is due at half of that.
 
+An independent test of that fix found files of 60 MiB on a 300 MB disk: a replica that caught up applied up to 192 MiB between two looks at its size. So applying now pauses at a 24th of the disk.
+After a failed checkpoint it goes on to 192 MiB as before, since the deletes that would make room may be among the commits that wait.
+
 ## Test
-`a_small_disk_that_has_filled_itself_has_room_to_erase_and_to_free_rows_from_every_file` in the simulation.
+`a_small_disk_that_has_filled_itself_has_room_to_erase_and_to_free_rows_from_every_file` and `a_replica_that_catches_up_on_a_small_disk_saves_files_that_it_can_rewrite_when_full` in the simulation.
 
 ## Cost
 A store that takes over half its disk has smaller files: up to 15 large ones in place of 9, which searches each visit. A disk of under 1.5 GB checkpoints more often under heavy writes.
+On one of under 4.8 GB, applying waits for a checkpoint sooner.
 
 ## What remains
-Existing files keep their size. One step of applying can still make a larger file, as can a checkpoint that had to wait for room. Such a disk needs more room, and an erasure says how much.
+**Open.** A file keeps its size when it is copied from a peer with a larger disk, or was made by 0.2.0. The same test showed both on 300 MB disks. The steps in hand can also make a larger file,
+as can a checkpoint that had to wait for room. Such a disk needs more room, and an erasure says how much.
+
+No fix was written. Merges only join files, so splitting one is a new kind of rewrite, and it needs the same free room while the old file stands. Refusing the copy would cost a replica.
+`a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_one` is expected to fail.
 
 ## What failed
 Two designs were dropped before any code. Splitting a checkpoint into several files could fill the disk with pieces that no merge may touch yet. Keeping room for the largest file

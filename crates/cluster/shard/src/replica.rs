@@ -11,7 +11,10 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::peers::{loans::Loans, parents::Parents, relay::Relay};
+use crate::{
+    peers::{loans::Loans, parents::Parents, relay::Relay},
+    upkeep::MAX_UNSAVED_BYTES,
+};
 
 pub(crate) struct Replica {
     pub store: Arc<Store>,
@@ -32,6 +35,8 @@ pub(crate) struct State {
     /// It has missed an erasure, or has yet to learn that it has not.
     pub owes_erasure: bool,
     pub room: Room,
+    /// Applying pauses above this.
+    pub max_unsaved_bytes: PerIndex<u64>,
     closed: bool,
 }
 
@@ -80,6 +85,7 @@ impl Replica {
             caught_up: false,
             owes_erasure: true,
             room: Room::default(),
+            max_unsaved_bytes: PerIndex::from_fn(|_| MAX_UNSAVED_BYTES),
             closed: false,
         });
         let relays = PerIndex::from_fn(|index| Relay::new(index, applied[index]));

@@ -21,7 +21,7 @@ use crate::{
 /// The log keeps what is newer than the last checkpoint, and a restart replays it.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: u64 = 48 << 20;
-/// Applying pauses here, so a slow or full disk shows as lag rather than as memory.
+/// Applying pauses here at the latest, so a slow or full disk shows as lag rather than as memory.
 pub(crate) const MAX_UNSAVED_BYTES: u64 = 4 * CHECKPOINT_BYTES;
 const POLL: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -33,9 +33,15 @@ const LONGEST_SCRUB_REST: Duration = Duration::from_secs(300);
 pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -> Ended {
     // Every larger file is made of a number of checkpoints. At one pace, all replicas would make each merge together.
     let percent = 80 + shard.env.random() % 41;
+    let mut has_failed = false;
     loop {
         let due = Instant::now() + CHECKPOINT_EVERY * percent as u32 / 100;
-        let large_bytes = checkpoint_bytes(shard).await * percent / 100;
+        // All that is unsaved becomes one file. The rest of its size is left for the steps that are being applied.
+        let file_bytes = rewritable_bytes(shard).await;
+        let large_bytes = CHECKPOINT_BYTES.min(file_bytes / 2) * percent / 100;
+        // A disk that can't save may need the deletes that follow to make room.
+        let pause_bytes = if has_failed { u64::MAX } else { file_bytes / 3 * 2 };
+        replica.update(|state| state.max_unsaved_bytes[index] = pause_bytes.min(MAX_UNSAVED_BYTES));
         let is_large = || replica.store.unsaved_bytes(index) > large_bytes;
         // Only a checkpoint says which partition a folder holds, should it move to another address.
         let is_first = || replica.state().caught_up && replica.store.checkpointed()[index] == Commit::ZERO;
@@ -44,17 +50,17 @@ pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -
             sleep(POLL).await;
         }
         let job = move |store: &Store| store.checkpoint(index);
-        if let Err(ended) = attempt(shard, replica, Lane::Io(index), Work::Checkpoint(index), job).await {
-            return ended;
+        match attempt(shard, replica, Lane::Io(index), Work::Checkpoint(index), job).await {
+            Ok(saved) => has_failed = saved.is_none(),
+            Err(ended) => return ended,
         }
     }
 }
 
-/// Less on a small disk, which must be able to rewrite the file. Half allows for what is applied before the next look.
-async fn checkpoint_bytes(shard: &Shard) -> u64 {
+async fn rewritable_bytes(shard: &Shard) -> u64 {
     let disk = shard.env.disk();
     let space = shard.env.run(Lane::Raft, move || disk.space()).await;
-    CHECKPOINT_BYTES.min(space.map_or(u64::MAX, |space| StoreConfig::rewritable_bytes(space.total_bytes) / 2))
+    space.map_or(u64::MAX, |space| StoreConfig::rewritable_bytes(space.total_bytes))
 }
 
 pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index, tier: Tier) -> Ended {

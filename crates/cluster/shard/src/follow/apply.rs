@@ -29,7 +29,6 @@ use tokio::{
 use crate::{
     replica::{Ended, Replica},
     shard::Shard,
-    upkeep,
     usage::Work,
 };
 
@@ -88,7 +87,8 @@ impl Applier<'_> {
     }
 
     async fn until_there_is_room(&self) {
-        while self.replica.store.unsaved_bytes(self.index) > upkeep::MAX_UNSAVED_BYTES {
+        let Self { replica, index, .. } = *self;
+        while replica.store.unsaved_bytes(index) > replica.state().max_unsaved_bytes[index] {
             sleep(Duration::from_millis(20)).await;
         }
     }

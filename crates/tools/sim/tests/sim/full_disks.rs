@@ -3,10 +3,10 @@
 use std::{ops::Range, time::Duration};
 
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::StdRng};
-use tidemark_api::{ErasurePhase, ErrorCode, HoldRequest, Op, SearchRequest, Session};
+use tidemark_api::{ErasurePhase, ErrorCode, HoldRequest, Op, SearchRequest, Session, Tokens};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
-use tidemark_sim::{Client, Shape, filings, within};
+use tidemark_sim::{Client, DIMENSIONS, Shape, filings, within};
 use tidemark_wire::map::Role;
 use tokio::time::sleep;
 
@@ -53,6 +53,26 @@ async fn fill(client: &Client, pause: Duration) -> (Range<u64>, Session) {
     panic!("three times the disk's size was saved");
 }
 
+/// Returns the first filing that found no room.
+async fn put_until_full(client: &Client, mut next: u64) -> u64 {
+    // What has yet to be saved counts at its size in memory, so the first refusals pass.
+    while within(seconds(15), async || put_big(client, next).await).await.is_ok() {
+        next += 1;
+        sleep(Duration::from_millis(200)).await;
+    }
+    next
+}
+
+async fn erase_one(client: &Client) {
+    delete(client, FIRST_BIG).await.unwrap();
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let has_finished = async || {
+        let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
+        if erasure.phase == ErasurePhase::Finished { Ok(()) } else { Err(erasure) }
+    };
+    within(seconds(100), has_finished).await.expect("the erasure is held up");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_filling_shard_refuses_holds_then_puts_and_serves_again_once_deletes_have_made_room() {
     let shape = Shape { voters: 1, partitions: 1, gateways: 1, retention: seconds(5), ..Shape::default() };
@@ -91,24 +111,51 @@ async fn a_small_disk_that_has_filled_itself_has_room_to_erase_and_to_free_rows_
     let (cluster, client) = loaded(shape).await;
     cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.disk(shard).set_capacity(CAPACITY));
     sleep(seconds(7)).await;
-    let mut next = FIRST_BIG;
-    // What has yet to be saved counts at its size in memory, so the first refusals pass.
-    while within(seconds(15), async || put_big(&client, next).await).await.is_ok() {
-        next += 1;
-        sleep(Duration::from_millis(200)).await;
-    }
+    let next = put_until_full(&client, FIRST_BIG).await;
 
-    delete(&client, FIRST_BIG).await.unwrap();
-    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
-    let has_finished = async || {
-        let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
-        if erasure.phase == ErasurePhase::Finished { Ok(()) } else { Err(erasure) }
-    };
-    within(seconds(100), has_finished).await.unwrap();
+    erase_one(&client).await;
     for number in (FIRST_BIG..next).step_by(3) {
         delete(&client, number).await.unwrap();
     }
     within(seconds(60), async || put_big(&client, next).await).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "free bytes")]
+async fn a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_one() {
+    let shape = Shape { voters: 1, partitions: 1, gateways: 1, retention: seconds(5), ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    let large = FIRST_BIG..FIRST_BIG + 40;
+    for number in large.clone() {
+        put_big(&client, number).await.unwrap();
+    }
+    sleep(seconds(7)).await;
+    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.disk(shard).set_capacity(CAPACITY));
+    put_until_full(&client, large.end).await;
+    erase_one(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_catches_up_on_a_small_disk_saves_files_that_it_can_rewrite_when_full() {
+    const DISK_BYTES: u64 = 80 << 20;
+    let shape = Shape { voters: 1, partitions: 1, replicas: 2, gateways: 1, ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    sleep(seconds(7)).await;
+    let away = &replicas(&cluster, 0).await[0];
+    cluster.cut_power(away);
+    cluster.bed.disk(away).set_capacity(DISK_BYTES);
+    let tokens = Tokens::new(vec![0.25; 500 * DIMENSIONS], DIMENSIONS);
+    for first in (FIRST_BIG..).step_by(50).take((24 << 20) / (50 * 500 * DIMENSIONS * 2)) {
+        let put = |number| Op::put_tokens(filings::id(number), Revision(1), tokens.clone());
+        client.write(Index::Token, Vec::from_iter((first..first + 50).map(put)).into()).await.unwrap();
+    }
+    cluster.boot(away);
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    sleep(seconds(7)).await;
+
+    let sizes = Vec::from_iter(cluster.bed.disk(away).snapshot().values().map(|bytes| bytes.len() as u64));
+    assert!(sizes.iter().sum::<u64>() > DISK_BYTES / 5, "{sizes:?}");
+    assert!(sizes.iter().all(|&size| size < DISK_BYTES / 10), "{sizes:?}");
 }
 
 #[tokio::test(start_paused = true)]
