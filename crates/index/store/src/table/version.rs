@@ -16,9 +16,13 @@ use super::packed::{PackedCommit, PackedRevision, PackedTime};
 /// The latest arrivals keep their own times, so a seal among them is dated exactly.
 const EXACT_ARRIVALS: usize = if cfg!(test) { 1 } else { 32 };
 
+/// Only this many of the oldest can be joined ones. That holds in files of every version, though the earlier ones had no
+/// [`EXACT_ARRIVALS`] after them.
+const JOINED_ARRIVALS: usize = if cfg!(test) { 2 } else { 32 };
+
 /// Each takes a few bytes in every later version. Unit tests get to the limit in histories that are short enough to try
 /// every view of.
-const MOST_ARRIVALS: usize = EXACT_ARRIVALS + if cfg!(test) { 2 } else { 32 };
+const MOST_ARRIVALS: usize = JOINED_ARRIVALS + EXACT_ARRIVALS;
 
 /// Set in the first revision of an edited version if no view can tell that any of its arrivals were joined. Before version 4
 /// it is clear, which claims nothing.
@@ -89,7 +93,7 @@ impl Version {
         while past.get(1).is_some_and(|second| second.revision <= cuts.settled) {
             past[0].revision = past.remove(1).revision;
         }
-        let is_exact = self.is_exact() && past.len() <= MOST_ARRIVALS;
+        let is_exact = self.is_exact_above(cuts.deleted.max(cuts.settled)) && past.len() <= MOST_ARRIVALS;
         if past.len() > MOST_ARRIVALS {
             let place = least_missed(&past[..past.len() - EXACT_ARRIVALS], stamp.time, cuts.sealed);
             past[place].revision = past.remove(place + 1).revision;
@@ -119,6 +123,12 @@ impl Version {
 
     fn is_exact(&self) -> bool {
         self.fixed.first_revision.get().0 & EXACT != 0 || self.first_revision() == self.revision()
+    }
+
+    /// Whether no arrival above `revision` can be a joined one. Its own never is.
+    fn is_exact_above(&self, revision: Revision) -> bool {
+        let past = self.arrivals().filter(|arrival| arrival.revision < self.revision());
+        self.is_exact() || past.take(JOINED_ARRIVALS).all(|arrival| arrival.revision <= revision)
     }
 
     /// The revision and time, and then those of the first arrival. Its revision is negated unless it is [`EXACT`].
@@ -169,7 +179,7 @@ impl Version {
 
     /// As [`Self::since`], but never too early. If the seal may cut into joined arrivals, it is the time of the next.
     pub fn since_at_the_latest(&self, sealed: Revision) -> Timestamp {
-        if self.is_exact()
+        if self.is_exact_above(sealed)
             || sealed == Revision(0)
             || self.arrivals().any(|arrival| arrival.revision == sealed)
         {
@@ -208,5 +218,36 @@ mod tests {
             [200, 700, 700, 700]
         );
         assert_eq!([1, 2, 5, 6].map(|sealed| old.since(Revision(sealed)).0), [200, 200, 200, 700]);
+    }
+
+    /// Revisions are even, so that a seal can fall between two. Each comes at the time of its number.
+    #[test]
+    fn the_latest_time_is_never_too_early_wherever_and_whenever_a_run_is_cut() {
+        let new = Version::from_numbers(Commit(2), [2, 2, 2, 2]);
+        let of_version_1 =
+            Version::with_unknown_between(Version::from_numbers(Commit(6), [6, 6, -2, 2]).fixed);
+        // Revisions 4 to 8 are joined, just before its own.
+        let between = postcard::to_extend(&(6_u64, 2_i64), Vec::new()).unwrap().into();
+        let of_version_2 = Version { between, ..Version::from_numbers(Commit(10), [10, 10, -2, 2]) };
+        let starts = [new, of_version_1, of_version_2];
+        for (mut version, cut, cut_at, is_delete) in itertools::iproduct!(starts, 0..20, 4..24, [false, true])
+        {
+            for revision in (version.revision().0 + 2..26).step_by(2) {
+                let is_cut = revision > cut_at && cut < version.revision().0;
+                let sealed = Revision(if is_cut { cut } else { 0 });
+                let (deleted, settled) =
+                    if is_delete { (sealed, Revision(0)) } else { (Revision(0), sealed) };
+                let (commit, time) = (Commit(revision), Timestamp(revision as i64));
+                let stamp = CommitStamp { commit, time, ..CommitStamp::default() };
+                version = version.edited(&stamp, Revision(revision), &Cuts { deleted, settled, sealed });
+                for sealed in sealed.0..revision {
+                    let came = (sealed / 2 * 2 + 2) as i64;
+                    assert!(
+                        version.since_at_the_latest(Revision(sealed)).0 >= came,
+                        "{sealed} in {version:?}"
+                    );
+                }
+            }
+        }
     }
 }

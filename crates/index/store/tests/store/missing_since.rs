@@ -28,6 +28,19 @@ fn is_waived(store: &Store, view: View, waiver: Waiver) -> bool {
 /// Whether a waiver of revision 5 covers the document after each of three seals of earlier revisions, and again once all
 /// that the store may forget is gone. `before` comes before the waiver, and `after` before the seals.
 fn waived_after_seals(before: fn(&mut History), after: fn(&mut History)) -> Vec<bool> {
+    let in_all = waived_until(before, after, |history| {
+        history.commit_to_all([Op::Delete(0, 5)]);
+        edit(history, 9);
+    });
+    let in_one_commit = waived_until(before, after, |history| {
+        history.commit(Index::Keyword, [Op::Delete(0, 5), put(0, 9)]);
+    });
+    assert_eq!(in_all, in_one_commit);
+    in_all
+}
+
+/// `replace` seals revision 5 and puts a later one, which must end the waiver.
+fn waived_until(before: fn(&mut History), after: fn(&mut History), replace: fn(&mut History)) -> Vec<bool> {
     let (disk, mut history) = (MemoryDisk::new(0), History::new());
     let mut store = open(&disk);
     before(&mut history);
@@ -46,8 +59,7 @@ fn waived_after_seals(before: fn(&mut History), after: fn(&mut History)) -> Vec<
         verdicts.push(is_waived(&store, history.view(), waiver));
     }
     history.now = history.now.plus_millis(1000);
-    history.commit_to_all([Op::Delete(0, 5)]);
-    edit(&mut history, 9);
+    replace(&mut history);
     history.feed(&store);
     assert!(!is_waived(&store, history.view(), waiver), "only revisions from after the waiver are left");
     verdicts
@@ -94,6 +106,26 @@ fn a_waiver_that_follows_a_seal_covers_no_revision_from_after_its_time() {
             covers(times[if revisions < 64 { sealed } else { times.len() - 33 }]),
             "{sealed} of {revisions}"
         );
+    }
+}
+
+#[test]
+fn a_waiver_outlasts_edits_after_a_seal_between_two_of_many_revisions() {
+    for sealed_in in [&[Index::Token][..], &Index::ALL] {
+        let (disk, mut history) = (MemoryDisk::new(0), History::new());
+        let times = Vec::from_iter((1..=70).map(|count| edit(&mut history, 10 * count)));
+        for &index in sealed_in {
+            history.commit(index, [Op::Delete(0, 699)]);
+        }
+        let (mut store, granted_at) = (open(&disk), history.view().at);
+        for count in 71..=102 {
+            edit(&mut history, 10 * count);
+            history.feed(&store);
+            store = restart(store, &disk);
+            history.feed(&store);
+            let covers = |through| is_waived(&store, history.view(), Waiver { through, granted_at });
+            assert_eq!([times[68], times[69]].map(covers), [false, true], "{count}, {sealed_in:?}");
+        }
     }
 }
 
