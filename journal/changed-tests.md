@@ -106,3 +106,17 @@ Six cluster tests failed at loads of 500 to 850 on 32 cores. None was changed.
   That takes 30 s at the usual rate, and the tests allow 3 minutes. So they fail once a commit takes over about 100 ms; here some took 500. The erasure was slow, and not stuck. The floor's holdback was the first suspect, wrongly.
 - **A 404 from `seals lift`** was [a bug](bugs/lift-reports-no-such-rule.md).
 - **Three backup tests** met two 503s for a passed deadline, and a status without writers, which is what an index with no leader gives. The harness repeats neither.
+
+## Tests of memory and waivers that a second reader found weaker
+
+| Verdict | Now |
+|-|-|
+| Nothing measured a large commit once `extreme_batch_fills_memory.py` was gone | `memory_of_a_commit.rs` applies 57 MB of empty strings. That adds 464 MiB, and 1,445 with `PART_BYTES` off. The bound is 700 |
+| `a_rush_for_snippets_…` can pass without its fix | True: without it the peak was 2,171 MiB on 18 cores, but 420 on two. It stays, and `long_texts.rs` counts the fetches that a store lets in at once, which takes no timing: 8, and all 10 without the fix |
+| `long_values_sort_…` took its baseline after the long page, and asked nothing after the rush | The baseline comes first again. The rush's answers are checked, and a search and both refusals follow it, repeated only while they get 429 or 503 |
+| `sealing_an_earlier_revision_…` lost the delete and put in one keyword commit | Each of its five histories ends both ways |
+
+With the early baseline, the sorts add about 130 MiB on 18 cores and under 30 on two; 72ac674 adds 497 and 27. So the bound of 200 MiB could fail a sound shard on 32 cores,
+and above 18 it is now 11 MiB a core. That is extrapolated. On two cores the test can't see the memory, and 72ac674 fails it only by a missing refusal.
+
+A first form of the large commit's test ran on a cluster and did not end in a minute. Why was not looked into.

@@ -8,6 +8,7 @@ mod filtered;
 mod history;
 mod layouts;
 mod left_out;
+mod long_texts;
 mod missing_since;
 mod model;
 mod queries;

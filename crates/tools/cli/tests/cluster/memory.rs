@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidemark_client::Request;
 use tidemark_wire::map::Settings;
 use tokio::time::timeout;
@@ -156,19 +156,29 @@ async fn long_values_sort_without_filling_a_shard_and_too_many_for_one_answer_ar
     let second = cluster.search(with(sorted.clone(), json!({"cursor": first["cursor"]}))).await;
     assert_eq!([ids(&first), ids(&second)].concat(), names((FILINGS - 4..FILINGS).rev()));
 
-    let refusal = async |search| cluster.try_search(search).await.map(drop).unwrap_err();
-    refusal(with(sorted.clone(), json!({"limit": 100}))).await.assert(
-        400,
-        "invalid_request",
-        "lower `limit`",
-    );
-    refusal(with(all, json!({"facets": ["summary"]}))).await.assert(413, "too_large", "`facets`");
-
-    // Last, since a gateway goes on shedding for a while after a rush.
     let before = cluster.peak_bytes("shard-1");
-    join_all((0..SEARCHERS).map(|_| cluster.try_search(sorted.clone()))).await;
+    for answer in join_all((0..SEARCHERS).map(|_| cluster.try_search(sorted.clone()))).await {
+        match answer {
+            Ok(found) => assert_eq!(ids(&found), ids(&first)),
+            Err(refused) => assert!([429, 503].contains(&refused.status), "{refused:?}"),
+        }
+    }
     let added = cluster.peak_bytes("shard-1") - before;
-    assert!(added < 200 << 20, "{added}");
+    // Each core adds about 7 MiB, and would add 27 if a search copied the values.
+    let cores = std::thread::available_parallelism().unwrap().get();
+    assert!(added < (11 * cores).max(200) << 20, "{added}");
+
+    // A gateway goes on shedding for a while after a rush.
+    let answer = async |search: Value| {
+        let is_shed = |answer: &_| matches!(answer, Err(Refused { status: 429 | 503, .. }));
+        let attempt = async || Some(cluster.try_search(search.clone()).await).filter(|it| !is_shed(it));
+        eventually("the rush is over", attempt).await.map(|found| ids(&found).len())
+    };
+    assert_eq!(answer(sorted.clone()).await.unwrap(), 2);
+    let long_page = answer(with(sorted, json!({"limit": 100}))).await;
+    long_page.unwrap_err().assert(400, "invalid_request", "lower `limit`");
+    let facets = answer(with(all, json!({"facets": ["summary"]}))).await;
+    facets.unwrap_err().assert(413, "too_large", "`facets`");
 }
 
 #[tokio::test]
