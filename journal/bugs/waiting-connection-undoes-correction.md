@@ -17,20 +17,34 @@ A second independent test found three faults in the first fix:
 - Two batches of one backlog had the same date. Joined in one submission, they were sorted by it, and nothing compared their puts.
 - All requests of a connection's first second got its date. Over TLS with a round trip of 120 ms, a correction got 503 for its own acknowledged draft.
 
+A third found that the second fix guessed. It took a heartbeat with no gap of 100 ms for proof that every socket was watched:
+
+- A busy runtime beats while a connection's task waits its turn. Under a load of searches, 61 of 1,663 drafts undid their corrections.
+- For a second after a stall, requests on idle connections were dated from before it, and 14 of 15 later corrections got 503.
+- Each of those paid a look-up and went to the log alone. With 2,000 small writers, a stall of 150 ms cost 1.5 s.
+
 ## Fix
 One rule, in `http/dating.rs`: a request is dated from the last moment at which the gateway knows that it had not come. That is when the queue of
-connections or its socket was found empty, or later while the gateway watched them without a stall. This also covers a short pause and a connection that is open already.
-A batch with a date 100 ms or more before its reading is checked like one with a late body, and goes to the log alone, where the leader compares it with the others.
+connections or its socket was found empty, or when the last probe was sent that the kernel reported before it. A probe is a byte through a pair of sockets, every 10 ms.
+The date is taken when the reader is woken, not when it runs.
+A batch with a date 100 ms or more before its reading keeps that date, and the leader compares it with the others. So it is joined only with batches that share no revision.
 
 ## Test
 In `limits`: `a_batch_that_waited_for_its_connection_replaces_only_what_came_before_it`, `a_batch_that_lay_unread_through_a_short_pause_undoes_no_correction`,
 `of_two_batches_that_waited_for_their_connections_the_first_undoes_no_acknowledged_second` and `a_connection_that_waited_may_correct_its_own_acknowledged_draft`.
+For the third round: `limits::a_short_pause_that_is_over_refuses_no_correction` and the test in `dating.rs`. The load of searches then undid 0 of 2,853.
+
+Two tests were wrong. `a_batch_that_waited_…` sent its draft and correction within the 20 ms that count as simultaneous, and its other correction could be dated
+from before its own draft. `of_two_batches_…` took no pair of 503s, which [a slow leader can give](overtaken-batch-fails-its-neighbours.md). It now reads the text after every outcome.
 
 ## Cost
-Such a batch costs a look-up. It gets 503 if other content was put at its revision since its date, which may be long before it
+Such a batch gets 503 if other content was put at its revision since its date, which may be long before it
 was sent, unless its session covers that put. Of two that waited together, the later may be the one that is refused. The first request
 after a TLS handshake of 100 ms counts as having waited. Each read that finds a socket empty costs one more system call.
 
 ## What failed
+The kernel's time of arrival. TCP merges unread segments and keeps the newest time: with `SO_TIMESTAMPNS`, a byte that had waited 350 ms showed as 50 ms old, because
+more had come behind it. `TCP_INFO` too tells only of the last data. So a body, a ping or another stream would make a draft look new.
+
 On paper, refusing every batch that waited, as after a pause. A writer that opens a connection for each batch would never get through a full gateway.
 Also on paper, ending a connection's wait at its first answer. Pipelined requests and HTTP/2 streams may have waited with the first.

@@ -123,7 +123,7 @@ pub async fn serve(
     let _ = socket.set_nodelay(true);
     // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
-    let socket = DatedSocket { socket, dates: dates.clone() };
+    let mut socket = DatedSocket { socket, dates: dates.clone() };
     if let Some(Handshake { acceptor, thread, turn }) = tls {
         let socket = with_timeout(socket);
         let handshake =
@@ -152,9 +152,7 @@ async fn converse(
 ) {
     let routes = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
-        if let Some(date) = dates.waited_since() {
-            request.extensions_mut().insert(date);
-        }
+        request.extensions_mut().insert(dates.head());
         routes.call(request)
     });
     if !is_http2 {

@@ -1,15 +1,17 @@
 //! Dates a request that may have lain unread, so that it can't pass for newer than a correction.
 //!
-//! **A request is dated from the last moment at which the gateway knows that it had not come.** It knows that when it
-//! finds the queue of connections or the request's socket empty, and from then on for as long as it watches them without
-//! a stall. The request came between that moment and the reading of its head, and replaces only what came before both.
+//! **A request is dated from the last moment at which the gateway knows that it had not come.** That is when its socket
+//! or the queue of connections was found empty, or when the last probe was sent that the kernel reported before it. The
+//! request came between that moment and the reading of its head, and replaces only what came before both.
+//!
+//! The kernel's own times of arrival won't do: TCP merges unread segments, and keeps only the time of the newest.
 
 use std::{
     future::poll_fn,
     io::{self, IoSlice},
     pin::{Pin, pin},
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, Wake, Waker},
     time::Duration,
 };
 
@@ -17,69 +19,93 @@ use parking_lot::Mutex;
 use rustix::io::ioctl_fionread;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
-    time::{Instant, sleep},
+    net::{TcpStream, UnixStream},
+    task::coop::has_budget_remaining,
+    time::sleep,
 };
 
-use crate::ingest::{BACKLOG_TIME, Moment};
+use crate::ingest::{Head, Moment};
 
-/// Shorter waits and stalls are not dated, since a busy machine has them all the time.
+/// Shorter waits are not dated, since a busy machine has them all the time.
 const LEAST_WAIT: Duration = Duration::from_millis(100);
-const BEAT: Duration = Duration::from_millis(20);
+const PROBE_EVERY: Duration = Duration::from_millis(10);
 
-/// Notices when the gateway stalls, and so does not watch its sockets.
+/// Knows how far the runtime has got with the kernel's reports of readable sockets.
 pub struct Attention {
     now: Box<dyn Fn() -> Moment + Send + Sync>,
-    beats: Mutex<Beats>,
-}
-
-struct Beats {
-    last: Moment,
-    /// The last beat before a stall, and the stall's end. It is kept until what came meanwhile has been read.
-    stall: Option<(Moment, Instant)>,
+    /// Every reader whose socket had become readable by then has been woken.
+    heard: Mutex<Moment>,
 }
 
 impl Attention {
     pub fn new(now: impl Fn() -> Moment + Send + Sync + 'static) -> Arc<Self> {
-        let beats = Mutex::new(Beats { last: now(), stall: None });
-        Arc::new(Self { now: Box::new(now), beats })
+        Arc::new(Self { heard: Mutex::new(now()), now: Box::new(now) })
     }
 
     pub fn now(&self) -> Moment {
         (self.now)()
     }
 
-    pub async fn beat_forever(&self) {
+    /// Sends a byte through a pair of sockets, over and over. The kernel reports sockets in the order in which they became
+    /// readable, so those before the byte have been reported when it is.
+    pub async fn probe_forever(&self, (sender, receiver): &(UnixStream, UnixStream)) -> io::Result<()> {
         loop {
-            self.beat();
-            sleep(BEAT).await;
+            let sent = self.now();
+            sender.writable().await?;
+            sender.try_write(&[0])?;
+            receiver.readable().await?;
+            *self.heard.lock() = sent;
+            // Only a read that finds nothing makes the runtime wait for the next report.
+            while receiver.try_read(&mut [0]).is_ok_and(|bytes| bytes > 0) {}
+            sleep(PROBE_EVERY).await;
         }
     }
+}
 
-    /// Returns the moment before a recent stall, or else the present.
-    fn beat(&self) -> Moment {
-        let mut beats = self.beats.lock();
-        let (now, last) = (self.now(), beats.last);
-        beats.stall.take_if(|(_, ended)| last.instant >= *ended + BACKLOG_TIME);
-        if now.instant - last.instant >= LEAST_WAIT {
-            let began = beats.stall.map_or(last, |(began, _)| began);
-            beats.stall = Some((began, now.instant));
-        }
-        beats.last = now;
-        beats.stall.map_or(now, |(began, _)| began)
+/// Dates what comes to an empty socket when its reader is woken, since a busy runtime runs the reader much later.
+pub struct Bell {
+    attention: Arc<Attention>,
+    reader: Mutex<Waker>,
+    /// What had been heard when it first rang.
+    rung: Mutex<Option<Moment>>,
+}
+
+impl Bell {
+    pub fn new(attention: Arc<Attention>) -> Arc<Self> {
+        Arc::new(Self { attention, reader: Mutex::new(Waker::noop().clone()), rung: Mutex::new(None) })
     }
 
-    /// The date of what has just come to a socket that has been watched since it was `found_empty`.
+    /// Polls a socket so that it wakes the reader through this bell.
+    pub fn poll<T>(self: &Arc<Self>, context: &Context, poll: impl FnOnce(&mut Context) -> T) -> T {
+        self.reader.lock().clone_from(context.waker());
+        // A task that has had its turn is sent away without listening to the socket.
+        if !has_budget_remaining() {
+            self.ring();
+        }
+        poll(&mut Context::from_waker(&self.clone().into()))
+    }
+
+    fn ring(&self) -> Moment {
+        *self.rung.lock().get_or_insert_with(|| *self.attention.heard.lock())
+    }
+
+    /// The date of what has come to a socket that has been polled through this bell since it was `found_empty`.
     pub fn date(&self, found_empty: Moment) -> Moment {
-        // After a stall, this may run before the timer does.
-        let watched = self.beat();
-        if watched.instant > found_empty.instant { watched } else { found_empty }
+        let heard = self.ring();
+        if heard.instant > found_empty.instant { heard } else { found_empty }
+    }
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.ring();
+        self.reader.lock().wake_by_ref();
     }
 }
 
 /// What is known of when one connection's requests came.
 pub struct Dates {
-    attention: Arc<Attention>,
+    bell: Arc<Bell>,
     looks: Mutex<Looks>,
 }
 
@@ -96,12 +122,14 @@ impl Dates {
     /// The client connected no earlier than `opened`.
     pub fn new(attention: Arc<Attention>, opened: Moment) -> Arc<Self> {
         let looks = Mutex::new(Looks { date: opened, found_empty: None, is_caught_up: false });
-        Arc::new(Self { attention, looks })
+        Arc::new(Self { bell: Bell::new(attention), looks })
     }
 
-    /// The date of a request whose head has just been read, if it may have waited.
-    pub fn waited_since(&self) -> Option<Moment> {
-        Some(self.looks.lock().date).filter(|date| date.instant.elapsed() >= LEAST_WAIT)
+    /// Dates a head that has just been read.
+    pub fn head(&self) -> Head {
+        let (date, now) = (self.looks.lock().date, self.bell.attention.now());
+        let has_waited = now.instant - date.instant >= LEAST_WAIT;
+        Head { earliest: if has_waited { date } else { now }, read: now.instant }
     }
 
     /// Runs what reads the socket. It must hand on all the heads that it has before it waits for more bytes.
@@ -116,19 +144,32 @@ impl Dates {
         .await
     }
 
-    fn note_read<T>(&self, socket: &TcpStream, read: Poll<T>) -> Poll<T> {
+    fn poll_read<T>(
+        &self,
+        socket: &mut TcpStream,
+        context: &Context,
+        read: impl FnOnce(&mut TcpStream, &mut Context) -> Poll<T>,
+    ) -> Poll<T> {
+        // It is taken first, so that a ring during this read is never forgotten.
+        let rung_before = self.bell.rung.lock().take();
+        let read = self.bell.poll(context, |context| read(socket, context));
         let mut looks = self.looks.lock();
-        if read.is_ready() {
-            if let Some(found_empty) = looks.found_empty.take().filter(|_| looks.is_caught_up) {
-                looks.date = self.attention.date(found_empty);
-            }
-            looks.is_caught_up = false;
-        } else {
+        if read.is_pending() {
             // A read is also pending if the runtime has yet to hear of the bytes, as it is just after a stall.
-            let now = self.attention.now();
+            let now = self.bell.attention.now();
             if ioctl_fionread(socket) == Ok(0) {
                 looks.found_empty = Some(now);
+                return read;
             }
+        }
+        if rung_before.is_some() {
+            *self.bell.rung.lock() = rung_before;
+        }
+        if read.is_ready() {
+            if let Some(found_empty) = looks.found_empty.take().filter(|_| looks.is_caught_up) {
+                looks.date = self.bell.date(found_empty);
+            }
+            looks.is_caught_up = false;
         }
         read
     }
@@ -141,20 +182,19 @@ pub struct DatedSocket {
 }
 
 impl DatedSocket {
-    pub async fn peek(&self, bytes: &mut [u8]) -> io::Result<usize> {
+    pub async fn peek(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         let (Self { socket, dates }, mut buffer) = (self, ReadBuf::new(bytes));
-        dates.watch(poll_fn(|context| dates.note_read(socket, socket.poll_peek(context, &mut buffer)))).await
+        let peek = poll_fn(|context| {
+            dates.poll_read(socket, context, |socket, context| socket.poll_peek(context, &mut buffer))
+        });
+        dates.watch(peek).await
     }
 }
 
 impl AsyncRead for DatedSocket {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let read = Pin::new(&mut self.socket).poll_read(context, buffer);
-        self.dates.note_read(&self.socket, read)
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { socket, dates } = self.get_mut();
+        dates.poll_read(socket, context, |socket, context| Pin::new(socket).poll_read(context, buffer))
     }
 }
 
@@ -181,5 +221,45 @@ impl AsyncWrite for DatedSocket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+        time::Instant,
+    };
+
+    use super::*;
+
+    async fn until_heard(attention: &Attention, instant: Instant) {
+        while attention.heard.lock().instant < instant {
+            sleep(PROBE_EVERY).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_is_dated_from_just_before_it_came_however_late_its_reader_runs() {
+        let now = || Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() };
+        let attention = Attention::new(now);
+        let prober = attention.clone();
+        tokio::spawn(async move { prober.probe_forever(&UnixStream::pair().unwrap()).await });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let dates = Dates::new(attention.clone(), now());
+        let mut socket = DatedSocket { socket: listener.accept().await.unwrap().0, dates: dates.clone() };
+        let mut read = pin!(dates.watch(socket.read_u8()));
+        assert!(poll!(&mut read).is_pending());
+
+        let idle = Instant::now();
+        until_heard(&attention, idle).await;
+        client.write_u8(1).await.unwrap();
+        let sent = Instant::now();
+        until_heard(&attention, sent + LEAST_WAIT).await;
+        read.await.unwrap();
+        assert!((idle..=sent).contains(&dates.head().earliest.instant));
     }
 }

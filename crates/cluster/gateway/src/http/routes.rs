@@ -35,7 +35,7 @@ use super::{
 use crate::{
     error::not_found,
     gateway::Gateway,
-    ingest::Moment,
+    ingest::Head,
     keys::{Key, Role},
 };
 
@@ -182,8 +182,8 @@ async fn document(
 )]
 async fn write(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
-    let waited_since = request.extensions().get::<Moment>().copied();
-    let upload = waited_since.unwrap_or_else(|| service.gateway.moment()).arrival(index);
+    let head = request.extensions().get::<Head>().copied();
+    let upload = head.unwrap_or_else(|| service.gateway.moment().into()).arrival(index);
     let (key, body) = service.body(request, Role::Write(index)).await?;
     done(&service.gateway.write_upload(index, body, upload).instrument(caller(&key)).await?)
 }

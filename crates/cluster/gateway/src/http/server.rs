@@ -1,22 +1,21 @@
 //! The listening socket, and the settings that it needs.
 
 use std::{
+    future::poll_fn,
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
-    pin::pin,
     sync::Arc,
-    task::Poll,
     time::Duration,
 };
 
 use arc_swap::ArcSwap;
-use futures::{future::OptionFuture, poll};
+use futures::future::OptionFuture;
 use rustix::process::{Resource, getrlimit};
 use tidemark_env::reload_forever;
 use tidemark_rpc::tls::{TlsError, https_acceptor};
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream, UnixStream},
     sync::Semaphore,
     task::unconstrained,
     time::{sleep, timeout},
@@ -26,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     access::Access,
     connection::{self, Handshakes, STOP_GRACE},
-    dating::{Attention, Dates},
+    dating::{Attention, Bell, Dates},
     routes::router,
 };
 use crate::{
@@ -84,6 +83,8 @@ pub enum ServerError {
 /// A bound socket. Binding comes first, so that a mistake in the settings is reported at once.
 pub struct Server {
     listener: TcpListener,
+    /// For [`Attention::probe_forever`].
+    probe: (UnixStream, UnixStream),
     access: Access,
     key_file: Option<PathBuf>,
     tls: Option<Handshakes>,
@@ -106,7 +107,14 @@ impl Server {
             }
             tracing::warn!(%address, "without TLS, keys and filings cross the network in the clear");
         }
-        Ok(Self { listener: listen(address).map_err(cannot_listen)?, access, key_file: config.keys, tls })
+        let probe = UnixStream::pair().map_err(cannot_listen)?;
+        Ok(Self {
+            listener: listen(address).map_err(cannot_listen)?,
+            probe,
+            access,
+            key_file: config.keys,
+            tls,
+        })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -128,7 +136,7 @@ impl Server {
         let attention = Attention::new(move || clock.moment());
         tokio::select! {
             () = self.accept(&gateway, &attention, &connections, &stopping) => {}
-            () = attention.beat_forever() => {}
+            Err(error) = attention.probe_forever(&self.probe) => tracing::error!(%error, "cannot date requests"),
             () = self.reload_keys(&gateway) => {}
             () = stop => {}
         }
@@ -176,17 +184,20 @@ impl Server {
     /// Keeps `none_waited` at the last moment when the kernel's queue was empty. All that are in it have come since.
     async fn next_connection(
         &self,
-        attention: &Attention,
+        attention: &Arc<Attention>,
         none_waited: &mut Moment,
     ) -> io::Result<TcpStream> {
-        let before = attention.now();
+        let (before, bell, mut was_empty) = (attention.now(), Bell::new(attention.clone()), false);
+        let accept = poll_fn(|context| {
+            let polled = bell.poll(context, |context| self.listener.poll_accept(context));
+            was_empty |= polled.is_pending();
+            polled
+        });
         // Otherwise it is also pending when the task has had its turn.
-        let mut accept = pin!(unconstrained(self.listener.accept()));
-        if let Poll::Ready(queued) = poll!(&mut accept) {
-            return Ok(queued?.0);
+        let accepted = unconstrained(accept).await;
+        if was_empty {
+            *none_waited = bell.date(before);
         }
-        let accepted = accept.await;
-        *none_waited = attention.date(before);
         Ok(accepted?.0)
     }
 

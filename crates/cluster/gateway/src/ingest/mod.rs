@@ -11,8 +11,8 @@ mod upload;
 
 pub use batch::{Batch, Prepared};
 pub use prepare::Target;
-pub use pulse::{BACKLOG_TIME, can_undo};
+pub use pulse::can_undo;
 pub use queue::SUBMIT_TIMEOUT;
 pub use save::Ingest;
 pub use screen::{RULES_IN_DOUBT, lifted_meanwhile};
-pub use upload::{Moment, is_held_up};
+pub use upload::{Head, Moment, is_held_up};

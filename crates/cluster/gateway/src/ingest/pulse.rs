@@ -17,7 +17,7 @@ const BEAT: Duration = Duration::from_millis(100);
 /// Writers wait at least this long for an answer, since an election takes about as long.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Requests that were sent during a pause wait in the sockets, and seem new when they are read. That takes less than this.
-pub const BACKLOG_TIME: Duration = Duration::from_secs(1);
+const BACKLOG_TIME: Duration = Duration::from_secs(1);
 
 /// Whether a late copy could replace newer content. Deletes and yielding puts can't. A last commit only limits how late it is.
 pub fn can_undo(submission: &Submission) -> bool {

@@ -3,10 +3,10 @@
 //! A submission lands whole in one commit, so each of its batches does. Every index has one queue for
 //! batches with puts and one for those without, so that deletes never wait behind puts.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
-use tidemark_core::{CommitStamp, Index};
+use tidemark_core::{CommitStamp, DocKey, Index, Revision};
 use tidemark_env::Env;
 use tidemark_log::{Arrival, LogClient, LogError, Submission};
 use tidemark_wire::log::Rejection;
@@ -153,6 +153,8 @@ async fn coalesce(
         let turn = submitting.clone().acquire_owned().await;
         let mut bytes = first.room.num_permits();
         let mut text_bytes = first.submission.text_bytes;
+        let mut neighbours = Neighbours::default();
+        neighbours.admit(&first.submission);
         let mut entries = vec![first];
         while let Ok(entry) = receiver.try_recv() {
             bytes += entry.room.num_permits();
@@ -164,6 +166,7 @@ async fn coalesce(
                 || next.is_yielding != first.is_yielding
                 || goes_alone(next)
                 || goes_alone(first)
+                || !neighbours.admit(next)
             {
                 left_over = Some(entry);
                 break;
@@ -182,12 +185,28 @@ async fn coalesce(
 }
 
 /// With a last commit, it would fail its neighbours by being late. If a rule took out a put, a neighbour's put of that
-/// revision would be compared in its place, and yet not replace its delete. If it waited unread, it can't be sorted among
-/// its neighbours, and only the leader compares their puts.
+/// revision would be compared in its place, and yet not replace its delete.
 fn goes_alone(submission: &Submission) -> bool {
-    submission.last_commit.is_some()
-        || submission.marks_as_sent.is_some()
-        || submission.arrival.is_some_and(|it| has_waited(&it))
+    submission.last_commit.is_some() || submission.marks_as_sent.is_some()
+}
+
+/// The batches of one submission. One that waited unread can't be sorted among the others, so then they must share no
+/// revision: the leader compares only the puts of different submissions.
+#[derive(Default)]
+struct Neighbours {
+    revisions: HashSet<(DocKey, Revision)>,
+    has_waited: bool,
+}
+
+impl Neighbours {
+    /// Returns whether the batch may join. If not, the submission is complete.
+    fn admit(&mut self, batch: &Submission) -> bool {
+        let revisions = || batch.puts.iter().map(|put| (put.key, put.revision));
+        self.has_waited |= batch.arrival.is_some_and(|it| has_waited(&it));
+        let clashes = self.has_waited && revisions().any(|it| self.revisions.contains(&it));
+        self.revisions.extend(revisions());
+        !clashes
+    }
 }
 
 fn join<'a>(

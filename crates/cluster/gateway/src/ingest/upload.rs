@@ -34,15 +34,23 @@ pub struct Moment {
     pub saved: Commits,
 }
 
-impl Moment {
-    /// For a request whose head has just been read, and came no earlier than this.
+/// The times between which a request's head came.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub earliest: Moment,
+    pub read: Instant,
+}
+
+impl From<Moment> for Head {
+    fn from(read: Moment) -> Self {
+        Self { earliest: read, read: read.instant }
+    }
+}
+
+impl Head {
     pub fn arrival(self, index: Index) -> Arrival {
-        Arrival {
-            first: self.instant,
-            first_time: self.time,
-            last: Instant::now(),
-            checked: self.saved[index],
-        }
+        let Moment { instant, time, saved } = self.earliest;
+        Arrival { first: instant, first_time: time, last: self.read, checked: saved[index] }
     }
 }
 
@@ -54,7 +62,7 @@ pub fn has_waited(head: &Arrival) -> bool {
 /// For a body that has just come in whole.
 pub fn is_held_up(head: &Arrival, bytes: usize) -> bool {
     let allowed = Duration::from_millis((bytes / SLOW_BYTES_PER_MS) as u64).clamp(LEAST_DELAY, SLOW_UPLOAD);
-    head.first.elapsed() >= allowed
+    head.last.elapsed() >= allowed
 }
 
 impl Ingest {

@@ -14,7 +14,7 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Moment, Prepared, SUBMIT_TIMEOUT, Target, can_undo, is_held_up},
+    ingest::{Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, can_undo, is_held_up},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -29,12 +29,12 @@ fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
 
 impl Gateway {
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Parsed(request), self.moment().arrival(index)).await
+        self.write_batch(index, Batch::Parsed(request), Head::from(self.moment()).arrival(index)).await
     }
 
     /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
     pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Json(body), self.moment().arrival(index)).await
+        self.write_batch(index, Batch::Json(body), Head::from(self.moment()).arrival(index)).await
     }
 
     pub(crate) fn moment(&self) -> Moment {

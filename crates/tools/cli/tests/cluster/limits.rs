@@ -170,12 +170,17 @@ async fn a_batch_that_waited_for_its_connection_replaces_only_what_came_before_i
     let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
     let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
     cluster.write("keyword", put("b", "draft")).await;
+    // The gateway then finds its queue of connections empty, and so knows that those below came after that draft.
+    let empty = r#"{"ops": []}"#;
+    assert_eq!(status(send(&cluster, "/v1/indexes/keyword/write", empty.len(), empty).await).await, 200);
     let idle = fill_with_idle_clients(&mut cluster).await;
     let mut waiting = Vec::new();
     for ops in [put("a", "draft"), put("b", "corrected")] {
         let body = json!({"ops": ops}).to_string();
         waiting.push(send(&cluster, "/v1/indexes/keyword/write", body.len(), &body).await);
     }
+    // Requests within 20 ms count as simultaneous.
+    sleep(Duration::from_millis(50)).await;
     // This goes over a connection that is open already.
     cluster.write("keyword", put("a", "corrected")).await;
     sleep(Duration::from_millis(100)).await;
@@ -208,7 +213,9 @@ async fn answered(socket: &mut BufReader<TcpStream>) -> u16 {
         assert!(socket.read_line(&mut head).await.unwrap() > 0);
     }
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
-    socket.read_exact(&mut vec![0; length.parse().unwrap()]).await.unwrap();
+    let mut body = vec![0; length.parse().unwrap()];
+    socket.read_exact(&mut body).await.unwrap();
+    println!("{}", String::from_utf8_lossy(&body));
     head[9..12].parse().unwrap()
 }
 
@@ -234,8 +241,16 @@ async fn of_two_batches_that_waited_for_their_connections_the_first_undoes_no_ac
     drop(idle);
 
     let statuses = join_all(waiting.iter_mut().map(answered)).await;
+    assert!(statuses.contains(&200));
     for (id, pair) in ids.iter().zip(statuses.chunks(2)) {
-        assert!(pair == [200, 503] || text_of(&cluster, id).await == "corrected", "{id}: {pair:?}");
+        let expected = match pair {
+            [200 | 503, 200] => json!("corrected"),
+            [200, 503] => json!(draft),
+            // With a slow leader, each may be refused along with an overtaken neighbour.
+            [503, 503] => Value::Null,
+            _ => panic!("{id}: {pair:?}"),
+        };
+        assert!(text_of(&cluster, id).await == expected, "{id}: {pair:?}");
     }
 }
 
@@ -271,4 +286,20 @@ async fn a_batch_that_lay_unread_through_a_short_pause_undoes_no_correction() {
     sleep(Duration::from_millis(100)).await;
     cluster.node("gateway-1").resume();
     assert_eq!([answered(&mut new).await, answered(&mut open).await], [503; 2]);
+}
+
+#[tokio::test]
+async fn a_short_pause_that_is_over_refuses_no_correction() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let mut pool = [connect(&cluster).await, connect(&cluster).await];
+    cluster.write("keyword", json!([])).await;
+    cluster.node("gateway-1").pause();
+    sleep(Duration::from_millis(120)).await;
+    cluster.node("gateway-1").resume();
+    for (socket, text) in pool.iter_mut().zip(["draft", "corrected"]) {
+        sleep(Duration::from_millis(300)).await;
+        send_put(socket, "a", text).await;
+        assert_eq!(answered(socket).await, 200, "{text}");
+    }
+    assert_eq!(text_of(&cluster, "a").await, "corrected");
 }
