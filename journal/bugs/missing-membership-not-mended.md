@@ -6,8 +6,10 @@
 
 **Cause.** A missing copy waited for the next save, so that a node which refuses its folder leaves it unchanged. But the file is saved only when the voters change.
 
-**Fix.** A node that has joined its own cluster writes both copies if it can't read one.
+**Fix.** A node that has become ready writes both copies if it can't read one.
 
 **Test.** The map's test of foreign and damaged folders now removes each copy in turn. It fails without the fix.
 
 **Cost.** Two small reads at each start.
+
+**What failed.** The first fix wrote it on joining. But a shard joins before it opens its store, so one that refused a newer store had changed its folder. The test of newer formats caught that.

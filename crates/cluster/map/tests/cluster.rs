@@ -267,6 +267,9 @@ async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejo
         cluster.bed.disk("shard1:1").remove(path).unwrap();
         cluster.start("shard1:1").await.unwrap();
         cluster.joined("shard1:1").await.unwrap();
+        assert!(cluster.bed.disk("shard1:1").read(path).is_err(), "it may yet refuse its store");
+        cluster.make_ready("shard1:1", "5.5.5").await;
+        tokio::time::sleep(Duration::from_secs(4)).await;
         assert_eq!(cluster.bed.disk("shard1:1").read(path).unwrap(), folder[path]);
     }
 

@@ -27,7 +27,13 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut choice = shared.env.random() as u16 as usize;
     // Until a heartbeat has been answered there may be no cluster, and nothing to ask for.
     let _ = shared.leader_version.subscribe().wait_for(Option::is_some).await;
+    let mut has_been_ready = false;
     loop {
+        if !has_been_ready && published.is_some() && shared.report.lock().ready {
+            has_been_ready = true;
+            let membership = shared.membership.lock().clone().expect("joining has saved it");
+            membership.mend_missing_copy(&shared.env).await;
+        }
         let mut voters = shared.log_nodes();
         voters.extend(shared.leader.lock().clone().filter(|leader| !voters.contains(leader)));
         let source = &voters[choice % voters.len()];
@@ -86,9 +92,9 @@ async fn publish(
         map.members.iter().filter(|member| member.voter).map(|member| member.address.clone()).collect();
     let membership = Membership { cluster: map.cluster, role: shared.me.role, voters };
     let previous = shared.membership.lock().replace(membership.clone());
-    let is_saved = previous.as_ref() == Some(&membership)
-        && (published.is_some() || !Membership::lacks_a_copy(&shared.env).await);
-    if !is_saved && let Err(error) = membership.save(&shared.env).await {
+    if previous.as_ref() != Some(&membership)
+        && let Err(error) = membership.save(&shared.env).await
+    {
         if previous.is_none() {
             return Err(error);
         }

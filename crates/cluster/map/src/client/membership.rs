@@ -66,16 +66,24 @@ impl Membership {
         let (sound, needs_mending, damaged) =
             env.run(Lane::Raft, load).await.map_err(|error| JoinError::Disk(Arc::new(error)))?;
         let Some(membership) = sound else { return Ok((None, Remnants(damaged))) };
-        // A missing copy waits until the node has joined, so that a node which refuses its folder leaves it unchanged.
-        if needs_mending && let Err(error) = membership.clone().save(env).await {
-            tracing::warn!(%error, "the second copy of the folder's membership could not be saved");
+        // A missing copy waits until the node is ready, so that a node which refuses its folder leaves it unchanged.
+        if needs_mending {
+            membership.clone().mend(env).await;
         }
         Ok((Some(membership), Remnants::default()))
     }
 
-    pub async fn lacks_a_copy(env: &Env) -> bool {
+    pub async fn mend_missing_copy(self, env: &Env) {
         let disk = env.disk();
-        env.run(Lane::Raft, move || PATHS.iter().any(|path| disk.read(path).is_err())).await
+        if env.run(Lane::Raft, move || PATHS.iter().any(|path| disk.read(path).is_err())).await {
+            self.mend(env).await;
+        }
+    }
+
+    async fn mend(self, env: &Env) {
+        if let Err(error) = self.save(env).await {
+            tracing::warn!(%error, "the second copy of the folder's membership could not be saved");
+        }
     }
 
     pub async fn save(self, env: &Env) -> Result<(), JoinError> {
