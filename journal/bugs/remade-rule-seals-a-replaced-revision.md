@@ -22,6 +22,9 @@ The sweep of an import waits in the same way in any cluster. Its deletes and rul
 Such a seal takes up to the retention longer, and so does such an import. With a retention of over 90 s, the command fails and must be run again.
 
 ## What failed
+At first one such revision held up the import's whole sweep, and an independent test found the rule's other matches shown meanwhile. They are now sealed first:
+`an_import_that_waits_for_a_replaced_revision_seals_the_other_matches_first`.
+
 Leaving those revisions out at once would show them to a search with `at` just after the opening. Refusing all earlier commits, as the end of a restore does, would end the holds that a recovery keeps.
 
 ## Still open

@@ -72,7 +72,12 @@ impl Gateway {
         // This revision may have expired long ago in the history that writers have delivered again, and sealing it would
         // hide its correction. Until it expires here, a closed cluster shows it to no analyst, and an import is unfinished.
         let is_replayed = views.closed().is_some() || purpose == Purpose::Import;
-        if is_replayed && found.iter().any(|document| document.is_expiring) {
+        let must_wait = is_replayed && found.iter().any(|document| document.is_expiring);
+        // An open cluster shows the other matches, so they don't wait. A sweep asks for the first page until there is no next.
+        if purpose == Purpose::Import {
+            found.retain(|document| !document.is_expiring);
+        }
+        if must_wait && (purpose == Purpose::Own || found.is_empty()) {
             sleep(EXPIRY_PAUSE).await;
             return Err(unavailable(
                 "a revision that matches has just been replaced, perhaps by writers that deliver again. Try again once the \
@@ -80,7 +85,8 @@ impl Gateway {
             ));
         }
         found.sort_unstable_by_key(|document| document.key);
-        let cursor = (found.len() > PAGE).then(|| cursors.write(&(least, Some(found[PAGE - 1].key))));
+        let last = found.iter().take(PAGE).next_back().map(|document| document.key);
+        let cursor = (found.len() > PAGE || must_wait).then(|| cursors.write(&(least, last)));
         if past_revisions && cursor.is_none() {
             log.place_fence(Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
         }

@@ -38,9 +38,11 @@ async fn a_restore_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
 
     let (moved, rescued) = tokio::join!(restore(&place, &source), Cluster::start_with(BRIEF, |_| {}));
     place.run(RESTORE, Some(&rescued)).await.unwrap();
-    let vectors = moved.read("dense", json!({"ids": names(0..3), "session": settled(&moved).await})).await;
-    let kept = [0, 1, 2].map(|rank| vectors["documents"][rank]["revision"] == 1);
-    assert_eq!(kept, [true, true, false], "no index uses the third, so its vectors go too");
+    for index in ["dense", "token"] {
+        let vectors = moved.read(index, json!({"ids": names(0..3), "session": settled(&moved).await})).await;
+        let kept = [0, 1, 2].map(|rank| vectors["documents"][rank]["revision"] == 1);
+        assert_eq!(kept, [true, true, false], "no index uses the third, so its vectors go too");
+    }
     for target in [moved, rescued] {
         assert_eq!(shown(&target).await, names([]));
         correct(&target).await;
@@ -112,6 +114,17 @@ async fn an_import_just_after_the_replay_seals_no_correction() {
     correct(&target).await;
     desk.run(&target, "seals import seals.jsonl --caught-up").await.unwrap();
     assert_eq!(shown(&target).await, names(0..3));
+}
+
+#[tokio::test]
+async fn an_import_that_waits_for_a_replaced_revision_seals_the_other_matches_first() {
+    let cluster = Cluster::start_with(Settings { retention_ms: 600_000, ..BRIEF }, |_| {}).await;
+    cluster.load(&[in_docket(0, 1, "old"), in_docket(1, 1, "old")]).await;
+    cluster.load(&[in_docket(0, 2, "open")]).await;
+    let rule = json!({"filter": {"docket": "old"}, "sweep": "matching", "imported": true});
+    assert_eq!(cluster.post("/v1/seal-rules", rule.clone()).await.unwrap()["rule"]["swept"], false);
+    assert_eq!(shown(&cluster).await, names([0]));
+    assert_eq!(cluster.post("/v1/seal-rules", rule).await.unwrap_err().status, 503);
 }
 
 #[tokio::test]
