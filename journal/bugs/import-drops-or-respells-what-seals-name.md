@@ -34,7 +34,7 @@ An independent test of the first fix found that it was wrong in all three parts:
 - It refused the JSON string `"101.0"` as an id, though no data frame writes a number so.
 - It knew a list by a comma and no colon, and so missed `{24-1138}` and `{1:24-cv-01138,1:24-cv-01139}`.
 
-The second fix knew only PostgreSQL's form, and a further test found that it let `{'Van Dyke', 'Lynch'}` and `{{a,b},{c,d}}` through again. `{Acme Inc, Stahl}` still passes for a remark.
+The second fix knew only PostgreSQL's form, and a further test found that it let `{'Van Dyke', 'Lynch'}` and `{{a,b},{c,d}}` through again. The third missed names with an apostrophe. `{Acme Inc, Stahl}`, `{{Arden}}` and `{u'Van Dyke', u'Lynch'}` still pass for text: no form tells every list from a remark.
 
 ## What was left
 The id `#REF!` is no bug: it is stored as the file has it, and import reports rows that share an id.

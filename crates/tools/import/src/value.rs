@@ -124,12 +124,12 @@ fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
 fn is_database_list(text: &str) -> bool {
     let Some(items) = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')) else { return false };
     let unquoted: String = items.replace(r"\\", "").replace(r#"\""#, "").split('"').step_by(2).collect();
-    if serde_json::from_str::<Map<_, _>>(text).is_ok() || items.contains("':") || is_windows_guid(items) {
+    if serde_json::from_str::<Map<_, _>>(text).is_ok() || unquoted.contains("':") || is_windows_guid(items) {
         return false;
     }
     let is_of_words = unquoted.split(',').all(|item| !item.trim().contains([' ', '{', '}', '\\']));
     let has_bare_comma = unquoted.split(',').skip(1).any(|item| !item.starts_with(' '));
-    is_of_words || has_bare_comma || (items.starts_with('\'') && items.ends_with('\''))
+    is_of_words || has_bare_comma || (items.starts_with(['\'', '"']) && items.ends_with(['\'', '"']))
 }
 
 /// Windows writes a GUID in braces too, but in capitals.

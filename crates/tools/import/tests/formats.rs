@@ -636,6 +636,8 @@ fn a_databases_list_is_refused_and_other_braces_are_text() {
         "{'Van Dyke', 'Lynch'}",
         "{{Arden,Bell},{Cole,Dunn}}",
         "{Acme Inc,Stahl}",
+        r#"{"In re 'Acme': appeal",Lynch}"#,
+        r#"{"O'Brien", 'Van Dyke'}"#,
         "{3f2504e0-4f89-11d3-9a0c-0305e82c3301}",
     ] {
         assert_refused("f.csv", csv(cell), "--quotes double", "a database's list");
@@ -734,4 +736,11 @@ fn a_folder_of_tables_gets_its_own_cause() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("part-0.csv"), CSV).unwrap();
     assert!(read_path(folder.path(), &[]).unwrap_err().contains("name its other files"));
+}
+
+/// A known issue: it has the form of a remark.
+#[test]
+#[should_panic(expected = "Acme Inc, Stahl")]
+fn a_list_in_braces_with_spaces_and_no_quotes_is_refused() {
+    assert_refused("f.csv", table("party", &["\"{Acme Inc, Stahl}\""]), "", "a database's list");
 }
