@@ -61,6 +61,10 @@ The testers of later fixes read the tests that those changed:
 | `check`'s watermarks | They have `land_within` | The same oracle. Those batches no longer meet the guard against overtaking |
 | Backup `known_issues`, `old_disks`, text `open_bugs` | Bugs were fixed | Their replacements are as strict or stricter. One query is now refused, not matched |
 | The simulation's check of a ready log node's batches | A false alarm: [any log node's trim](simulated-mishaps.md#a-false-alarm) now excuses a batch | Slightly weaker, and sound on one log. Seeds with a forced recovery skip that check |
+| The simulation's voters that are called back | Its wait for health passed at once, on a map that had not heard of the lost disk, so its delete raced the refill and failed up to half the time | As strict: it fails 20 of 20 without its fix. By accident the old one also covered [a stall on thin links](bugs/refill-on-thin-links-stalls-writes.md) |
+| `corrections`' restore under a rule | The restore no longer deletes the revision | Weaker at first, since it read only the dense vectors. It now reads the token ones too |
+| `one_log`'s rival log | Its set-up is now refused unless a shard is cut off too | As strict. Its expected failure is now the lost seal itself |
+| The map's two tests of trimming | They expected the bug | As strict or stricter |
 | Python's receipt with two conditions, `paused_gateway`, import's `formats` | Bugs were fixed | Stricter |
 | `late_calls`' proxy, `limits`, the connection's and the values' unit tests | Their helpers were shared with new tests | As strict |
 

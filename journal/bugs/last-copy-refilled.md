@@ -53,7 +53,8 @@ partition's part of that log, and only when a moved vector is in question.
 ## What remains
 If the log has been trimmed past the basis, as when a successor has taken the replica's place or its handover has waited for room, a moved vector stays as the peer has it.
 A row has one commit for both puts and moves, so more needs a new format of the store. Comparing contents was dropped: a writer may have gone back to the old vector on purpose.
-`a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on` is expected to fail. The same holds if the basis itself is later than the lost commit.
+`a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on` is expected to fail. The same holds if the basis itself is later than the lost commit,
+as it is after a second recovery. An independent test showed that with `second_recovery_hides_lost_vector.py`.
 
 A shard whose store fails to open with I/O errors stays with that store when it is moved. That is meant: the files may be a last copy, and after 10 s the shard
 reports a failing disk and is replaced. Letting it go after a time would turn a passing fault into a loss.

@@ -115,6 +115,21 @@ async fn voters_that_are_called_back_show_as_ready_only_once_a_disk_may_be_lost(
     delete(&client, 0).await.unwrap();
 }
 
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refill stalls writes")]
+async fn a_refill_over_thin_links_leaves_writes_their_usual_pause() {
+    let (cluster, client, logs) = start(0).await;
+    add_history(&client, 4).await;
+    logs[1..].iter().for_each(|log| cluster.bed.network.set_bandwidth(log, THIN_LINK));
+    replace_disk(&cluster, &logs[0]);
+    for number in 0..10 {
+        let saved = tokio::time::timeout(seconds(2), delete(&client, number)).await;
+        assert!(matches!(saved, Ok(Ok(_))), "the refill stalls writes");
+        sleep(seconds(1) / 2).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_newcomer_that_dies_between_two_groups_stops_no_write_and_is_replaced() {
     for old_voter_dies in [true, false] {
