@@ -48,3 +48,10 @@ more had come behind it. `TCP_INFO` too tells only of the last data. So a body, 
 
 On paper, refusing every batch that waited, as after a pause. A writer that opens a connection for each batch would never get through a full gateway.
 Also on paper, ending a connection's wait at its first answer. Pipelined requests and HTTP/2 streams may have waited with the first.
+
+## Two needless refusals that the probe brought
+An independent test of 1537d86 found both. They lose nothing, and are open, with no fix tried.
+
+- The wait for a connection keeps a ring that was for one already accepted, and dates the next from it: 2 of 6,000 corrections, and 24 of 222 with `epoll_wait` slowed. Starting afresh after an accept that finds nothing should mend it.
+  The script is `stale_bell_refuses_correction.py`.
+- A batch that waited no longer asks the shards, so the leader must vouch for commits that may have been trimmed. Asking after waits of over a second should mend it. The script is `waited_batch_refused_after_trim.py`.
