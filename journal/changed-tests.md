@@ -65,6 +65,9 @@ The testers of later fixes read the tests that those changed:
 | `corrections`' restore under a rule | The restore no longer deletes the revision | Weaker at first, since it read only the dense vectors. It now reads the token ones too |
 | `one_log`'s rival log | Its set-up is now refused unless a shard is cut off too | As strict. Its expected failure is now the lost seal itself |
 | The map's two tests of trimming | They expected the bug | As strict or stricter |
+| `limits`' two batches that waited | It reads the stored text after every outcome | Stricter on that, and weaker on statuses: it accepts two refusals, because of an open bug |
+| `limits`' batch that waited for its connection | Its draft and correction came under 20 ms apart | The same assertions. Its new first request would hide a stale date |
+| `memory`'s long values | Its baseline came too late | Stricter on the baseline and the answers. Looser above 18 cores, and no search of the rush need succeed |
 | Python's receipt with two conditions, `paused_gateway`, import's `formats` | Bugs were fixed | Stricter |
 | `late_calls`' proxy, `limits`, the connection's and the values' unit tests | Their helpers were shared with new tests | As strict |
 

@@ -33,3 +33,5 @@ No fix was written. Merges only join files, so splitting one is a new kind of re
 ## What failed
 Two designs were dropped before any code. Splitting a checkpoint into several files could fill the disk with pieces that no merge may touch yet. Keeping room for the largest file
 would refuse puts on a small disk that is half empty.
+
+A further independent test found that a replica which catches up on texts still saves files of 27-41 MiB, where a 16th of its disk is 9-18. Steps that are being built don't count towards the pause. That is open.
