@@ -27,8 +27,15 @@ At first one such revision held up the import's whole sweep, and an independent 
 
 Leaving those revisions out at once would show them to a search with `at` just after the opening. Refusing all earlier commits, as the end of a restore does, would end the holds that a recovery keeps.
 
-## Still open
-`seal --where` in an open cluster does not wait, even just after a replay, or if `open` is run while it waits: `backup::known_issues::a_seal_by_filter_just_after_the_replay_seals_no_correction`.
-Analysts can read the replaced revision there, and nothing tells it from one that was edited a moment ago, which a seal must hide at once.
+## The same in an open cluster
+`seal --where` did not wait there, even just after a replay, or if `open` was run while it waited. Nothing tells such a revision from one that was edited a moment ago.
+But the two need not be told apart: a seal that waits ends as one that was made a minute later would, and it promises nothing before it exits.
+
+So a cluster that has ever been refilled marks a listed revision as `expiring` if it was replaced within the retention and a delete could hide the filing.
+The sweep and the command seal all else first, and then wait for those. A sweep now also looks past a full page of them, where an import's used to stop.
+The tests are `a_seal_by_filter_just_after_…` and the two `a_seal_that_waits_…` in `backup::corrections`.
+
+It costs such a seal up to the retention, during which searches with `at` can still show that revision. It lasts for the cluster's life, since nothing records when a replay ended.
+The source time of the replacing commit would nearly say so, but not for writers without watermarks, nor for an import. Waiting in every cluster would slow the seals of those that never had a replay.
 
 No wait helps an import that comes before the correction, since the matching revision is then the current one: see [the related cases](rule-seals-what-a-correction-uses.md#related-cases).

@@ -138,6 +138,10 @@ pub struct ListedDocument {
     /// The writers are delivering again, and may yet bring a later put.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub may_be_replaced: bool,
+    /// It was just replaced, perhaps by writers that deliver again, and sealing it would hide its correction. List it again
+    /// once the retention has passed.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub expiring: bool,
 }
 
 impl ListedDocument {

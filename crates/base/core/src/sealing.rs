@@ -59,6 +59,11 @@ impl Replay {
         }
     }
 
+    /// No record says when a replay ended, so any later correction may be part of one.
+    pub fn has_ever_begun(self) -> bool {
+        self.began.is_some()
+    }
+
     /// Whether a revision that the index holds may not be the newest that was ever delivered. A closure does not count,
     /// since lost rules must be made, and sweep for ever, before it ends.
     pub fn may_lack_revisions(self) -> bool {

@@ -5,11 +5,11 @@
 //! Pages go by key at the newest readable commit, so a long listing never expires, and sealing one page
 //! moves nothing in the next.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
-use tidemark_core::{Commit, DocKey};
-use tidemark_wire::shard::List;
+use tidemark_core::{Commit, DocKey, sealing::may_be_in_use};
+use tidemark_wire::shard::{GetStandings, List, Listed};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -31,6 +31,14 @@ pub(super) enum Purpose {
     Own,
     /// The sweep for another cluster's rule. What that cluster's sweep found has come as deletes.
     Import,
+}
+
+pub(super) async fn await_expiry() -> ApiError {
+    sleep(EXPIRY_PAUSE).await;
+    unavailable(
+        "a revision that matches has just been replaced, perhaps by writers that deliver again. Try again once the \
+         retention has passed, so that its correction stays public",
+    )
 }
 
 impl Gateway {
@@ -70,33 +78,53 @@ impl Gateway {
         });
         let mut found: Vec<_> = pages.await?.into_iter().flatten().collect();
         // This revision may have expired long ago in the history that writers have delivered again, and sealing it would
-        // hide its correction. Until it expires here, a closed cluster shows it to no analyst, and an import is unfinished.
-        let is_replayed = views.closed().is_some() || purpose == Purpose::Import;
-        let must_wait = is_replayed && found.iter().any(|document| document.is_expiring);
-        // An open cluster shows the other matches, so they don't wait. A sweep asks for the first page until there is no next.
-        if purpose == Purpose::Import {
-            found.retain(|document| !document.is_expiring);
-        }
-        if must_wait && (purpose == Purpose::Own || found.is_empty()) {
-            sleep(EXPIRY_PAUSE).await;
-            return Err(unavailable(
-                "a revision that matches has just been replaced, perhaps by writers that deliver again. Try again once the \
-                 retention has passed, so that its correction stays public",
-            ));
+        // hide its correction. Until it expires here, a closed cluster shows it to no analyst.
+        let is_closed = views.closed().is_some();
+        if is_closed && purpose == Purpose::Own && found.iter().any(|document| document.is_expiring) {
+            return Err(await_expiry().await);
         }
         found.sort_unstable_by_key(|document| document.key);
-        let last = found.iter().take(PAGE).next_back().map(|document| document.key);
-        let cursor = (found.len() > PAGE || must_wait).then(|| cursors.write(&(least, last)));
+        let cursor = (found.len() > PAGE).then(|| cursors.write(&(least, Some(found[PAGE - 1].key))));
+        found.truncate(PAGE);
+        let expiring = self.left_to_expire(&found, purpose, &wanted).await?;
         if past_revisions && cursor.is_none() {
             log.place_fence(Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
         }
         let may_be_replaced = past_revisions && ingest.replay().may_lack_revisions();
-        let documents = found.into_iter().take(PAGE).map(|it| ListedDocument {
+        let documents = found.into_iter().map(|it| ListedDocument {
             id: it.id,
             revision: it.revision,
             replaced: it.replaced,
             may_be_replaced: may_be_replaced && !it.replaced,
+            expiring: expiring.contains(&it.key),
         });
         Ok(ListResponse { documents: documents.collect(), cursor })
+    }
+
+    /// The replaced revisions that a seal waits for, and deletes only if a hold then keeps them. It ends as a seal that was
+    /// made that much later would. An open cluster shows them at earlier commits meanwhile, so a seal of its own waits only
+    /// where a delete would hide a correction that writers may have delivered again.
+    async fn left_to_expire(
+        &self,
+        found: &[Listed],
+        purpose: Purpose,
+        wanted: &Wanted,
+    ) -> Result<BTreeSet<DocKey>, ApiError> {
+        let Services { views, ingest, .. } = self.services()?;
+        let replaced = &Vec::from_iter(found.iter().filter(|document| document.is_expiring));
+        let keys = || replaced.iter().map(|document| document.key);
+        if purpose == Purpose::Import {
+            return Ok(keys().collect());
+        }
+        if replaced.is_empty() || !ingest.replay().has_ever_begun() {
+            return Ok(BTreeSet::new());
+        }
+        let standings = views.pinned(wanted, |pin| async move {
+            let view = pin.view().await?;
+            pin.ask_by_key(keys(), |keys| GetStandings { view, keys }).await
+        });
+        let documents = replaced.iter().zip(standings.await?);
+        let in_use = documents.filter(|(document, standing)| may_be_in_use(document.revision, standing.held));
+        Ok(in_use.map(|(document, _)| document.key).collect())
     }
 }

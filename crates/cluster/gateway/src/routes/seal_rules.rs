@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tidemark_api::{
-    ApiError, ErrorCode, ListRequest, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse,
-    SearchFilter, Sweep, WithholdRequest,
+    ApiError, ErrorCode, ListRequest, ListedDocument, SealRule, SealRuleList, SealRuleRequest,
+    SealRuleResponse, SearchFilter, Sweep, WithholdRequest,
 };
 use tidemark_core::{
     Closure, Commit, DocKey, Filter, HashedFilter, Index, Revision, Timestamp,
@@ -22,7 +22,10 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use super::{listing::Purpose, seal_transfer::audit_of};
+use super::{
+    listing::{Purpose, await_expiry},
+    seal_transfer::audit_of,
+};
 use crate::{
     audit::{Audit, DeleteList},
     error::{from_log, not_found, unavailable},
@@ -147,25 +150,44 @@ impl Gateway {
         sweep: Sweep,
     ) -> Result<SealRuleResponse, ApiError> {
         let Services { log, ingest, .. } = self.services()?;
-        let filter = rule.filter.clone();
         let purpose = if sweep == Sweep::Matching { Purpose::Import } else { Purpose::Own };
-        let request = ListRequest { filter, past_revisions: true, ..ListRequest::default() };
-        let page = self.list_any(request, purpose).await?;
+        let (documents, swept) = self.next_to_seal(rule.filter.clone(), purpose).await?;
         let (mut listed, mut deletes) = (DeleteList::default(), Vec::new());
-        for document in &page.documents {
+        for document in &documents {
             let others = if sweep == Sweep::Forever { document.others() } else { Others::MayBeLater };
             let revision = last_revision_to_seal(document.revision, others);
             listed.push(&document.id, revision);
             deletes.push(Delete { key: DocKey::of(&document.id), revision });
         }
         ingest.save_under_rule(id, rule.created, deletes, listed).await?;
-        let swept = page.cursor.is_none();
         if swept && !rule.swept {
             let mark = change_rules(log, RuleChange::MarkSwept { rule: id, created: rule.created }).await;
             // A rule that is gone by now was lifted after its sweep, which the caller must hear of.
             mark.or_else(|error| if error.code == ErrorCode::NotFound { Ok(()) } else { Err(error) })?;
         }
-        Ok(SealRuleResponse { rule: SealRule { swept, ..rule }, documents: page.documents })
+        Ok(SealRuleResponse { rule: SealRule { swept, ..rule }, documents })
+    }
+
+    /// The first matches that need not wait for a revision to expire, and whether no others are left.
+    async fn next_to_seal(
+        &self,
+        filter: SearchFilter,
+        purpose: Purpose,
+    ) -> Result<(Vec<ListedDocument>, bool), ApiError> {
+        let mut request = ListRequest { filter, past_revisions: true, ..ListRequest::default() };
+        let mut must_wait = false;
+        loop {
+            let mut page = self.list_any(request.clone(), purpose).await?;
+            must_wait |= page.documents.iter().any(|document| document.expiring);
+            page.documents.retain(|document| !document.expiring);
+            if !must_wait || !page.documents.is_empty() {
+                return Ok((page.documents, !must_wait && page.cursor.is_none()));
+            }
+            if page.cursor.is_none() {
+                return Err(await_expiry().await);
+            }
+            request.cursor = page.cursor;
+        }
     }
 
     pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, ApiError> {

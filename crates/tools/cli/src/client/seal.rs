@@ -3,7 +3,10 @@
 //! A revision is sealed everywhere once any one index has saved its delete. The deletes go to all three, so
 //! that an index that is down holds nothing up, and so that each drops its content.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
@@ -31,6 +34,8 @@ use super::{
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A listing waits for the keyword index to apply all that it has saved, which may take a minute.
 const LISTING_ATTEMPTS: u32 = 30;
+/// So many attempts with this pause outlast the default retention.
+const EXPIRY_PAUSE: Duration = Duration::from_secs(3);
 /// For each call that looks filings up after their seal, which only makes the report fuller.
 const LOOK_UP_PATIENCE: Duration = Duration::from_secs(6);
 const SHOWN_FILINGS: usize = 50;
@@ -72,6 +77,9 @@ struct Report {
     sealed: bool,
     through: Revision,
     documents: Vec<Document>,
+    /// The filings whose matching revision is left to expire, since sealing it would hide their correction.
+    #[serde(skip)]
+    expiring: BTreeSet<String>,
     rule: Option<SealRule>,
     #[serde(skip)]
     leaves_rule: bool,
@@ -147,6 +155,9 @@ pub async fn run(args: Args) -> Result<()> {
             let warning = format!("{}\nA seal cannot be undone.", report.describe());
             ensure!(super::output::confirm(warning)?, "nothing was sealed");
         }
+        if let Some(corrected) = report.name_expiring() {
+            eprintln!("Sealing the other matches, and then waiting for up to the retention: {corrected}");
+        }
         if report.leaves_rule {
             let mut swept = Vec::new();
             let rule = async {
@@ -165,8 +176,9 @@ pub async fn run(args: Args) -> Result<()> {
         if !by_filter {
             report.seal_keys(&client).await?;
         }
-        // Now that none is left, this also binds the revisions that only a backup has.
         if by_filter && !report.leaves_rule {
+            report.outlast_expiring(&client, &args.filter).await.context(UNFINISHED)?;
+            // Now that none is left, this also binds the revisions that only a backup has.
             withhold(&client, &args.filter, through).await?;
         }
     }
@@ -178,6 +190,7 @@ pub async fn run(args: Args) -> Result<()> {
             .push(format!("the keyword index did not say in time what it holds of these ids.{doubt}"));
     }
     report.note_still_shown();
+    report.warnings.extend(report.name_expiring());
     let doubts = if by_filter { check_doubts(&client, &args.filter).await } else { Ok(()) };
     report.sealed &= doubts.is_ok();
     args.format.print(&report, Report::describe)?;
@@ -283,6 +296,11 @@ async fn list(client: &Client, filter: SearchFilter, in_doubt: bool) -> Result<V
 impl Report {
     /// Replaces the entries that have the same ids, and sorts by id.
     fn add(&mut self, listed: Vec<ListedDocument>) {
+        let (expiring, listed): (Vec<_>, Vec<_>) = listed.into_iter().partition(|listed| listed.expiring);
+        self.expiring.extend(expiring.into_iter().map(|listed| listed.id));
+        for listed in &listed {
+            self.expiring.remove(&listed.id);
+        }
         let listed = listed.into_iter().map(|listed| Document::listed(listed, self.through));
         let all = std::mem::take(&mut self.documents).into_iter().chain(listed);
         let by_id: BTreeMap<_, _> = all.map(|document| (document.id.clone(), document)).collect();
@@ -316,6 +334,39 @@ impl Report {
             format!("the seal is in force, but the {index} index did not save its deletes: {error}")
         }));
         Ok(())
+    }
+
+    /// Waits for those revisions to expire, and seals the ones that can still be read then.
+    async fn outlast_expiring(&mut self, client: &Client, filter: &FilterArgs) -> Result<()> {
+        if self.expiring.is_empty() {
+            return Ok(());
+        }
+        for _ in 0..LISTING_ATTEMPTS {
+            tokio::time::sleep(EXPIRY_PAUSE).await;
+            let mut left = list(client, filter.filter(), false).await?;
+            left.retain(|listed| self.expiring.contains(&listed.id));
+            if left.is_empty() {
+                return Ok(());
+            }
+            if left.iter().all(|listed| !listed.expiring) {
+                self.add(left);
+                return self.seal(client).await;
+            }
+        }
+        Err(anyhow!("a revision that matches has yet to expire"))
+    }
+
+    fn name_expiring(&self) -> Option<String> {
+        let ids = Vec::from_iter(self.expiring.iter().take(SHOWN_FILINGS).map(|id| inert(id)));
+        let more = if self.expiring.len() > ids.len() { " and others" } else { "" };
+        (!ids.is_empty()).then(|| {
+            format!(
+                "{} matched only before a recent correction, which a seal would hide too: {}{more}. Such a revision \
+                 is left to expire, unless a hold keeps it. To hide both at once, seal by id.",
+                count(self.expiring.len() as u64, "filing"),
+                ids.join(", ")
+            )
+        })
     }
 
     /// A name that looks like a key may be an id too, so it is sealed as both.

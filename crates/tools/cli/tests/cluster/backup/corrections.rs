@@ -1,11 +1,13 @@
 //! A filing that had left a docket before its seal stays public, though it kept its revision or its vectors.
 
+use std::process::Stdio;
+
 use serde_json::json;
 use tidemark_wire::map::Settings;
 
 use super::{Place, known_issues::restore, refusals::RESTORE, settled};
 use crate::{
-    analyst::Desk,
+    analyst::{Desk, assert_says},
     harness::*,
     seals::{in_docket, shown},
 };
@@ -98,6 +100,69 @@ async fn a_lost_rule_that_is_made_again_just_after_the_replay_seals_no_correctio
     Desk::new().run(&target, "seal --where docket=old --forever").await.unwrap();
     crate::closure::open(&target).await;
     assert_eq!(shown(&target).await, names(0..3));
+}
+
+/// An open cluster, restored from a backup that has the three filings and a fourth in the old docket.
+async fn restored_before_the_corrections(retention_ms: u64) -> Cluster {
+    let (source, target) = tokio::join!(
+        Cluster::start_with(BRIEF, |_| {}),
+        Cluster::start_with(Settings { retention_ms, ..BRIEF }, |_| {})
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    source.load(&in_old_docket()).await;
+    source.load(&[in_docket(3, 1, "old")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    place.run(&format!("restore --seals-from={}", source.local.layout.seeds()), Some(&target)).await.unwrap();
+    target
+}
+
+#[tokio::test]
+async fn a_seal_by_filter_just_after_the_replay_seals_no_correction() {
+    let seal = async |extent| {
+        let (cluster, desk) = (restored_before_the_corrections(5000).await, Desk::new());
+        let before =
+            json!({"at": commits(&cluster.search(json!({"session": settled(&cluster).await})).await)});
+        correct(&cluster).await;
+        desk.run(&cluster, "staleness accept-backup").await.unwrap();
+        desk.run(&cluster, &format!("seal --where docket=old {extent}")).await.unwrap();
+        assert_eq!(cluster.try_search(before).await.unwrap_err().status, 410, "{extent}");
+        assert_eq!(shown(&cluster).await, names(0..3), "{extent}");
+    };
+    tokio::join!(seal("--forever"), seal("--through 1"));
+}
+
+#[tokio::test]
+async fn a_seal_that_waits_for_a_corrected_revision_seals_it_if_a_hold_keeps_it() {
+    let seal = async |extent| {
+        let cluster = restored_before_the_corrections(5000).await;
+        let hold = json!({"ttl_seconds": 600, "session": settled(&cluster).await});
+        let held = json!({"at": cluster.post("/v1/holds", hold).await.unwrap()["at"]});
+        correct(&cluster).await;
+        Desk::new().run(&cluster, &format!("seal --where docket=old {extent}")).await.unwrap();
+        assert_eq!(ids(&cluster.search(held).await), names([]), "{extent}");
+    };
+    tokio::join!(seal("--forever"), seal("--through 1"));
+}
+
+#[tokio::test]
+async fn a_seal_that_waits_for_a_corrected_revision_seals_the_other_matches_first() {
+    let seal = async |extent| {
+        let (cluster, desk) = (restored_before_the_corrections(600_000).await, Desk::new());
+        let before =
+            json!({"at": commits(&cluster.search(json!({"session": settled(&cluster).await})).await)});
+        correct(&cluster).await;
+        let line = format!("seal --where docket=old {extent}");
+        let plan = desk.run(&cluster, &format!("{line} --dry-run")).await.unwrap();
+        assert_says(&plan, &["2 filings matched only before a recent correction"]);
+
+        let mut waiting =
+            desk.command(&cluster, &line).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+        let are_sealed = async || (ids(&cluster.search(before.clone()).await) == names(0..2)).then_some(());
+        eventually("the other matches are sealed", are_sealed).await;
+        assert_eq!((waiting.try_wait().unwrap(), shown(&cluster).await), (None, names(0..3)), "{extent}");
+    };
+    tokio::join!(seal("--forever"), seal("--through 1"));
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use tidemark_wire::map::Settings;
 
 use super::{
     Place,
-    corrections::{correct, correct_and_expire, in_old_docket, restore_a_cited_filing},
+    corrections::{correct_and_expire, in_old_docket, restore_a_cited_filing},
     past_seals::move_out,
     replays::cluster_with_imported_rule,
 };
@@ -142,18 +142,4 @@ async fn a_writer_that_repeats_a_draft_seals_no_correction() {
 async fn a_restore_under_a_past_seal_leaves_a_cited_revision_from_before_the_filing_matched() {
     let (_target, cited) = restore_a_cited_filing("--through 2").await;
     assert_eq!(cited, names([0]), "the restore has sealed the first revision");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the seal has hidden the corrections")]
-async fn a_seal_by_filter_just_after_the_replay_seals_no_correction() {
-    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
-    let place = Place::folder(folder.path());
-    source.load(&in_old_docket()).await;
-    place.run("backup create", Some(&source)).await.unwrap();
-    correct_and_expire(&source).await;
-    let target = restore(&place, &source).await;
-    correct(&target).await;
-    Desk::new().run(&target, "seal --where docket=old --forever").await.unwrap();
-    assert_eq!(shown(&target).await, names(0..3), "the seal has hidden the corrections");
 }
