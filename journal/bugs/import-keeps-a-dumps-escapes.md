@@ -20,9 +20,14 @@ In `formats`: `a_databases_escapes_are_read_only_by_option` and `an_escaped_deli
 ## Cost
 A clean TSV whose text has a path such as `C:\new`, and no other backslash, needs `--backslashes plain`. A drive's letter is no sign of a path: a transcript has `Q:\tWhere`.
 
+## Dumps with commas, and escapes within fields
+These showed none of the first signs. A text in a file with commas or semicolons is now refused if `\n` joins two words, and a field in any table if a capital, a space or a number
+begins after an escape, as in `Acme\nInc.` Paths, accounts and JSON pass. The tests are `a_dump_with_commas_is_refused_if_an_escape_joins_words` and
+`a_dump_whose_only_escape_is_within_a_field_is_refused`. The cost is that a clean text with a bare `briefs\new`, or a field such as `Scans\n12`, needs `--backslashes plain`.
+
 ## What is open
-Without the option, a dump passes if it shows none of the signs: it has commas between its cells and none in them, or its only escapes are within fields.
-Each has a test that is expected to fail. No rule can tell: `FIRM\nancy` is both an account and a dump's two lines, byte for byte.
+Without the option, a dump passes if every escape in it reads like a path or an account. It has a test that is expected to fail.
+No rule can tell: `FIRM\nancy` is both an account and a dump's two lines, byte for byte.
 
 ## What failed
 Two designs were dropped. If one stray backslash showed the whole file to be plain, a script's dump that escapes only line breaks would pass.

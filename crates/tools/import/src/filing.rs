@@ -179,6 +179,9 @@ fn revision(value: &Value) -> Result<u64, String> {
 fn text(columns: &mut Map<String, Value>, input: &Input) -> Result<Option<String>, String> {
     let mut whole: Option<String> = None;
     for (place, name) in input.text_column.iter().enumerate() {
+        if let Some(Value::String(part)) = columns.get(name) {
+            value::check_line_ends(name, part, input)?;
+        }
         let is_last = place + 1 == input.text_column.len();
         match (if is_last { columns.remove(name) } else { columns.get(name).cloned() }, &mut whole) {
             (None, _) => {}

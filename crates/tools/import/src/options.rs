@@ -30,7 +30,7 @@ pub struct Input {
     /// How a CSV file writes quotes [default: double, and a file that could be read otherwise is refused]
     #[arg(long)]
     pub quotes: Option<Quotes>,
-    /// What a backslash means in a CSV file [default: plain, and a file with tabs or bars that could be read otherwise is refused]
+    /// What a backslash means in a CSV file [default: plain, and a file that shows signs of escapes is refused]
     #[arg(long)]
     pub backslashes: Option<Backslashes>,
     /// Put this before the id of each text file

@@ -3,6 +3,8 @@
 //! A date or a number in a local spelling would be stored without complaint, and then fall outside every range.
 //! Those are refused, until an option says how to read them.
 
+use std::slice;
+
 use jiff::{fmt::strtime::BrokenDownTime, tz::TimeZone};
 use serde_json::{Map, Number, Value};
 use tidemark_core::spelling::{self, is_digits, is_numeral};
@@ -129,7 +131,16 @@ fn is_database_list(text: &str) -> bool {
     }
     let is_of_words = unquoted.split(',').all(|item| !item.trim().contains([' ', '{', '}', '\\']));
     let has_bare_comma = unquoted.split(',').skip(1).any(|item| !item.starts_with(' '));
-    is_of_words || has_bare_comma || (items.starts_with(['\'', '"']) && items.ends_with(['\'', '"']))
+    let is_quoted = items.starts_with(['\'', '"']) && items.ends_with(['\'', '"']);
+    let is_of_names =
+        items.contains(',') && !items.contains([':', '=']) && items.split(',').all(is_capitalised);
+    is_of_words || has_bare_comma || is_quoted || is_of_names
+}
+
+/// Whether its first and last words have capitals, as `Bank of Ohio` does and `See the note` does not.
+fn is_capitalised(item: &str) -> bool {
+    let mut words = item.split_whitespace();
+    [words.next(), words.next_back()].into_iter().flatten().all(|word| word.contains(char::is_uppercase))
 }
 
 /// Windows writes a GUID in braces too, but in capitals.
@@ -174,9 +185,29 @@ fn scientific(text: &str) -> Option<bool> {
     Some(digits.split_once('.').map_or(0, |(_, decimals)| decimals.len() as i64) >= exponent)
 }
 
+/// Refuses Excel's escape for a line end, such as `_x000D_`, which some readers of its files leave in a cell.
+/// One that stands as a word within a line is only spoken of.
+pub fn check_line_ends(column: &str, text: &str, input: &Input) -> Result<(), String> {
+    let escape = text.match_indices("_x000").find_map(|(at, _)| {
+        let [.., b'A'..=b'D' | b'a'..=b'd', b'_'] = text.as_bytes().get(at..at + 7)? else { return None };
+        let (before, after) = (&text[..at], &text[at + 7..]);
+        let is_word = before.ends_with([' ', '"', '\'', '`', '(', '“'])
+            && after.starts_with([' ', '"', '\'', '`', ')', '”', ',', '.', ';']);
+        (!is_word).then_some(&text[at..at + 7])
+    });
+    match escape.filter(|_| !matches!(input.kind(column), Some(CellKind::Text))) {
+        Some(escape) => Err(format!(
+            "`{column}` has {escape}, which is Excel's escape for a line end; remove it, or keep it with --type \
+             {column}=text"
+        )),
+        None => Ok(()),
+    }
+}
+
 /// Refuses an id that other rows may have been given too, so that one filing would replace another.
 pub fn check_id(column: &str, id: &str, input: &Input) -> Result<(), String> {
     let id = id.trim();
+    check_line_ends(column, id, input)?;
     if matches!(input.kind(column), Some(CellKind::Text)) {
         Ok(())
     } else if is_placeholder(id) {
@@ -216,6 +247,9 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
         };
         Err(unclear(column, text, &advice))
     };
+    let mut texts =
+        value.as_array().map_or(slice::from_ref(&value), Vec::as_slice).iter().filter_map(Value::as_str);
+    texts.try_for_each(|text| check_line_ends(column, text, input))?;
     let item = |item: &str| match item.trim() {
         item if input.is_null(item) => Ok(Value::Null),
         item if spelling::is_other_date(item) => local_date(item),

@@ -260,24 +260,85 @@ fn a_field_is_refused_only_for_backslashes_that_no_path_has() {
 }
 
 #[test]
-#[should_panic(expected = "the escape is stored")]
-fn a_dump_with_commas_is_exact_or_refused() {
-    let read = read("f.csv", "id,text\na,qualified\\nimmunity\n", &[]);
-    assert!(read.is_err() || read.unwrap()[0]["text"] == "qualified\nimmunity", "the escape is stored");
+fn a_dump_with_commas_is_refused_if_an_escape_joins_words() {
+    for delimiter in [',', ';'] {
+        let dump = |cell| format!("id{delimiter}text\na{delimiter}{cell}\n");
+        for cell in [r"qualified\nimmunity", r"It is so.\r\n\r\nThe end", r"ORDER\n\nDenied", r"§ 1983\n(a)"]
+        {
+            assert_refused("f.csv", dump(cell), "", "--backslashes escape");
+            let text = cell.replace(r"\r", "").replace(r"\n", "\n");
+            assert_eq!(each("/text", "f.csv", dump(cell), "--backslashes escape"), json!([text]));
+            assert_eq!(each("/text", "f.csv", dump(cell), "--backslashes plain"), json!([cell]));
+        }
+        for cell in [
+            r"Saved in C:\temp\notes by FIRM\nancy.",
+            r"See \\nas\new and briefs\new.pdf.",
+            r"It prints \n or 'done\n' at the end",
+            r"and\or $\nu$",
+        ] {
+            assert_eq!(each("/text", "f.csv", dump(cell), ""), json!([cell]));
+        }
+    }
 }
 
 #[test]
+fn a_dump_whose_only_escape_is_within_a_field_is_refused() {
+    for delimiter in [",", "\t"] {
+        let dump = |cell| table("party", &[cell]).replace(',', delimiter);
+        for cell in
+            [r"Acme\nInc.", r"Acme\tInc.", r"Acme\r\n12 Main St", r"24-1138\n24-1139", r"ACME CO\nOHIO"]
+        {
+            assert_refused("f.csv", dump(cell), "", "--backslashes escape");
+            assert_eq!(each("/fields/party", "f.csv", dump(cell), "--backslashes plain"), json!([cell]));
+        }
+        for cell in [r"FIRM\nSmith", r"firm\n1234", r"C:\temp\nVidia", r"Scans\n12.pdf", r"Briefs\new"] {
+            assert_eq!(each("/fields/party", "f.csv", dump(cell), ""), json!([cell]));
+        }
+        let json = dump(r#""[""Acme\nInc.""]""#);
+        assert_eq!(each("/fields/party", "f.csv", json, "--type party=list"), json!([["Acme\nInc."]]));
+    }
+}
+
+/// A known issue: it has the form of a path.
+#[test]
 #[should_panic(expected = "the escape is stored")]
-fn a_dump_whose_only_escape_is_within_a_field_is_exact_or_refused() {
-    let read = read("f.tsv", "id\ttext\tparty\na\tx\tAcme\\nInc.\n", &[]);
-    assert!(read.is_err() || read.unwrap()[0]["fields"]["party"] == "Acme\nInc.", "the escape is stored");
+fn a_dump_whose_only_escape_reads_like_a_path_is_exact_or_refused() {
+    let read = read("f.tsv", "id\ttext\tclaim\na\tx\tBreach\\nof contract\n", &[]);
+    assert!(
+        read.is_err() || read.unwrap()[0]["fields"]["claim"] == "Breach\nof contract",
+        "the escape is stored"
+    );
 }
 
 #[test]
-#[should_panic(expected = "the escape is stored")]
-fn excels_escape_for_a_carriage_return_is_read_or_refused() {
-    let read = read("f.csv", table("docket", &["24-1138_x000D_"]), &[]);
-    assert!(read.is_err() || read.unwrap()[0]["fields"]["docket"] == "24-1138", "the escape is stored");
+fn excels_escape_for_a_line_end_is_refused() {
+    for (column, value) in [
+        ("docket", "24-1138_x000D_"),
+        ("party", "Acme _x000d_\nInc."),
+        ("id", "a_x000D_"),
+        ("text", "qualified_x000D__x000A_immunity"),
+    ] {
+        let mut row = json!({"id": "a", "text": "x", "docket": "1", "party": "Acme"});
+        row[column] = value.into();
+        let cells =
+            ["id", "text", "docket", "party"].map(|name| format!("\"{}\"", row[name].as_str().unwrap()));
+        let csv = format!("id,text,docket,party\n{}\n", cells.join(","));
+        for (name, content) in [("f.csv", csv), ("f.jsonl", row.to_string())] {
+            let keep = format!("--type {column}=text");
+            assert_refused(name, &content, "", &keep);
+            let kept = &each("", name, &content, &keep)[0];
+            assert_eq!(kept.get(column).unwrap_or(&kept["fields"][column]), value);
+        }
+    }
+    assert_refused(
+        "f.jsonl",
+        json_lines("judges", &[r#"["Lynch_x000D_"]"#]),
+        "--type judges=list",
+        "Excel's",
+    );
+    for text in ["Each line ends in _x000D_, he said", "tile_x0001_y0002", "a_x000é_", "a_x000"] {
+        assert_eq!(each("/text", "f.jsonl", json!({"id": "a", "text": text}).to_string(), ""), json!([text]));
+    }
 }
 
 #[test]
@@ -636,6 +697,9 @@ fn a_databases_list_is_refused_and_other_braces_are_text() {
         "{'Van Dyke', 'Lynch'}",
         "{{Arden,Bell},{Cole,Dunn}}",
         "{Acme Inc,Stahl}",
+        "{Acme Inc, Stahl}",
+        "{Bank of Ohio, Arden & Co.}",
+        "{u'Van Dyke', u'Lynch'}",
         r#"{"In re 'Acme': appeal",Lynch}"#,
         r#"{"O'Brien", 'Van Dyke'}"#,
         "{3f2504e0-4f89-11d3-9a0c-0305e82c3301}",
@@ -652,6 +716,10 @@ fn a_databases_list_is_refused_and_other_braces_are_text() {
         "{'a': 1}",
         "{'a': 'b c'}",
         "{see the note, below}",
+        "{Sealed by order, See Smith}",
+        "{Signed in May, 2020}",
+        "{Name Withheld}",
+        "{Judge: Arden, Clerk: Bell}",
         "{a}-{b}",
         "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}",
     ] {
@@ -681,6 +749,52 @@ fn the_folders_above_a_file_change_nothing() {
             fs::write(folder.join(name), content).unwrap();
             assert_eq!(read_path(&folder.join(name), &[]), Ok(clean()));
         }
+    }
+}
+
+/// The fields of the first row of a file that is saved at `path`, in a new folder.
+fn fields_at(path: &str, content: impl AsRef<[u8]>, options: &[&str]) -> Result<Value, String> {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join(path);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(&path, content).unwrap();
+    Ok(read_path(&path, options)?[0]["fields"].take())
+}
+
+#[test]
+fn a_partitioned_tables_folders_give_columns() {
+    let row = "id,text\na,x\n";
+    for (folders, options, fields) in [
+        ("court=ca1/Year=2019", &[][..], json!({"court": "ca1", "year": 2019})),
+        (
+            "docket=1%3A24-cv%2F7/date%20filed=2019-04",
+            &[],
+            json!({"docket": "1:24-cv/7", "date filed": "2019-04"}),
+        ),
+        ("court=ca1/docket=__HIVE_DEFAULT_PARTITION__", &[], json!({"court": "ca1"})),
+        ("court=ca1/year=2019", &["--ignore", "court", "--type", "year=text"], json!({"year": "2019"})),
+        ("year=2019/court=ca2/../court=ca1", &[], json!({"court": "ca1", "year": 2019})),
+        ("dt=2024/table/court=ca1", &[], json!({"court": "ca1"})),
+        ("dt=2024/../plain", &[], json!({})),
+        ("smb-share:server=nas,share=legal", &[], json!({})),
+        ("Smith v. Jones, No=12", &[], json!({})),
+    ] {
+        assert_eq!(fields_at(&format!("{folders}/part-0.csv"), row, options), Ok(fields), "{folders}");
+    }
+    assert!(fields_at("filed=20190402/part-0.csv", row, &[]).unwrap_err().contains("--type filed=%Y%m%d"));
+    #[cfg(feature = "parquet")]
+    assert_eq!(fields_at("bench=a/f.parquet", include_bytes!("filings.parquet"), &[]).unwrap()["bench"], "a");
+}
+
+#[test]
+fn a_rows_own_column_outweighs_a_folders() {
+    for (row, fields) in [
+        (json!({"_id": "a", "text": "x", "Court": "ca2"}), json!({"court": "ca2"})),
+        (json!({"id": "a", "text": "x", "fields": {"Court": "ca2"}}), json!({"Court": "ca2"})),
+        (json!({"id": "a", "text": "x", "fields": r#"{"court": "ca2"}"#}), json!({"court": "ca2"})),
+        (json!({"id": "a", "text": "x", "fields": {"court": null}}), json!({})),
+    ] {
+        assert_eq!(fields_at("id=5/court=ca1/data_0.json", row.to_string(), &[]), Ok(fields));
     }
 }
 
@@ -740,7 +854,7 @@ fn a_folder_of_tables_gets_its_own_cause() {
 
 /// A known issue: it has the form of a remark.
 #[test]
-#[should_panic(expected = "Acme Inc, Stahl")]
-fn a_list_in_braces_with_spaces_and_no_quotes_is_refused() {
-    assert_refused("f.csv", table("party", &["\"{Acme Inc, Stahl}\""]), "", "a database's list");
+#[should_panic(expected = "breach of contract, tort")]
+fn a_list_in_braces_of_plain_words_is_refused() {
+    assert_refused("f.csv", table("claims", &["\"{breach of contract, tort}\""]), "", "a database's list");
 }

@@ -31,12 +31,56 @@ pub fn may_be_in_prose(cell: &str) -> bool {
     cell.contains('\\') && could_be_dumped(cell)
 }
 
+/// Whether free text has `\n` between two words. This is a narrower sign than [`may_be_in_prose`], for files that are
+/// seldom dumps: it passes paths, accounts, and text that speaks of `\n`.
+pub fn joins_words(cell: &str) -> bool {
+    let joins = |word: &str| {
+        let Some((before, after)) = word.split_once(r"\n") else { return false };
+        let ends_word = before.ends_with(|last: char| last.is_alphanumeric() || ".,;:?!)]\"”".contains(last));
+        ends_word
+            && after.contains(char::is_alphanumeric)
+            && !is_path(word)
+            && !is_account(word, char::is_uppercase)
+    };
+    may_be_in_prose(cell) && cell.split_whitespace().any(joins)
+}
+
+/// Whether it begins with a drive or a server, or ends as a file's name does.
+fn is_path(text: &str) -> bool {
+    let start = text.split('\\').next().unwrap_or_default().trim_start_matches(['(', '"', '“']);
+    let has_root = matches!(start.as_bytes(), [] | [b'.'] | [b'.', b'.'] | [b'A'..=b'Z' | b'a'..=b'z', b':']);
+    let ending = text.trim_end_matches(|last: char| !last.is_alphanumeric()).rsplit_once('.');
+    has_root || ending.is_some_and(|(_, it)| matches!(it.len(), 3 | 4) && it.chars().all(char::is_alphabetic))
+}
+
+/// Whether it is a domain whose letters are all `in_case`, and one name, as in `FIRM\nancy`.
+fn is_account(text: &str, in_case: fn(char) -> bool) -> bool {
+    let Some((domain, name)) = text.split_once('\\') else { return false };
+    let mut letters = domain.chars().filter(|it| it.is_alphabetic()).peekable();
+    letters.peek().is_some() && letters.all(in_case) && !text.contains(' ') && !name.contains('\\')
+}
+
+/// Whether what follows an escape begins anew, as in `Acme\nInc.`, and so makes no name with the escape's letter.
+fn parts_a_value(cell: &str) -> bool {
+    let parts = |rest: &str| match rest.as_bytes() {
+        [b'n', b'0'..=b'9', ..] => true,
+        [b'n' | b'r' | b't', ..] => rest[1..].starts_with(|next: char| next.is_uppercase() || next == ' '),
+        _ => false,
+    };
+    let is_name =
+        is_path(cell) || is_account(cell, char::is_uppercase) || is_account(cell, char::is_lowercase);
+    cell.split('\\').skip(1).any(parts) && !is_name
+}
+
 /// Whether an id or a field may have escapes. These often hold a path or an account, such as `FIRM\nancy` or
 /// `\\nas\briefs`, so only what those lack is a sign.
 pub fn may_be_in_value(cell: &str) -> bool {
+    if !cell.contains('\\') {
+        return false;
+    }
     let doubles_a_backslash = cell.strip_prefix(r"\\").unwrap_or(cell).contains(r"\\");
     let ends_a_line = cell.ends_with(r"\r") || cell.ends_with(r"\n");
-    (doubles_a_backslash || ends_a_line) && could_be_dumped(cell)
+    (doubles_a_backslash || ends_a_line || parts_a_value(cell)) && could_be_dumped(cell)
 }
 
 /// Whether the delimiter after the cell may be an escaped one.

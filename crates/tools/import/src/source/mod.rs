@@ -2,6 +2,7 @@
 
 mod decoding;
 mod escapes;
+mod folders;
 mod jsonl;
 #[cfg(feature = "parquet")]
 mod parquet;
@@ -20,6 +21,7 @@ use flate2::read::MultiGzDecoder;
 use tidemark_core::limits::MAX_BATCH_BYTES;
 use tokio::sync::mpsc;
 
+use self::folders::FolderColumns;
 pub use self::{decoding::file_being_decoded, jsonl::parse_fields, text::other_files};
 use crate::{
     BadInput, Filing, Format, Input, Place,
@@ -121,6 +123,16 @@ impl Input {
         if !metadata.is_dir() && !metadata.is_file() {
             return Err(place.bad("the input is read twice, so it must be a file or a folder, not a pipe"));
         }
+        let columns = FolderColumns::of(path, self.format_of(path))?;
+        Ok(Box::new(self.rows_in_file(path)?.map(move |row| {
+            let (place, mut row) = row?;
+            columns.add_to(&mut row, self).map_err(|cause| place.bad(cause))?;
+            Ok((place, row))
+        })))
+    }
+
+    fn rows_in_file<'a>(&'a self, path: &'a Path) -> Result<Rows<'a>, BadInput> {
+        let place = Place::file(path);
         match self.format_of(path) {
             Some(Format::Jsonl) => Ok(jsonl::rows(open(&place)?, place, self)),
             Some(Format::Csv) => table::rows(place, self),

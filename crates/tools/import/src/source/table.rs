@@ -18,7 +18,8 @@ const SUM_LABELS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 const QUOTES_ADVICE: &str =
     "Give --quotes none if quotes in this file are plain text, or --quotes double if they enclose cells";
 const BACKSLASHES_ADVICE: &str = "Give --backslashes escape if the file is a database's dump, which writes a line break \
-                                  as \\n, or --backslashes plain if backslashes are part of the text";
+                                  as \\n, with --quotes double if cells stand in quotes; or --backslashes plain if \
+                                  backslashes are part of the text";
 
 pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let (mut no_id, mut unreadable) = (None, None);
@@ -163,15 +164,16 @@ fn check_backslashes(names: &[String], cells: &[String], delimiter: u8, input: &
             "the row has more cells than the header, and one ends in a backslash. {BACKSLASHES_ADVICE}"
         ));
     }
-    if !RARE_DELIMITERS.contains(&delimiter) {
-        return Ok(());
-    }
+    let is_rare = RARE_DELIMITERS.contains(&delimiter);
     let may_have_escapes = |(name, cell): &(&String, &String)| match name.as_str() {
         // JSON has the same escapes.
         "fields" => false,
         name if input.is_ignored(name) => false,
-        name if input.is_prose(name) => escapes::may_be_in_prose(cell),
-        _ => escapes::may_be_in_value(cell),
+        name if input.is_prose(name) && is_rare => escapes::may_be_in_prose(cell),
+        name if input.is_prose(name) => escapes::joins_words(cell) && !is_json(cell),
+        // A dump doubles the backslashes of JSON too.
+        _ if is_rare && cell.contains(r"\\") => escapes::may_be_in_value(cell),
+        _ => escapes::may_be_in_value(cell) && !is_json(cell),
     };
     match names.iter().zip(cells).find(may_have_escapes) {
         Some((name, _)) => {
@@ -179,6 +181,10 @@ fn check_backslashes(names: &[String], cells: &[String], delimiter: u8, input: &
         }
         None => Ok(()),
     }
+}
+
+fn is_json(cell: &str) -> bool {
+    serde_json::from_str::<Value>(cell).is_ok_and(|it| it.is_object() || it.is_array())
 }
 
 /// Whether the id is a label such as `Total` or `ca1 Total`, with at most a count where the text should be.

@@ -1,0 +1,80 @@
+//! The columns that a partitioned table keeps only in its folders' names, as in `court=ca1/part-0.parquet`.
+//!
+//! Other folders have an `=` too, such as a share's `smb-share:server=nas`. So only those count that stand directly above
+//! a file as such tables have it, and that begin with a column's name.
+
+use std::path::{self, Component, Path};
+
+use percent_encoding::percent_decode_str;
+use serde_json::Value;
+
+use super::{lower_case_name, parse_fields};
+use crate::{BadInput, Format, Input, Place, filing::Row, options::column_name, value};
+
+/// The folder of the rows that have no value.
+const NO_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// The names and cells that the folders above a file give its rows, the nearest first.
+pub struct FolderColumns(Vec<(String, String)>);
+
+impl FolderColumns {
+    pub fn of(file: &Path, format: Option<Format>) -> Result<Self, BadInput> {
+        if !is_part(file, format) {
+            return Ok(Self(Vec::new()));
+        }
+        let unreadable = |error| Place::file(file).bad(error);
+        let mut folder = path::absolute(file).map_err(unreadable)?;
+        folder.pop();
+        // Otherwise links are not followed, since a link may be what has the name.
+        if folder.components().any(|it| it == Component::ParentDir) {
+            folder = folder.canonicalize().map_err(unreadable)?;
+        }
+        Ok(Self(folder.iter().rev().map_while(|name| column(name.to_str()?)).collect()))
+    }
+
+    /// Adds the columns that the row lacks.
+    pub fn add_to(&self, row: &mut Row, input: &Input) -> Result<(), String> {
+        for (name, cell) in &self.0 {
+            if has_column(row, name, input) {
+                continue;
+            }
+            let value = match cell == NO_VALUE || input.is_ignored(name) {
+                true => Value::Null,
+                false => value::of_cell(name, cell, b',', input)?,
+            };
+            row.push((name.clone(), value));
+        }
+        Ok(())
+    }
+}
+
+/// Whether it is Parquet, or has a name such as `part-0.csv` or `data_0.json`, which Spark, pyarrow and DuckDB give.
+fn is_part(file: &Path, format: Option<Format>) -> bool {
+    let name = lower_case_name(file);
+    let number = name.strip_prefix("part-").or(name.strip_prefix("data_"));
+    match format {
+        Some(Format::Parquet) => true,
+        Some(Format::Csv | Format::Jsonl) => number.is_some_and(|it| it.starts_with(char::is_numeric)),
+        Some(Format::Text) | None => false,
+    }
+}
+
+fn column(folder: &str) -> Option<(String, String)> {
+    let (name, cell) = folder.split_once('=')?;
+    let decoded = |text| percent_decode_str(text).decode_utf8().ok();
+    let name = column_name(&decoded(name)?);
+    let is_name = !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || "_- ".contains(it));
+    is_name.then_some((name, decoded(cell)?.into()))
+}
+
+fn has_column(row: &Row, column: &str, input: &Input) -> bool {
+    let has_member = |fields: &Value| {
+        fields.as_object().is_some_and(|it| it.keys().any(|member| column_name(member) == column))
+    };
+    row.iter().any(|(name, value)| match (column_name(name).as_str(), value) {
+        (name, _) if name == column || (input.is_id(name) && input.is_id(column)) => true,
+        ("fields", Value::String(json)) => parse_fields(json, input).is_ok_and(|fields| has_member(&fields)),
+        ("fields", fields) => has_member(fields),
+        _ => false,
+    })
+}
