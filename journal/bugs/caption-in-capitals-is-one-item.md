@@ -46,3 +46,7 @@ Letting any piece match, beside the whole, would have replayed every old hit. Bu
 An independent test found that `Tennessee T. V. A. Act` and `ASHWANDER V. T. V. A.` missed `TVA`. Any capitalised neighbour was a party, and every piece was parted.
 Now one `V.` is chosen, and the initials on each side stay one word. Beside a single initial, only a name in capitals is a party, so `Smith V. J. Doe` has the word `V. J.` again.
 `DISABILITY V. A. BENEFITS` has the shape of `SMITH V. J. DOE`, and still misses `VA`. It has a case in `open_bugs.rs`.
+
+Reading a `V.` beside a single initial as one word with it was tried on the 2,000 opinions. That query then finds `VA`, but each of the opinions' 12 captions of this shape loses hits
+that a hold of 0.2.0 must replay: `MICHAEL H. V. GERALD` goes from 1,988 to 255. It was not kept. No shape can choose: the opinions have both the caption `Michael H. v. Gerald` and the
+name `Richard E. V. Harris`, which are alike in capitals. Matching both readings would give `SMITH V. A. JONES` the score of `VA`, which 93 of the opinions have, and so change held scores.

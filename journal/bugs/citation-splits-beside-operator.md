@@ -41,5 +41,13 @@ Of 2,082 different parentheses that end in a year after a number in the opinions
 ## The refusal took in publishers
 
 An independent test found that `(Vernon's 1974)` and `(Commission on Civil Rights 1974)` got 400: every run of letters had to be capitalised.
-Now a name need only begin and end with a capitalised word. `(Official translation 1990)` has the shape of `(Prison guards 1976)`, whose words would be dropped in silence,
-so it is still refused. It has a case in `open_bugs.rs`.
+Now a name need only begin and end with a capitalised word.
+
+## The refusal took in editions
+
+One opinion cites `31 § 5303 (Official translation 1990)`, which got 400. A parenthesis whose last word before the year is `translation` or `edition` now goes with its citation.
+The test is the one above. `draft`, `supplement` and `revision` were left out, since `(military draft 1970)` and `(dietary supplement 1994)` are words to search for.
+
+Asking a capital only of the first word was tried on the 2,000 opinions. It took in that one parenthesis and no other, and it dropped the words of `429 U.S. 97 (Prison guards 1976)` in silence:
+7 hits, where the words find 455. Two of the opinions' own parentheses are still refused, such as `(campaign speech in fall of 1866)`, which has the shape of `(prison guards in 1976)`.
+It has a case in `open_bugs.rs`.

@@ -64,4 +64,6 @@ A text of nothing but headers with hyphens, such as `.a-\n\n1 A\f` repeated, too
 a second half. The piece in `repetition.rs` that showed it had been changed to one that passed, and is back. Under the fifth rules a word amid headers is not broken.
 The third and fourth rules cannot change, and keep that cost.
 
-`§ 10001` finds `Zip Code 10001`. Only a list of names would tell it from `Penal Code 187`, and a missed section is worse, so it stays, with a case in `open_bugs.rs`.
+`§ 10001` finds `Zip Code 10001`, and has a case in `open_bugs.rs`. No shape tells a section after `Code`: the opinions have the section `Ala. Code 15-9-81`, and the years
+`Miss. Code 1942` and `Judicial Code 1948`, which look like `Penal Code 1203`. They have no zip code's number. A list of names such as `Zip` would change the marks that are stored,
+and so need new rules for words. Excluding it in the query was tried, as `§ 10001 NOT "zip code 10001"`. That loses a filing with both the section and the address, and a missed section is worse.

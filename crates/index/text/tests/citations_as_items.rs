@@ -64,7 +64,12 @@ fn what_goes_with_a_citation_still_scores_and_other_words_stay_items() {
 
 #[test]
 fn words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters() {
-    for unclear in ["(prison guards 1976)", "(1976) (abortion, 1973)", "(Prison guards in 1976)"] {
+    for unclear in [
+        "(prison guards 1976)",
+        "(1976) (abortion, 1973)",
+        "(Prison guards in 1976)",
+        "(Prison translation errors 1976)",
+    ] {
         for form in
             ["429 U.S. 97 ?", "429 U.S. 97 ? AND care", "care NOT 429 U.S. 97 ?", "care /p No. 08-1234 ?"]
         {
@@ -86,6 +91,8 @@ fn words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters(
         "d me",
         "ca9",
         "as amended",
+        "Official translation",
+        "second edition,",
     ] {
         let query = parse(&format!("429 U.S. 97 ({court} 1976) AND care"));
         assert!(query.matches("care in 429 U.S. 97") && !query.matches("care in 1976"), "{court}");

@@ -28,6 +28,6 @@ open_bugs! {
 
 #[test]
 #[should_panic(expected = "UnclearCourt")]
-fn an_edition_in_plain_words_goes_with_its_citation() {
-    assert_verdict("429 U.S. 97 (Official translation 1990)", "429 U.S. 97", true);
+fn a_remark_in_plain_words_goes_with_its_citation() {
+    assert_verdict("429 U.S. 97 (campaign speech in fall of 1866)", "429 U.S. 97", true);
 }

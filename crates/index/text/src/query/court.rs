@@ -12,13 +12,16 @@ const TELLING_WORDS: &str = "alabama alaska amended april arizona arkansas augus
                              reprinted rico scotus september tennessee texas utah vermont virginia washington west \
                              wisconsin wyoming york";
 
+/// These tell only when they stand last: `(Official translation 1990)`, but not `(translation errors 1990)`.
+const EDITIONS: &[&str] = &["edition", "translation"];
+
 /// A federal district, as in `sdny`, `edpa` or `d me`.
 fn is_district(word: &str) -> bool {
     matches!(word.as_bytes(), [b'd'] | [b'n' | b's' | b'e' | b'w' | b'm' | b'c', b'd', _, _])
 }
 
 /// Whether the text before a year shows that it says who decided or published, or when. It does if it has a dot,
-/// a number, an abbreviation or a telling word, or if it is a name.
+/// a number, an abbreviation or a telling word, or if it is a name or an edition.
 pub(super) fn is_court(written: &str) -> bool {
     let words = || written.split(|next: char| !next.is_alphanumeric()).filter(|word| !word.is_empty());
     let is_telling = |word: &str| {
@@ -29,6 +32,7 @@ pub(super) fn is_court(written: &str) -> bool {
     };
     written.contains(|next: char| next == '.' || next.is_ascii_digit())
         || words().any(is_telling)
+        || words().next_back().is_some_and(|last| EDITIONS.contains(&last))
         || is_name(written)
 }
 
