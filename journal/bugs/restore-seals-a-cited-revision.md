@@ -35,8 +35,4 @@ In b02cb80 the restore copied the old cluster's later revisions in that place. A
 
 So that was undone. One copy remains: the keyword put of a filing whose seal came during the restore, and which still uses the backup's revision.
 The lifts now come before it (`backup::meanwhile::a_correction_that_the_restore_copies_meets_no_rule_that_was_lifted_meanwhile`), and a failed export is followed by a second look.
-A seal that comes after that copy finds it as it would a writer's put.
-
-## A restore that is run again
-An independent test found that a second run takes back covered revisions at its start, and so copies from the old cluster before it has read the last seals. A later seal misses that copy
-(`rerun_copy_escapes_seal.py`), and a rule that has since been lifted seals it (`rerun_copy_meets_lifted_rule.py`). Both are open. Copying only after the last seals should mend them, and has not been tried.
+[A second run](second-run-copies-too-early.md) made that copy too early.

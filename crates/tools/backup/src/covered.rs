@@ -28,6 +28,18 @@ pub(crate) struct Cover<'a> {
     pub old_cluster: Option<&'a Cluster>,
 }
 
+/// All that a seal by filter sees of a keyword put.
+struct Version {
+    revision: Revision,
+    fields: String,
+}
+
+impl Version {
+    fn is(&self, put: &Put) -> bool {
+        self.revision == put.revision && self.fields == fields(put)
+    }
+}
+
 impl Cover<'_> {
     /// For each covered put that the old cluster no longer uses, the revision through which no index is to be restored.
     pub async fn retire_unused(&self, backup: &Backup) -> Result<BTreeMap<DocKey, Revision>> {
@@ -38,7 +50,7 @@ impl Cover<'_> {
         let mut files = std::pin::pin!(backup.keyword_puts());
         while let Some(puts) = files.try_next().await? {
             let mut unused = self.covered(&puts).await?;
-            let standings = old_cluster.standings(&unused).await?;
+            let standings = old_cluster.standings(unused.iter().map(|put| put.key)).await?;
             unused.retain(|put| !is_in_use(put.revision, &standings[&put.key]));
             retired.extend(unused.iter().map(|put| (put.key, put.revision)));
             // A rule also stops a writer that delivers the put again. A past seal does not.
@@ -56,47 +68,89 @@ impl Cover<'_> {
         Ok(())
     }
 
-    /// Takes back the covered puts that were restored before their seal was known.
-    pub async fn take_back(&self, backup: &Backup) -> Result<()> {
+    /// Takes back the covered puts that were restored before their seal was known. Returns false if it must be called
+    /// again with newer seals, since it has found the old cluster further on than those.
+    ///
+    /// A copy may come to be covered in its turn. One can only stand in place of a put that some seal covers.
+    pub async fn take_back(&self, backup: &Backup) -> Result<bool> {
         if self.seals.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
+        let (all_seals, mut is_done) = (backup.seals_by_filter(|_| true).await?, true);
         let mut files = std::pin::pin!(backup.keyword_puts());
         while let Some(puts) = files.try_next().await? {
             let mut deletes = Vec::new();
-            for put in self.covered(&puts).await? {
-                if self.cluster.holds(put).await? && !self.replace(put).await? {
-                    deletes.push(delete(put));
+            let mut suspects = matching(all_seals.iter(), &Vec::from_iter(&puts));
+            let standings = self.cluster.standings(suspects.iter().map(|put| put.key)).await?;
+            suspects.retain(|put| standings[&put.key].held.keyword > Some(standings[&put.key].sealed));
+            for put in suspects {
+                let Some(held) = self.cluster.held(put.key).await?.filter(|held| self.covers(held)) else {
+                    continue;
+                };
+                let is_the_backups = held.is(put);
+                match self.replacement(put.key, held.revision, is_the_backups).await? {
+                    // It was filed after the seal.
+                    Some(same) if held.is(&same) && !is_the_backups => {}
+                    Some(newer) if self.meets_lifted_rule(&newer, backup, &all_seals).await? => {
+                        is_done = false;
+                    }
+                    Some(newer) => {
+                        is_done &= held.is(&newer);
+                        self.copy(newer, held.revision).await?;
+                    }
+                    None if is_the_backups => deletes.push(delete(put)),
+                    None => {}
                 }
             }
             self.delete(deletes).await?;
         }
-        Ok(())
+        Ok(is_done)
     }
 
-    /// Puts what the old cluster has in its place, unless a delete would do no harm.
-    async fn replace(&self, put: &Put) -> Result<bool> {
-        let Some(old_cluster) = self.old_cluster else { return Ok(false) };
+    fn covers(&self, held: &Version) -> bool {
+        PastSeal::cover(self.seals.iter(), std::iter::once((held.revision, &*held.fields)))[0]
+    }
+
+    /// What the old cluster has in a revision's place, unless it is the backup's and a delete would do no harm. Any other
+    /// may be a writer's, and public.
+    async fn replacement(
+        &self,
+        key: DocKey,
+        revision: Revision,
+        is_the_backups: bool,
+    ) -> Result<Option<Put>> {
+        let Some(old_cluster) = self.old_cluster else { return Ok(None) };
         let is_wanted = async || -> Result<bool> {
-            let standing = old_cluster.standings(&[put]).await?[&put.key];
-            Ok(is_in_use(put.revision, &standing) && standing.held.keyword >= Some(put.revision))
+            let standing = old_cluster.standings([key]).await?[&key];
+            let has_one = standing.sealed < revision && standing.held.keyword >= Some(revision);
+            Ok(has_one && (!is_the_backups || is_in_use(revision, &standing)))
         };
         if !is_wanted().await? {
-            return Ok(false);
+            return Ok(None);
         }
-        let export =
-            |view: View| ExportPuts { index: Index::Keyword, at: view.at.keyword, keys: vec![put.key] };
-        let puts = old_cluster.ask_about(put.key, export).await;
+        let export = |view: View| ExportPuts { index: Index::Keyword, at: view.at.keyword, keys: vec![key] };
+        let puts = old_cluster.ask_about(key, export).await;
         // The old cluster may have sealed it just now.
         if puts.is_err() && !is_wanted().await? {
-            return Ok(false);
+            return Ok(None);
         }
-        let puts = puts?;
-        let is_yielding = puts.iter().all(|newer| newer.revision > put.revision);
-        let text_bytes = puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content)).sum();
-        let submission = Submission { puts, is_yielding, text_bytes, ..Submission::default() };
-        self.cluster.submit(Index::Keyword, submission).await?;
-        Ok(true)
+        Ok(puts?.pop())
+    }
+
+    /// Whether the put matches one of the backup's rules that the old cluster has lifted since, and that would seal it here.
+    async fn meets_lifted_rule(&self, put: &Put, backup: &Backup, all_seals: &[PastSeal]) -> Result<bool> {
+        let Some(old_cluster) = self.old_cluster else { return Ok(false) };
+        let book = old_cluster.seal_rules().await?;
+        let rules = all_seals.iter().filter(|seal| seal.swept_before.is_none());
+        let lifted = rules
+            .filter(|rule| !book.rules.contains_key(&rule.id) && !backup.seals.lost_rules.contains(&rule.id));
+        Ok(!matching(lifted, &[put]).is_empty())
+    }
+
+    async fn copy(&self, put: Put, replaced: Revision) -> Result<()> {
+        let (is_yielding, text_bytes) = (put.revision > replaced, tidemark_keyword::text_bytes(&put.content));
+        let submission = Submission { puts: vec![put], is_yielding, text_bytes, ..Submission::default() };
+        self.cluster.submit(Index::Keyword, submission).await.map(drop)
     }
 
     async fn covered<'a>(&self, puts: &'a [Put]) -> Result<Vec<&'a Put>> {
@@ -158,15 +212,15 @@ impl Cluster {
 
     /// One that another index has sealed is restored as it is, since it counts in the statistics behind others' scores.
     async fn unsealed<'a>(&self, mut puts: Vec<&'a Put>) -> Result<Vec<&'a Put>> {
-        let standings = self.standings(&puts).await?;
+        let standings = self.standings(puts.iter().map(|put| put.key)).await?;
         puts.retain(|put| standings[&put.key].sealed < put.revision);
         Ok(puts)
     }
 
-    async fn standings(&self, puts: &[&Put]) -> Result<BTreeMap<DocKey, Standing>> {
+    async fn standings(&self, keys: impl IntoIterator<Item = DocKey>) -> Result<BTreeMap<DocKey, Standing>> {
         let mut by_partition = BTreeMap::<_, Vec<_>>::new();
-        for put in puts {
-            by_partition.entry(put.key.partition(self.settings.partitions)).or_default().push(put.key);
+        for key in keys {
+            by_partition.entry(key.partition(self.settings.partitions)).or_default().push(key);
         }
         let mut all = BTreeMap::new();
         for keys in by_partition.into_values() {
@@ -176,19 +230,20 @@ impl Cluster {
         Ok(all)
     }
 
-    /// Whether the keyword index holds this revision with these fields.
-    async fn holds(&self, put: &Put) -> Result<bool> {
+    /// What the keyword index holds of a filing, unless that is sealed.
+    async fn held(&self, key: DocKey) -> Result<Option<Version>> {
         let read = |view: View| Read {
             index: Index::Keyword,
             at: view.at.keyword,
             seals: Some(view.seals),
-            keys: vec![put.key],
+            keys: vec![key],
         };
-        Ok(self.ask_about(put.key, read).await?.documents.iter().any(|Held { revision, content, .. }| {
-            let is_same =
-                matches!(content, Some(Content::Keyword { fields: held, .. }) if held == fields(put));
-            *revision == Some(put.revision) && is_same
-        }))
+        Ok(match self.ask_about(key, read).await?.documents.pop() {
+            Some(Held {
+                revision: Some(revision), content: Some(Content::Keyword { fields, .. }), ..
+            }) => Some(Version { revision, fields }),
+            _ => None,
+        })
     }
 
     /// Asks a filing's partition, once it has all that has been acknowledged.

@@ -1,7 +1,8 @@
 //! Filling an empty cluster from a backup, through its log.
 //!
-//! Every delete and seal rule is saved before the first put is sent, so nothing sealed is visible at any moment. A restored
-//! put replaces nothing of its own revision or above, so it is harmless to send everything again, and writers may work meanwhile.
+//! Every delete and seal rule is saved before the first put is sent, so nothing sealed is visible at any moment. Only the
+//! rules that are new to a second run wait for its end, as those do that come while it runs. A restored put replaces
+//! nothing of its own revision or above, so it is harmless to send everything again, and writers may work meanwhile.
 //!
 //! While it runs, the restore is a writer of each index, with a watermark in 1970. That tells a second run that
 //! the documents it finds are its own, and keeps the cluster closed to analysts.
@@ -86,13 +87,17 @@ impl<'a> Restore<'a> {
         }
 
         self.backup.begin("restoring", progress);
-        self.send_seals(self.backup, progress).await?;
+        self.send_deletes(self.backup, progress).await?;
+        self.backup.lift_rules_of(self.backup, self.cluster).await?;
+        // Taking back an earlier run's puts copies from the old cluster, which is left until its last seals are known.
+        let may_copy = self.old_cluster.is_some() && self.cluster.has_filings().await?;
+        let are_rules_due = may_copy || !self.backup.restore_rules(self.cluster, self.old_cluster).await?;
         let seals = self.backup.seals_by_filter(|rule| rule.swept).await?;
         let cover = &Cover { seals, cluster: self.cluster, old_cluster: self.old_cluster };
         let retired = &cover.retire_unused(self.backup).await?;
         let put = |(index, puts)| self.put(index, puts, cover, retired, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
-        let seals = self.send_last_seals().await?;
+        let seals = self.send_last_seals(are_rules_due).await?;
         // The old cluster may have been recovered by force meanwhile.
         let is_closed_since = seals.is_of_closed_cluster && !self.seals_missing;
         if is_closed_since {
@@ -117,17 +122,25 @@ impl<'a> Restore<'a> {
         self.cluster.retry("close the cluster", close).await.map(drop)
     }
 
-    /// Adds what the old cluster has sealed during the restore, and returns all the seals.
-    async fn send_last_seals(&self) -> Result<Seals> {
-        let mut backup = self.backup.clone();
-        if let Some(old_cluster) = self.old_cluster {
-            let follower = Follower::start(old_cluster, backup).await;
-            backup = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
+    /// Adds what the old cluster has sealed during the restore, and returns all the seals. They are read again after
+    /// any filing has been copied, since the copy is newer than they are.
+    async fn send_last_seals(&self, mut are_rules_due: bool) -> Result<Seals> {
+        let Some(old_cluster) = self.old_cluster else { return Ok(self.backup.seals.clone()) };
+        let mut sent = self.backup.clone();
+        loop {
+            let follower = Follower::start(old_cluster, sent.clone()).await;
+            let backup = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
+            if backup.seals.contents() != sent.seals.contents() {
+                self.send_deletes(&backup, &ProgressBar::hidden()).await?;
+                // What is copied from the old cluster next must not meet a rule that it has lifted.
+                backup.lift_rules_of(&sent, self.cluster).await?;
+                are_rules_due = true;
+            }
+            if !are_rules_due || backup.restore_rules(self.cluster, self.old_cluster).await? {
+                return Ok(backup.seals);
+            }
+            sent = backup;
         }
-        if backup.seals.contents() != self.backup.seals.contents() {
-            self.send_seals(&backup, &ProgressBar::hidden()).await?;
-        }
-        Ok(backup.seals)
     }
 
     /// From here on the old cluster's receipts open, so its seals must be in place.
@@ -149,17 +162,14 @@ impl<'a> Restore<'a> {
         self.cluster.retry("number the commits", send).await.map(drop)
     }
 
-    async fn send_seals(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
+    async fn send_deletes(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
         let send = |(index, deletes): (Index, Vec<_>)| async move {
             let rows = deletes.len() as u64;
             self.cluster.submit(index, Submission { deletes, ..Submission::default() }).await?;
             progress.inc(rows);
             Ok(())
         };
-        backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await?;
-        // What is copied from the old cluster next must not meet a rule that it has lifted.
-        backup.lift_rules_of(self.backup, self.cluster).await?;
-        backup.restore_rules(self.cluster, self.old_cluster).await
+        backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await
     }
 
     /// Deletes are no obstacle: an operator may add the seals that the backup lacks before restoring it.

@@ -103,13 +103,22 @@ impl Backup {
 
     /// Adds the rules to a cluster, and sweeps up what it holds already. The old cluster's sweep does not stand in for
     /// that: it may have had other revisions than the backup has.
-    pub(crate) async fn restore_rules(&self, cluster: &Cluster, old_cluster: Option<&Cluster>) -> Result<()> {
+    ///
+    /// Returns false, and adds none, if the old cluster's seals must be read again first.
+    pub(crate) async fn restore_rules(
+        &self,
+        cluster: &Cluster,
+        old_cluster: Option<&Cluster>,
+    ) -> Result<bool> {
         let Rules { standing: rules, past, imported } = self.rules().await?;
-        if !cluster.filled_partitions().await?.is_empty() {
+        if cluster.has_filings().await? {
             let book = cluster.seal_rules().await?;
             let seals =
                 self.seals_by_filter(|rule| !book.rules.get(&id_of(rule)).is_some_and(|own| own.swept));
-            Cover { seals: seals.await?, cluster, old_cluster }.take_back(self).await?;
+            let cover = Cover { seals: seals.await?, cluster, old_cluster };
+            if !cover.take_back(self).await? {
+                return Ok(false);
+            }
         }
         let old_newest = match old_cluster.filter(|_| rules.iter().any(|rule| rule.swept)) {
             Some(old_cluster) => old_cluster.newest_as_clients_see_it().await?,
@@ -145,7 +154,8 @@ impl Backup {
             cluster.change_rule(RuleChange::MarkSwept { rule, created }).await
         };
         let sweeps = stream::iter(unswept).map(sweep);
-        sweeps.buffer_unordered(CHANGES_AT_ONCE).try_collect::<()>().await
+        sweeps.buffer_unordered(CHANGES_AT_ONCE).try_collect::<()>().await?;
+        Ok(true)
     }
 
     /// The chosen rules, and the past seals that would have covered some of the backup's revisions, had those not expired by then.
@@ -184,6 +194,10 @@ impl Cluster {
     async fn newest_as_clients_see_it(&self) -> Result<Commit> {
         let passed = self.passed().await?;
         Ok(Commit(passed.stamps.keyword.commit.0 + passed.terms.commit_offset))
+    }
+
+    pub(crate) async fn has_filings(&self) -> Result<bool> {
+        Ok(!self.filled_partitions().await?.is_empty())
     }
 
     async fn filled_partitions(&self) -> Result<Vec<u16>> {

@@ -60,6 +60,34 @@ impl Move {
         .await
     }
 
+    /// Moves the first filing on the old cluster, where it keeps its vectors, and waits until what it was has expired.
+    async fn refile(&self, revision: u64, docket: &str) {
+        self.source.load_into(&["keyword"], &[in_docket(0, revision, docket)]).await;
+        let session = self.source.load(&[]).await;
+        self.source.outlive(&commits(&self.source.search(json!({"session": session})).await)).await;
+    }
+
+    /// Returns when a restore has put the first filing, which has then left its docket for `second`, and `old` is sealed.
+    async fn restore_a_covered_put(&self) -> Child {
+        let restore = self.restore_until("dense/0/puts-000000").await;
+        self.commit_with_old_docket().await;
+        self.refile(2, "second").await;
+        Desk::new().run(&self.source, "seal --where docket=old --forever").await.unwrap();
+        restore
+    }
+
+    /// The first filing leaves the docket `second` too, which is then sealed.
+    async fn seal_the_second_docket(&self, extent: &str) {
+        self.source.load(&[in_docket(3, 1, "second")]).await;
+        self.refile(3, "open").await;
+        Desk::new().run(&self.source, &format!("seal --where docket=second {extent}")).await.unwrap();
+    }
+
+    async fn assert_shows_the_first_three_as_open(&self) {
+        let in_docket = json!({"filter": {"docket": "open"}, "session": settled(&self.target).await});
+        assert_eq!(ids(&self.target.search(in_docket).await), names(0..3));
+    }
+
     async fn finish(&self, mut restore: Child) {
         self.bucket.open_gate();
         assert!(restore.wait().await.unwrap().success());
@@ -159,12 +187,66 @@ async fn a_correction_that_the_restore_copies_meets_no_rule_that_was_lifted_mean
     let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
     let restore = job.restore_until("dense/0/puts-000000").await;
     desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
-    job.source.load_into(&["keyword"], &[in_docket(0, 2, "later")]).await;
-    let session = job.source.load(&[]).await;
-    job.source.outlive(&commits(&job.source.search(json!({"session": session})).await)).await;
+    job.refile(2, "later").await;
     desk.run(&job.source, "seal --where docket=old --forever").await.unwrap();
     job.finish(restore).await;
     assert_eq!(shown(&job.target).await, names(0..3));
+}
+
+#[tokio::test]
+async fn what_a_second_run_copies_meets_no_rule_that_was_lifted_while_it_checked_the_backup() {
+    let (job, desk) = (Move::prepare().await, Desk::new());
+    let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
+    job.restore_a_covered_put().await.kill().await.unwrap();
+    job.bucket.close_gate(Method::GET, "token/0/puts-000000", 0);
+    let restore = job.restore();
+    job.bucket.wait_at_gate().await;
+    desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    job.refile(3, "later").await;
+    job.finish(restore).await;
+    assert_eq!(shown(&job.target).await, names(0..3));
+}
+
+#[tokio::test]
+async fn a_copy_meets_no_rule_that_was_lifted_after_the_last_seals_were_read() {
+    let (job, desk) = (Move::prepare().await, Desk::new());
+    let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
+    let restore = job.restore_a_covered_put().await;
+    job.bucket.close_gate(Method::GET, "keyword/0/puts-000000", 0);
+    job.bucket.wait_at_gate().await;
+    desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    job.refile(3, "later").await;
+    job.finish(restore).await;
+    assert_eq!(shown(&job.target).await, names(0..3));
+}
+
+#[tokio::test]
+async fn a_second_run_keeps_no_copy_that_is_sealed_while_it_runs() {
+    let job = Move::prepare().await;
+    job.restore_a_covered_put().await.kill().await.unwrap();
+    let restore = job.restore_until("token/0/puts-000000").await;
+    job.seal_the_second_docket("--through 2").await;
+    job.finish(restore).await;
+    job.assert_shows_the_first_three_as_open().await;
+}
+
+#[tokio::test]
+async fn a_copy_that_is_sealed_before_the_restore_ends_is_replaced_in_its_turn() {
+    let case = async |(extent, is_killed)| {
+        let job = Move::prepare().await;
+        let mut restore = job.restore_a_covered_put().await;
+        // Each reading of the old cluster's seals begins there. The second comes after the copy.
+        job.bucket.close_gate(Method::GET, "/manifest", 1);
+        job.bucket.wait_at_gate().await;
+        job.seal_the_second_docket(extent).await;
+        if is_killed {
+            restore.kill().await.unwrap();
+            restore = job.restore();
+        }
+        job.finish(restore).await;
+        job.assert_shows_the_first_three_as_open().await;
+    };
+    tokio::join!(case(("--through 2", false)), case(("--forever", true)));
 }
 
 #[tokio::test]

@@ -1,0 +1,36 @@
+# What a restore copied from the old cluster escaped a later seal, or met a lifted rule
+
+## Found by
+An independent test of the fixes to restores.
+
+## How it showed
+`restore --seals-from` was killed. A filing in it left its docket on the old cluster, and that docket was sealed. The second run copied the filing's new revision.
+
+- If that revision was then replaced and its docket sealed, the new cluster showed it after a `--through` seal, and lost the filing's vectors after a rule.
+- If it matched a rule that had been lifted while the run checked the backup's files, the new cluster sealed the public filing.
+
+## Cause
+A copy is newer than the seals that the restore has read. A second run copied at its start, hours before its last seals, and those were tested against the backup's puts alone.
+
+## Fix
+| Change | What it covers |
+| --- | --- |
+| A cluster that has filings gets its new rules, and so its copies, only after the last seals | Both cases |
+| Where a backup's put is covered, the restore tests what the cluster holds in its place | A copy that a killed run had made |
+| After any copy the seals are read again | A seal that comes while the restore copies |
+| Nothing is copied that matches a rule which the old cluster no longer has. The seals are read again first | A lift in the last step, also of a first run |
+
+What stands in a backup's put's place may be a writer's, and public. So it is only ever replaced with the old cluster's revision, and never deleted.
+
+## Test
+In `backup::meanwhile`: `a_second_run_keeps_no_copy_that_is_sealed_while_it_runs`, `what_a_second_run_copies_meets_no_rule_that_was_lifted_while_it_checked_the_backup`,
+`a_copy_that_is_sealed_before_the_restore_ends_is_replaced_in_its_turn` and `a_copy_meets_no_rule_that_was_lifted_after_the_last_seals_were_read`.
+
+## Cost
+A restore that has copied a filing reads the keyword files once more, and each copy asks the old cluster for its rules. Until a second run ends, a `read` or a `list` gives what the first run
+had restored under a later rule, as it did between the runs. Searches are closed.
+
+## What failed
+Copying only at the end was the first plan. It leaves the same two faults in the last step, which reads every keyword file, and in a run that is killed there.
+
+A run without `--seals-from` has nothing to put in a copy's place. If it follows one that was killed after copying, a later `--through` seal must be repeated, as for any seal that such a restore may lack.
