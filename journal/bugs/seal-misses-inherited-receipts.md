@@ -19,7 +19,7 @@ cluster's. The start of a restore renumbers the seals that were made before it. 
 ## Cost
 The log's files and backups are in format 4. A lift or a `withhold` passes one or two more barriers.
 
-Times of two clusters [still meet](times-of-two-clusters.md) in imported and older past seals, and in a loss that concerns an inherited key.
+Times of two clusters [still meet](times-of-two-clusters.md) in imported and older past seals.
 
 ## What failed
 Starting the new cluster's commit times above the old one's would order everything. But a cluster that had followed a jump of a year would pass it on to every

@@ -8,7 +8,7 @@ A review of the fixes to receipts. Each then showed on real processes, with one 
 | A restored rule's date is ahead | A recovery lost its lift, and did not put it in doubt. It sealed a public filing before anyone had confirmed it | Fixed |
 | A seal by filter is repeated from the audit log | An inherited receipt from a faster clock showed a covered revision. It takes a correction under the same revision, since the loss withholds the others | Fixed |
 | A seal by filter is imported | The new cluster's own, earlier receipt showed a covered revision that had expired, if its clock was ahead | Open |
-| A later loss concerns an inherited receipt | From a slower clock, it showed a revision whose seal was lost, unless the seal was repeated as the runbook says. From a faster one, it withheld an edited public hit | Open |
+| A later loss concerns an inherited receipt | From a slower clock, it showed a revision whose seal was lost, unless the seal was repeated as the runbook says. From a faster one, it withheld an edited public hit | [Fixed](loss-misjudges-inherited-receipt.md) |
 
 ## Cause
 Each compared a time of one cluster with a time of the other.
@@ -25,8 +25,5 @@ though no further than the cluster's newest commit.
 Earlier versions refuse the new audit text. Saving past seals passes one barrier.
 
 ## Still open
-The tests are `imported_seal_misses_faster_clock.py` and `loss_misjudges_inherited_receipt.py`. In both, the cluster sees just what it would with right clocks and the events in the other order.
-So any fix must withhold in that history too, and these were weighed and not built:
-
-- An import could bind every receipt so far. With right clocks, a rule that was lifted years ago would then withhold today's public hits, once they are edited.
-- A loss could treat all inherited receipts as later than itself. With right clocks, one recovery would then withhold every edited hit that the old cluster ever cited.
+The test is `imported_seal_misses_faster_clock.py`. The cluster sees just what it would with right clocks and the events in the other order.
+So any fix must withhold in that history too. An import could bind every receipt so far. With right clocks, a rule that was lifted years ago would then withhold today's public hits, once they are edited.

@@ -37,7 +37,7 @@ pub struct Loss {
 
 impl Loss {
     /// A restored cluster has a key of its own, so every receipt of an inherited key is concerned.
-    pub fn of_restore(kept_through: PerIndex<Timestamp>) -> Self {
+    fn of_restore(kept_through: PerIndex<Timestamp>) -> Self {
         Self { kept_through, before_era: u64::MAX }
     }
 }
@@ -51,6 +51,20 @@ impl Losses {
         if !self.0.contains(&loss) {
             self.0.push(loss);
         }
+    }
+
+    /// Notes the commits of the backup by which the key left its cluster, as a loss that concerns no receipt.
+    pub fn note_backup(&mut self, backed_up: PerIndex<Timestamp>) {
+        self.add(Loss { kept_through: backed_up, before_era: 0 });
+    }
+
+    /// Adds a loss in a cluster that has inherited the key. That cluster's times say nothing of the receipts: its clock is
+    /// another, and its writers may have been behind. It is only known to have had what the key's backup had.
+    ///
+    /// Earlier versions noted no backup, and leave nothing better to go by than `kept_through`.
+    pub fn add_as_inherited(&mut self, kept_through: PerIndex<Timestamp>) {
+        let backup = self.0.iter().find(|loss| loss.before_era == 0);
+        self.add(Loss::of_restore(backup.map_or(kept_through, |backup| backup.kept_through)));
     }
 
     pub fn merge(&mut self, other: Self) {

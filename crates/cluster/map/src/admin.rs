@@ -10,7 +10,6 @@ use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
     map::{Administer, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
-    receipts::Loss,
 };
 use tokio::time::Instant;
 
@@ -145,8 +144,7 @@ pub async fn force_recovery(
     if let Some(loss) = recovery.loss {
         let mut keys = receipt_keys(env, rpc, survivors, Vec::new(), deadline).await?;
         keys[0].losses.add(loss);
-        // The others were inherited, and their receipts' eras are another cluster's.
-        keys[1..].iter_mut().for_each(|key| key.losses.add(Loss { before_era: u64::MAX, ..loss }));
+        keys[1..].iter_mut().for_each(|key| key.losses.add_as_inherited(loss.kept_through));
         receipt_keys(env, rpc, survivors, keys, deadline).await?;
     }
     recovery.finish(deadline).await?;

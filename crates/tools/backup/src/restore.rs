@@ -18,7 +18,6 @@ use tidemark_log::Submission;
 use tidemark_wire::{
     log::RESTORE_PREFIX,
     map::Settings,
-    receipts::Loss,
     shard::{Progress, Room},
 };
 
@@ -146,9 +145,12 @@ impl<'a> Restore<'a> {
     /// From here on the old cluster's receipts open, so its seals must be in place.
     async fn inherit_receipt_keys(&self, seals: &Seals, are_seals_missing: bool) -> Result<()> {
         let mut keys = seals.receipt_keys.clone();
+        let backed_up = self.backup.manifest.at.map(|stamp| stamp.time);
+        if let Some(own) = keys.first_mut() {
+            own.losses.note_backup(backed_up);
+        }
         if are_seals_missing {
-            let loss = Loss::of_restore(self.backup.manifest.at.map(|stamp| stamp.time));
-            keys.iter_mut().for_each(|key| key.losses.add(loss));
+            keys.iter_mut().for_each(|key| key.losses.add_as_inherited(backed_up));
         }
         self.cluster.receipt_keys(&keys).await.map(drop)
     }

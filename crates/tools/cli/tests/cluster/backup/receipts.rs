@@ -6,6 +6,8 @@ use tidemark_wire::map::Settings;
 use super::{
     Place,
     known_issues::{SMALL, restore},
+    refusals::RESTORE,
+    replays::force_recovery,
     settled,
 };
 use crate::{analyst::Desk, harness::*, seals::in_docket};
@@ -105,6 +107,31 @@ async fn an_audited_seal_has_the_commit_that_clients_see_and_binds_no_later_rece
     source.post("/v1/seals", json!({"seals": [], "past_seals": [text]})).await.unwrap();
     let later = cite_and_move_out(&source, 0, "a").await;
     assert_eq!(ids(&open(&source, &later).await), names([0]));
+}
+
+#[tokio::test]
+async fn a_later_loss_judges_an_inherited_receipt_by_the_backup_of_the_cluster_that_gave_it() {
+    let first = Cluster::start_with(SMALL, |_| {}).await;
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [of_first, of_second] = folders.each_ref().map(|folder| Place::folder(folder.path()));
+    first.load(&[in_docket(0, 1, "open")]).await;
+    let before_the_backup = cite(&first, json!({})).await;
+    of_first.run("backup create", Some(&first)).await.unwrap();
+    first.load(&[in_docket(1, 1, "open"), in_docket(2, 1, "open")]).await;
+    let after_the_backup = cite(&first, json!({})).await;
+    let (mut second, third) = tokio::join!(restore(&of_first, &first), Cluster::start_with(SMALL, |_| {}));
+    // This backup is later than both receipts, and has never had two of their hits.
+    of_second.run("backup create", Some(&second)).await.unwrap();
+    of_second.run(RESTORE, Some(&third)).await.unwrap();
+    force_recovery(&mut second).await;
+    crate::closure::open(&second).await;
+
+    for cluster in [&third, &second] {
+        cluster.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open"), in_docket(2, 1, "open")]).await;
+        settled(cluster).await;
+        assert_eq!(ids(&open(cluster, &before_the_backup).await), names([0]));
+        assert_eq!(ids(&open(cluster, &after_the_backup).await), names([2]));
+    }
 }
 
 #[tokio::test]
