@@ -67,7 +67,7 @@ The testers of later fixes read the tests that those changed:
 | The map's two tests of trimming | They expected the bug | As strict or stricter |
 | `limits`' two batches that waited | It reads the stored text after every outcome | Stricter on that, and weaker on statuses: it accepts two refusals, because of an open bug |
 | `limits`' batch that waited for its connection | Its draft and correction came under 20 ms apart | The same assertions. Its new first request would hide a stale date |
-| `memory`'s long values | Its baseline came too late | Stricter on the baseline and the answers. Looser above 18 cores, and no search of the rush need succeed |
+| `memory`'s long values | Its baseline came too late | Stricter on the baseline and the answers. It was looser above 18 cores for a while |
 | Python's receipt with two conditions, `paused_gateway`, import's `formats` | Bugs were fixed | Stricter |
 | `late_calls`' proxy, `limits`, the connection's and the values' unit tests | Their helpers were shared with new tests | As strict |
 
@@ -124,7 +124,7 @@ Six cluster tests failed at loads of 500 to 850 on 32 cores. None was changed.
 | `sealing_an_earlier_revision_…` lost the delete and put in one keyword commit | Each of its five histories ends both ways |
 
 With the early baseline, the sorts add about 130 MiB on 18 cores and under 30 on two; 72ac674 adds 497 and 27. So the bound of 200 MiB could fail a sound shard on 32 cores,
-and above 18 it is now 11 MiB a core. That is extrapolated. On two cores the test can't see the memory, and 72ac674 fails it only by a missing refusal.
+and the test starts its cluster on at most 16. There the sorts added up to 79 MiB in five runs, and 72ac674 adds 446. On two cores the test can't see the memory, and 72ac674 fails it only by a missing refusal.
 
 A first form of the large commit's test ran on a cluster and did not end in a minute. Why was not looked into.
 

@@ -32,3 +32,6 @@ is never dropped. A waiver outlasts a seal if all the index's tombstones since h
 
 One case is left, which only overstates. If a revision was deleted in other indexes alone before the waiver, and in this one only after, a further seal ends the waiver. Telling
 that apart would need the other indexes' old tombstones too. `seal_ends_waiver_of_undeleted_revision.py` shows it.
+
+Marking a delete whenever another index has already sealed what it removes needs no new format, but makes staleness too low. `tidemark seal` sends its delete to all three, so
+the lacking index would often get the mark for the very seal that made the filing missing, after the waiver. The tombstone would have to keep the revision that was held.

@@ -76,3 +76,17 @@ says whether they were made for that revision alone, and a delete would take the
 A sweep that runs before the writers have caught up, as that of an early `seals import`, deletes through a revision that the index holds and that is about
 to be corrected: `early_import_seals_moved_filing.py`. Placeholders did not cover it either. The matching row is already stored, so holds and recent commits would show it
 again once the correction had replaced the placeholder.
+
+### An early import that refuses
+Tried, and not kept. Without `--caught-up`, the import saved its deletes and rules, and then failed in place of sweeping if a filing still matched. On real processes that
+mended the bug: the edit arrived, `--caught-up` sealed what was left, and both clusters showed the moved filing.
+
+But a second filing was in the sealed docket, and had reached only the new cluster. Searches showed it until the import was run with `--caught-up`, where today's import hides it.
+Three tests in `seal_rules` have such a filing, and failed. So would a script that follows 0.2.0's runbook, which has no such option.
+
+No narrower refusal or wait avoids that. The two filings give the new cluster the same inputs: revision 1 in all three indexes, a rule that matches it, and no delete in the file.
+One must be hidden when the import ends, and the other shown once its edit has come. A delete of revision 1 fails the second, and anything less fails the first, unless it hides and can be
+taken back, as the placeholders did. An export that listed the old cluster's revisions would tell them apart, at a line for every filing. Even then the moved filing's
+matching revision would be shown until its edit came, though the old cluster withholds it.
+
+The harm that stays can be seen and mended. `staleness missing dense` lists the filing once its edit has come, and its vectors bring it back if they are put under the edit's revision.
