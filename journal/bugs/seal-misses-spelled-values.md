@@ -26,3 +26,6 @@ The finder suggested that a numeral match a stored number by value. Then a seal 
 
 The first fix doubted only the spellings that import recognises, and an independent test of it found six common dates that passed in silence, such as `20190402`.
 Now whatever has a digit and can't be compared is in doubt.
+
+It also left out booleans, as an independent test of import noticed. A CSV's `TRUE` is stored as true, so `seal --where minor=TRUE` passed over it. That is now in doubt too.
+Matching it instead would have changed what stored rules seal, and what holds replay.

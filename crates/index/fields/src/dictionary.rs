@@ -190,9 +190,10 @@ impl Search<'_> {
     }
 
     fn doubtful_values(&mut self, values: &[SoughtValue<'_>]) {
-        // A stored number has lost its spelling, so 12.5 may have been `12.50`.
+        // A stored number or boolean has lost its spelling, so 12.5 may have been `12.50`, and true `TRUE`.
         for spelled in values.iter().map(|value| term::text(&value.text)) {
-            if let Some(term) = Scalar::of_numeral(spelled).as_ref().map(term::of_scalar) {
+            let flag = spelled.to_ascii_lowercase().parse().ok().map(Scalar::Bool);
+            if let Some(term) = flag.or_else(|| Scalar::of_numeral(spelled)).as_ref().map(term::of_scalar) {
                 self.found.push(self.below(&term)..self.through(&term, usize::MAX));
             }
         }

@@ -72,7 +72,7 @@ impl FieldsSegment {
         self.matcher_of(&Sought::new(filter))
     }
 
-    /// The rows that don't match, but would by another reading of a date or number. It may read every value of a field.
+    /// The rows that don't match, but would by another reading of a value. It may read every value of a field.
     pub fn rows_in_doubt(&self, filter: &Filter) -> FixedBitSet {
         let mut rows = self.matcher_of(&Sought::new(filter).or_in_doubt()).rows();
         rows.difference_with(&self.matcher(filter).rows());

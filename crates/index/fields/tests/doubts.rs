@@ -145,3 +145,11 @@ fn a_range_tells_numbers_of_over_38_digits_apart() {
     let tenths = [r#""00.10""#, r#""0.10000000000000000001""#, r#""+0.2""#];
     assert_eq!(verdicts(range(json!("0.10000000000000000001"), Value::Null), &tenths), "-++");
 }
+
+#[test]
+fn a_boolean_is_in_doubt_for_a_spreadsheets_spelling() {
+    let flags = ["true", "false", r#""TRUE""#, r#""true""#, "1"];
+    assert_eq!(verdicts(is(json!("TRUE")), &flags), "?-+--");
+    assert_eq!(verdicts(is(json!("False")), &flags), "-?---");
+    assert_eq!(verdicts(is(json!(true)), &flags), "+--+-");
+}
