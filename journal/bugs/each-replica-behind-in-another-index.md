@@ -35,6 +35,18 @@ The first fix trusted the ready replicas' checkpoints after those 30 s. Two that
 The second used the log nodes' word only after that wait. An independent test of it pointed out that a wiped replica is not silent, and yet has lost the point that it had reached.
 With four replicas, a unit test then showed a point that left behind the only one able to go on. It was not tried on real processes.
 
-## What remains
-The log nodes report what they have trimmed, which trails what they were allowed to. A new leader can still start too low if a disk is wiped in that time, or if the only log node
-that it has heard is behind. A proof would need the point in the map's Raft log, which would then get several entries a second.
+## A point that the log had yet to act on
+The log nodes report what they have trimmed, which trails what they were allowed to. So a new leader still started too low if a replica that had reached the last point
+was wiped in that time. A unit test showed it with four replicas: the old point was 10.10.90, the new one 90.90.10, and no replica reached both.
+
+Two replicas had reached the old point, so after one wipe it is at most the *newest* checkpoint of each index. For its first 30 s a leader now counts a wiped replica as it
+counts a silent one: it aims for that newest checkpoint, or for nothing if a replica is silent too. After that the log nodes' word covers the old point.
+With only two replicas both are in every point, so nothing changes. No format or message changed.
+
+The test is `a_new_leader_keeps_to_a_point_that_the_log_has_yet_to_act_on_although_a_replica_was_wiped`. Two older tests expected a new leader to trim at once beside
+a silent replica, which it can't tell from this case. They now wait for 30 s.
+
+It costs a partition with three or more replicas in the map one more checkpoint after a change of leader. If one of them is silent, trims, drains and moves wait for 30 s.
+
+Two other designs were dropped. Keeping the point in the map's Raft log needs a new format and several entries a second. Having log nodes report the highest point that they were
+told fails when the one that was told dies with the leader, as it often will.

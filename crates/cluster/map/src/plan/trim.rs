@@ -57,13 +57,17 @@ pub(crate) fn follow_checkpoints(roster: &Roster, seen: &mut Observations) {
     let copies = Copies::count(roster, seen);
     let logs = seen.recent().filter(|it| it.identity.role == Role::Log);
     let trimmed = logs.map(|it| it.report.trimmed).reduce(Commits::merge);
+    // By then the log has done all the trimming that earlier leaders allowed.
+    let log_has_settled = seen.listened() >= REPLACE_AFTER;
     for (number, checkpoints) in checkpoints(&copies).enumerate() {
-        // Those that reached an earlier leader's point may be among the silent ones.
-        let silent = replicas[number] - checkpoints.len();
-        let earlier = if silent < needed {
-            Some(reached_by(&checkpoints, needed - silent))
-        } else if seen.listened() >= REPLACE_AFTER && copies.has_ready(number as u16) {
-            // They may never return. By now the log has done all the trimming that earlier leaders allowed.
+        // Those that reached an earlier leader's point may be among the silent ones, and one may have been wiped since.
+        // That matters only if others can make a point without the survivor, and until the log nodes' word covers it.
+        let may_hide_wipe = !log_has_settled && needed > 1 && replicas[number] > needed;
+        let unknown = replicas[number] - checkpoints.len() + usize::from(may_hide_wipe);
+        let earlier = if unknown < needed {
+            Some(reached_by(&checkpoints, needed - unknown))
+        } else if log_has_settled && copies.has_ready(number as u16) {
+            // The silent ones may never return.
             Some(reached_by(&checkpoints, 1))
         } else {
             None

@@ -73,6 +73,9 @@ fn pairs_that_are_up_in_turn_do_not_trim_each_other_out_under_one_leader_or_seve
                 trimmed.change_leader();
             }
             trimmed.restart(returning);
+            if changes_leader {
+                trimmed.wait(30);
+            }
         }
         assert_eq!(trimmed.log.to_string(), "10.10.90");
         trimmed.checkpoint("a1", "99.99.99");
@@ -123,7 +126,7 @@ fn a_new_leader_starts_no_lower_than_the_log_although_a_replica_that_had_reached
             cluster.wait(1);
             cluster.running.extend(logs);
         }
-        cluster.wait(1);
+        cluster.wait(if is_other_silent { 30 } else { 1 });
         // Only b1 can go on, and 90.90.10 would leave it behind too.
         assert_eq!(cluster.trim_point()[0], "0.0.0");
         cluster.checkpoint("c1 d1", "99.99.99");
@@ -132,16 +135,35 @@ fn a_new_leader_starts_no_lower_than_the_log_although_a_replica_that_had_reached
 }
 
 #[test]
-#[should_panic(expected = "b1 is left behind")]
 fn a_new_leader_keeps_to_a_point_that_the_log_has_yet_to_act_on_although_a_replica_was_wiped() {
-    let Trimmed { mut cluster, .. } = Trimmed::new(4, "a1 b1 c1 d1");
-    cluster.checkpoint("a1 b1", "10.10.90");
-    cluster.checkpoint("c1 d1", "90.90.10");
-    assert_eq!(cluster.trim_point()[0], "10.10.90");
-    cluster.checkpoint("a1", "0.0.0");
-    cluster.seen = Observations::default();
-    cluster.wait(1);
-    assert_ne!(cluster.trim_point()[0], "90.90.10", "b1 is left behind");
+    for is_other_silent in [false, true] {
+        let Trimmed { mut cluster, .. } = Trimmed::new(4, "a1 b1 c1 d1");
+        cluster.checkpoint("a1 b1", "10.10.90");
+        cluster.checkpoint("c1 d1", "90.90.10");
+        assert_eq!(cluster.trim_point()[0], "10.10.90");
+        cluster.checkpoint("a1", "0.0.0");
+        if is_other_silent {
+            cluster.stop("b1");
+        }
+        cluster.seen = Observations::default();
+        cluster.wait(20);
+        assert_eq!(cluster.trim_point()[0], "0.0.0", "b1 is left behind");
+        cluster.running.get_mut("a-log").unwrap().report.trimmed = "10.10.90".parse().unwrap();
+        cluster.wait(20);
+        assert_eq!(cluster.trim_point()[0], "0.0.0", "b1 is left behind");
+        cluster.checkpoint("c1 d1", "99.99.99");
+        assert_eq!(cluster.trim_point()[0], "99.99.99");
+    }
+}
+
+#[test]
+fn a_new_leader_soon_trims_by_the_second_replica_although_that_stays_far_behind_the_first() {
+    let mut trimmed = Trimmed::new(3, "a1 b1 c1");
+    trimmed.checkpoint("a1", "90.90.90");
+    trimmed.change_leader();
+    trimmed.checkpoint("b1", "10.10.10");
+    trimmed.wait(30);
+    assert_eq!(trimmed.log.to_string(), "10.10.10");
 }
 
 #[test]
