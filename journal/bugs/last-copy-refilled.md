@@ -50,18 +50,35 @@ An independent test then found that a new codebook hid such corrections: a move 
 Now the replica reads the dense log from the partition's basis on, and gives a vector back if no later put of its revision is there. That costs one read of the
 partition's part of that log, and only when a moved vector is in question.
 
+## Two witnesses
+Two replicas that are not chosen may have different lost contents under one revision. The first to hand over won, since its put then looked like a writer's.
+The log could not tell: a writer who goes back to the earlier contents on purpose leaves the same batch, and must win.
+
+So each batch of a handover now has a directive with the last lost commit of its puts. One number serves the batch, since its sender had applied that commit and so had the newest
+contents until then. The read of the log that tells moves from puts now serves all three indexes, and dates such puts by that number.
+`of_two_witnesses_with_different_lost_corrections_the_later_wins_unless_a_writer_has_spoken` covers both orders, a return after the log has been archived, and a writer who repeats the earlier contents.
+
+The directive has version 2. Older logs have none, and their handovers count as writers' puts, as before. A replica that finds one of its lost puts repeated reads its partition's part
+of that index's log, from the basis to the repetition. That delays its handover, and no search or write.
+
 ## What remains
 If the log has been trimmed past the basis, as when a successor has taken the replica's place or its handover has waited for room, a moved vector stays as the peer has it.
 A row has one commit for both puts and moves, so more needs a new format of the store. Comparing contents was dropped: a writer may have gone back to the old vector on purpose.
 `a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on` is expected to fail. The same holds if the basis itself is later than the lost commit,
-as it is after a second recovery. An independent test showed that with `second_recovery_hides_lost_vector.py`.
+as it is after a second recovery. An independent test showed that with `second_recovery_hides_lost_vector.py`, and
+`a_lost_correction_of_a_moved_vector_is_kept_through_a_second_recovery` is expected to fail.
+
+Reading the log from the first recovery's loss on was tried. That test then passed, but the witness undid a later correction which the first basis had and the log never did:
+`a_witness_undoes_no_later_lost_correction_that_its_peer_kept_through_two_recoveries` failed. Once the vector has moved, nothing stored tells the two cases apart. The move has replaced the row's commit,
+the second basis has replaced the first, and the log lacks both corrections. Keeping every basis needs a new format of the sequencer's state, and helps only if the second recovery lost no commit that its basis had.
+Holding back moves while a witness is away would let one dead shard stop new codebooks.
 
 A shard whose store fails to open with I/O errors stays with that store when it is moved. That is meant: the files may be a last copy, and after 10 s the shard
 reports a failing disk and is replaced. Letting it go after a time would turn a passing fault into a loss.
 
-Two replicas that are not chosen may have different lost contents under one revision. The first to hand over wins, since its put then looks like a writer's.
-Telling them apart needs the lost commit's number in each row, which is a new format of the store.
-`of_two_witnesses_with_different_lost_corrections_the_later_wins` is expected to fail.
+Of two witnesses, the first still wins wherever the log can't be read from a basis that is earlier than the lost commit: after a trim, a second recovery, or old disks
+under which the partition went on. `of_two_witnesses_the_later_wins_though_the_log_has_moved_on` is expected to fail. From reading, it also wins if both give back a revision that
+the peer lacks in the same moment, since such puts yield. Guarding them as corrections are would let writers who deliver again hold up every ordinary handover.
 
 If old disks returned with clocks that went back too, commit numbers can be used twice. A lost correction may then replace one from before the recovery. The closure's times cover both.
 

@@ -7,9 +7,9 @@
 use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, ReadTerms, Revision, SlotRange, Timestamp, View,
+    Commit, CommitStamp, DocKey, Index, PerIndex, ReadTerms, Revision, SlotRange, Timestamp, View,
     limits::MAX_REVISION,
-    record::{Delete, Put},
+    record::{Delete, GivenBack, Put},
 };
 use tidemark_env::{Lane, state_file::StateFileError};
 use tidemark_log::{Arrival, LogClient, LogError, Submission};
@@ -74,14 +74,16 @@ pub(super) enum Need {
     Correction,
 }
 
+/// A partition and an era.
+type ReadFor = (u16, u64);
+
 pub(super) struct Courier<'a> {
     shard: &'a Shard,
     /// The shard's own client may expect a longer log than there now is.
     log: LogClient,
     /// The shard's own replica, if that is past the recovery and follows the log.
     following: Option<&'a Replica>,
-    /// With the partition and the era that they were read for.
-    later_puts: Mutex<Option<((u16, u64), LaterPuts)>>,
+    later_puts: Mutex<PerIndex<Option<(ReadFor, LaterPuts)>>>,
 }
 
 impl<'a> Courier<'a> {
@@ -111,18 +113,19 @@ impl<'a> Courier<'a> {
         // Every commit since a loss has a higher number than the lost ones.
         let is_last = match now.born[index].cmp(&born) {
             Ordering::Less => true,
-            Ordering::Greater if index == Index::Dense => {
+            Ordering::Greater => {
                 let (mut cached, read_for) = (self.later_puts.lock().await, (partition, terms.era));
-                let later_puts = match &mut *cached {
+                let later_puts = match &mut cached[index] {
                     Some((of, later_puts)) if *of == read_for => later_puts,
                     other => {
-                        let later_puts = LaterPuts::new(&self.log, partition, self.slots(partition)).await?;
+                        let later_puts =
+                            LaterPuts::new(&self.log, index, partition, self.slots(partition)).await?;
                         &mut other.insert((read_for, later_puts)).1
                     }
                 };
-                later_puts.is_last(&self.log, (key, revision), born, view.at.dense).await?
+                later_puts.is_last(&self.log, (key, revision), born, view.at[index]).await?
             }
-            Ordering::Greater | Ordering::Equal => false,
+            Ordering::Equal => false,
         };
         Ok(is_last.then_some(Need::Correction))
     }
@@ -162,6 +165,7 @@ impl<'a> Courier<'a> {
     ) -> Result<usize, Obstacle> {
         let present = self.look_up(partition, puts.iter().map(|lost| lost.put.key).collect()).await?;
         let (mut submission, mut done) = (Submission { is_yielding: true, ..Submission::default() }, 0);
+        let mut last_born = Commit::ZERO;
         for (LostPut { put, born }, now) in puts.iter().zip(&present.standings) {
             done += 1;
             let need = self.need(index, (put.key, put.revision), *born, now, &present).await?;
@@ -176,6 +180,7 @@ impl<'a> Courier<'a> {
                 submission.text_bytes += tidemark_keyword::text_bytes(&put.content);
             }
             submission.puts.push(put.clone());
+            last_born = last_born.max(*born);
             if submission.text_bytes >= FULL_TEXT_BYTES {
                 break;
             }
@@ -185,6 +190,7 @@ impl<'a> Courier<'a> {
         }
         if !submission.puts.is_empty() {
             let puts = submission.puts.len();
+            submission.directives.push(GivenBack(last_born).encode());
             self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
             tracing::warn!(%index, puts, "gave the log the puts that only this replica had");
         }

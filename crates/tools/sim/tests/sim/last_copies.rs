@@ -359,11 +359,15 @@ async fn a_lost_correction_undoes_no_later_one_whenever_that_lands() {
     }
 }
 
-/// Gives filing `number`, under revision 1, the vector of filing `of`.
-async fn put_vector(client: &Client, number: u64, of: u64) {
-    let mut put = json!(filings::put(Index::Dense, of, 1));
+/// Gives filing `number`, under revision 1, the contents of filing `of`.
+fn put_as(index: Index, number: u64, of: u64) -> Op {
+    let mut put = json!(filings::put(index, of, 1));
     put["id"] = filings::id(number).into();
-    write(client, Index::Dense, serde_json::from_str(&put.to_string()).unwrap()).await.unwrap();
+    serde_json::from_str(&put.to_string()).unwrap()
+}
+
+async fn put_vector(client: &Client, number: u64, of: u64) {
+    write(client, Index::Dense, put_as(Index::Dense, number, of)).await.unwrap();
 }
 
 /// Filings 1 and 2 get the vector of 50 in lost commits, and 2 then gets that of 51. A new codebook moves both.
@@ -412,16 +416,47 @@ async fn a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on
 
 /// journal/bugs/last-copy-refilled.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the last correction is gone")]
-async fn of_two_witnesses_with_different_lost_corrections_the_later_wins() {
+#[should_panic(expected = "the lost correction is gone")]
+async fn a_lost_correction_of_a_moved_vector_is_kept_through_a_second_recovery() {
+    let story = with_moved_vectors().await;
+    story.force_recovery().await;
+    story.open().await;
+    assert_has_last_vectors(&story).await;
+}
+
+async fn correct(client: &Client, number: u64, of: u64) {
+    for index in Index::ALL {
+        write(client, index, put_as(index, number, of)).await.unwrap();
+    }
+}
+
+/// The indexes in which filing `number` has the contents of filing `of`.
+async fn corrected_indexes(client: &Client, number: u64, of: u64) -> Vec<Index> {
+    let mut indexes = Vec::new();
+    for index in Index::ALL {
+        let request = ReadRequest { ids: [number, of].map(filings::id).into(), ..ReadRequest::default() };
+        let mut documents = client.read(index, request).await.unwrap().documents;
+        documents[0].id = documents[1].id.clone();
+        if json!(documents[0]) == json!(documents[1]) {
+            indexes.push(index);
+        }
+    }
+    indexes
+}
+
+/// Three replicas, of which the last two are down. In lost commits, both saw filings 1, 2 and 100 get the contents of 50,
+/// and only the last saw them get those of 51. Filing 100 is new.
+async fn with_two_witnesses() -> (Story, Vec<Address>) {
     let (cluster, client) =
         loaded(Shape { partitions: 1, replicas: 3, gateways: 1, ..Shape::default() }).await;
     let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
     cluster.kill(&logs[0]);
-    for (shard, text) in shards.iter().zip(["first", "last"]) {
+    for (shard, of) in shards.iter().zip([50, 51]) {
         cluster.kill(shard);
         sleep(seconds(3)).await;
-        put_text(&client, 1, text, "public").await;
+        for number in [1, 2, 100] {
+            correct(&client, number, of).await;
+        }
         sleep(seconds(8)).await;
     }
     [&logs[1], &logs[2], &shards[2]].into_iter().for_each(|node| cluster.kill(node));
@@ -430,11 +465,62 @@ async fn of_two_witnesses_with_different_lost_corrections_the_later_wins() {
     let story = Story { cluster, client, logs, witness: shards[2].clone(), loss_began: Timestamp(0) };
     story.force_recovery().await;
     story.open().await;
-    for witness in &shards[1..] {
-        story.cluster.boot(witness);
-        sleep(seconds(5)).await;
+    (story, shards)
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_witnesses_with_different_lost_corrections_the_later_wins_unless_a_writer_has_spoken() {
+    for (order, pause) in [([1, 2], LOG_MOVES_ON), ([2, 1], 5)] {
+        let (story, shards) = with_two_witnesses().await;
+        story.cluster.boot(&shards[order[0]]);
+        sleep(seconds(pause)).await;
+        // The very contents that the earlier witness has.
+        correct(&story.client, 2, 50).await;
+        story.cluster.boot(&shards[order[1]]);
+        story.until_healthy().await;
+        for (number, of) in [(1, 51), (100, 51), (2, 50)] {
+            let indexes = corrected_indexes(&story.client, number, of).await;
+            assert_eq!(indexes, Index::ALL, "filing {number}, with {order:?} {pause} s apart");
+        }
     }
-    assert_eq!(story.text(1).await, "last", "the last correction is gone");
+}
+
+/// journal/bugs/last-copy-refilled.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last correction is gone")]
+async fn of_two_witnesses_the_later_wins_though_the_log_has_moved_on() {
+    let (story, shards) = with_two_witnesses().await;
+    story.cluster.boot(&shards[1]);
+    story.cluster.administer(&shards[2], NodeAction::Forget).await.unwrap();
+    sleep(seconds(2 * LOG_MOVES_ON)).await;
+    story.cluster.boot(&shards[2]);
+    story.until_healthy().await;
+    assert_eq!(corrected_indexes(&story.client, 1, 51).await, Index::ALL, "the last correction is gone");
+}
+
+/// Once the second recovery has replaced the basis, the log no longer shows that the peer had been ahead of the witness.
+#[tokio::test(start_paused = true)]
+async fn a_witness_undoes_no_later_lost_correction_that_its_peer_kept_through_two_recoveries() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    cluster.kill(&logs[0]);
+    sleep(seconds(3)).await;
+    correct(&client, 1, 50).await;
+    sleep(seconds(8)).await;
+    cluster.kill(&shards[0]);
+    correct(&client, 1, 51).await;
+    sleep(seconds(8)).await;
+    logs[1..].iter().for_each(|log| cluster.kill(log));
+    logs[1..].iter().for_each(|log| cluster.bed.disk(log).restore(&Default::default()));
+    cluster.boot(&logs[0]);
+    let story = Story { cluster, client, logs, witness: shards[0].clone(), loss_began: Timestamp(0) };
+    for _ in 0..2 {
+        story.force_recovery().await;
+        story.open().await;
+    }
+    story.cluster.boot(&story.witness);
+    story.until_healthy().await;
+    assert_eq!(corrected_indexes(&story.client, 1, 51).await, Index::ALL);
 }
 
 /// A new shard has taken the witness's place, so its partition can do without it. Half of the lost filings are its own.
