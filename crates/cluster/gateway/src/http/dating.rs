@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rustix::io::ioctl_fionread;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpStream, UnixStream},
+    net::{TcpListener, TcpStream, UnixStream},
     task::coop::has_budget_remaining,
     time::sleep,
 };
@@ -46,19 +46,37 @@ impl Attention {
         (self.now)()
     }
 
-    /// Sends a byte through a pair of sockets, over and over. The kernel reports sockets in the order in which they became
-    /// readable, so those before the byte have been reported when it is.
-    pub async fn probe_forever(&self, (sender, receiver): &(UnixStream, UnixStream)) -> io::Result<()> {
+    /// While probes fail, requests only seem older than they are.
+    pub async fn probe_forever(&self, sockets: &(UnixStream, UnixStream)) {
+        let mut was_failing = false;
         loop {
-            let sent = self.now();
-            sender.writable().await?;
-            sender.try_write(&[0])?;
-            receiver.readable().await?;
-            *self.heard.lock() = sent;
-            // Only a read that finds nothing makes the runtime wait for the next report.
-            while receiver.try_read(&mut [0]).is_ok_and(|bytes| bytes > 0) {}
+            let outcome = self.probe(sockets).await;
+            if !was_failing && let Err(error) = &outcome {
+                tracing::warn!(%error, "cannot probe the sockets, so corrections may be refused as late");
+            }
+            was_failing = outcome.is_err();
             sleep(PROBE_EVERY).await;
         }
+    }
+
+    /// Sends a byte through a pair of sockets. The kernel reports sockets in the order in which they became readable, so
+    /// those before the byte have been reported when it is.
+    async fn probe(&self, (sender, receiver): &(UnixStream, UnixStream)) -> io::Result<()> {
+        // Only a read that finds nothing makes the runtime wait for the next report.
+        loop {
+            match receiver.try_read(&mut [0]) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        let sent = self.now();
+        sender.writable().await?;
+        sender.try_write(&[0])?;
+        receiver.readable().await?;
+        *self.heard.lock() = sent;
+        Ok(())
     }
 }
 
@@ -76,13 +94,28 @@ impl Bell {
     }
 
     /// Polls a socket so that it wakes the reader through this bell.
-    pub fn poll<T>(self: &Arc<Self>, context: &Context, poll: impl FnOnce(&mut Context) -> T) -> T {
+    fn poll<T>(self: &Arc<Self>, context: &Context, poll: impl FnOnce(&mut Context) -> T) -> T {
         self.reader.lock().clone_from(context.waker());
         // A task that has had its turn is sent away without listening to the socket.
         if !has_budget_remaining() {
             self.ring();
         }
         poll(&mut Context::from_waker(&self.clone().into()))
+    }
+
+    /// Forgets a ring that brings no connection, since the next may come much later.
+    pub fn poll_accept(
+        self: &Arc<Self>,
+        context: &Context,
+        listener: &TcpListener,
+    ) -> Poll<io::Result<TcpStream>> {
+        // It is taken first, so that a ring during this poll is never forgotten.
+        let rung_before = self.rung.lock().take();
+        let accepted = self.poll(context, |context| listener.poll_accept(context));
+        if accepted.is_ready() && rung_before.is_some() {
+            *self.rung.lock() = rung_before;
+        }
+        accepted.map_ok(|(socket, _)| socket)
     }
 
     fn ring(&self) -> Moment {
@@ -229,8 +262,7 @@ mod tests {
     use futures::poll;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
-        net::TcpListener,
-        time::Instant,
+        time::{Instant, timeout},
     };
 
     use super::*;
@@ -241,12 +273,47 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_request_is_dated_from_just_before_it_came_however_late_its_reader_runs() {
-        let now = || Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() };
+    fn now() -> Moment {
+        Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() }
+    }
+
+    fn probing() -> Arc<Attention> {
         let attention = Attention::new(now);
         let prober = attention.clone();
         tokio::spawn(async move { prober.probe_forever(&UnixStream::pair().unwrap()).await });
+        attention
+    }
+
+    #[tokio::test]
+    async fn a_probe_that_fails_ends_nothing_and_vouches_for_nothing() {
+        let (attention, mut sockets) = (Attention::new(now), UnixStream::pair().unwrap());
+        let heard = attention.heard.lock().instant;
+        sockets.0.shutdown().await.unwrap();
+        assert!(timeout(5 * PROBE_EVERY, attention.probe_forever(&sockets)).await.is_err());
+        assert_eq!(attention.heard.lock().instant, heard);
+    }
+
+    #[tokio::test]
+    async fn a_connection_is_dated_by_its_own_ring_however_late_it_is_accepted() {
+        let (attention, listener) = (probing(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (before, bell) = (now(), Bell::new(attention.clone()));
+        let mut accept = pin!(poll_fn(|context| bell.poll_accept(context, &listener)));
+        // A late report of a connection that has been accepted already.
+        bell.wake_by_ref();
+        assert!(poll!(&mut accept).is_pending());
+
+        let idle = Instant::now();
+        until_heard(&attention, idle).await;
+        let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let connected = Instant::now();
+        until_heard(&attention, connected + LEAST_WAIT).await;
+        accept.await.unwrap();
+        assert!((idle..=connected).contains(&bell.date(before).instant));
+    }
+
+    #[tokio::test]
+    async fn a_request_is_dated_from_just_before_it_came_however_late_its_reader_runs() {
+        let attention = probing();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let dates = Dates::new(attention.clone(), now());

@@ -136,7 +136,7 @@ impl Server {
         let attention = Attention::new(move || clock.moment());
         tokio::select! {
             () = self.accept(&gateway, &attention, &connections, &stopping) => {}
-            Err(error) = attention.probe_forever(&self.probe) => tracing::error!(%error, "cannot date requests"),
+            () = attention.probe_forever(&self.probe) => {}
             () = self.reload_keys(&gateway) => {}
             () = stop => {}
         }
@@ -189,7 +189,7 @@ impl Server {
     ) -> io::Result<TcpStream> {
         let (before, bell, mut was_empty) = (attention.now(), Bell::new(attention.clone()), false);
         let accept = poll_fn(|context| {
-            let polled = bell.poll(context, |context| self.listener.poll_accept(context));
+            let polled = bell.poll_accept(context, &self.listener);
             was_empty |= polled.is_pending();
             polled
         });
@@ -198,7 +198,7 @@ impl Server {
         if was_empty {
             *none_waited = bell.date(before);
         }
-        Ok(accepted?.0)
+        accepted
     }
 
     async fn reload_keys(&self, gateway: &Gateway) {
