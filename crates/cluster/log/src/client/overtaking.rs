@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tidemark_core::{Commit, CommitStamp, Index, SlotRange, Timestamp, record::Put};
 use tidemark_wire::{
     Refusal,
-    log::Submit,
+    log::{Action, Leads, Order, Rejection, Submit},
     overtaking::{Guard, LeaderTime, Marks, SubmitPuts, Verdict},
 };
 use tokio::time::Instant;
@@ -102,18 +102,20 @@ impl LogClient {
             .map(|it| Guard { checked: it.checked, arrived: fresh.map(|r| r.ago(it.age(self.env.now()))) });
         let mut call = SubmitPuts { submit, marks: Arc::new(marks), age_us: 0, guard };
         let mut in_doubt = false;
-        let reply = loop {
+        let failed_look = loop {
             call.age_us = arrival.map_or(0, |it| it.last.elapsed().as_micros() as u64);
             let answer = self.ask_leader(index, &call, deadline).await;
             in_doubt |= answer.in_doubt;
             let (verdict, time) = match answer.reply {
                 Ok(reply) => reply,
-                Err(refusal) => break Err(refusal),
+                Err(refusal) => return self.settle(index, Asked { reply: Err(refusal), in_doubt }, asked),
             };
             let reading = Reading { time, received: Instant::now() };
             *last_reading.lock() = Some(reading.clone());
             let unchecked = match verdict {
-                Verdict::Decided(outcome) => break Ok(outcome),
+                Verdict::Decided(outcome) => {
+                    return self.settle(index, Asked { reply: Ok(outcome), in_doubt }, asked);
+                }
                 Verdict::Overtaken => None,
                 Verdict::Unchecked(through) => Some(through),
             };
@@ -124,15 +126,40 @@ impl LogClient {
                 guard.arrived = Some(arrived);
                 continue;
             }
-            let Some(through) = unchecked else { return Err(LogError::Overtaken { in_doubt }) };
+            let Some(through) = unchecked else { break None };
             let commits = (guard.checked, through);
             match self.has_other_content(index, commits, SlotRange::ALL, &call.marks, deadline).await {
                 Ok(false) => guard.checked = through,
-                Ok(true) => return Err(LogError::Overtaken { in_doubt }),
-                Err(refusal) => break Err(refusal),
+                Ok(true) => break None,
+                Err(refusal) => break Some(refusal),
             }
         };
-        self.settle(index, Asked { reply, in_doubt }, asked)
+        if in_doubt {
+            match self.withdraw(&call.submit, deadline).await {
+                Ok(Ok(stamp)) => return Ok(stamp),
+                Ok(Err(Rejection::OrderExpired)) | Err(_) => {}
+                Ok(Err(_)) => in_doubt = false,
+            }
+        }
+        match failed_look {
+            Some(refusal) => self.settle(index, Asked { reply: Err(refusal), in_doubt }, asked),
+            None => Err(LogError::Overtaken { in_doubt }),
+        }
+    }
+
+    /// Keeps the unanswered copies of an order from landing, or gives the commit of one that has.
+    ///
+    /// Of the orders with one id and expiry, only the first is carried out, and all get its outcome. This one is always
+    /// rejected, since no hold has an empty id.
+    async fn withdraw(
+        &self,
+        submit: &Submit,
+        deadline: Instant,
+    ) -> Result<Result<CommitStamp, Rejection>, Refusal> {
+        let (index, Order { id, expires, .. }) = (submit.index, &*submit.order);
+        let action = Action::ReleaseHold { id: String::new(), owner: None };
+        let order = Arc::new(Order { id: *id, expires: *expires, action });
+        self.ask_leader(index, &Submit { index, order, leads: Leads::new() }, deadline).await.reply
     }
 
     /// Whether a put after one commit and up to another has one of these revisions, with other content.

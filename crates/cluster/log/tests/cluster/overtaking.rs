@@ -67,6 +67,26 @@ async fn a_batch_that_a_cut_held_up_undoes_no_correction() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_overtaken_batch_with_an_unanswered_copy_is_left_in_no_doubt() {
+    for after_ms in 0..8 {
+        let cluster = Cluster::start(after_ms, 3, 0).await;
+        let leader = cluster.leader().await;
+        let sent = send_into_cut(&cluster, after_ms).await;
+        cluster.submit(arriving(&cluster, CORRECTED, Commit::ZERO)).await;
+        // The old leader keeps its copy, and the gateway turns to the next.
+        cluster.bed.network.isolate(&leader);
+        cluster.bed.network.reconnect(GATEWAY);
+        let outcome = sent.await.unwrap();
+        cluster.bed.network.heal();
+
+        assert_eq!(last_content(&cluster).await, CORRECTED);
+        let draft = cluster.saved_puts().await.into_iter().find(|(_, put)| put.content.len() == DRAFT);
+        let expected = draft.map(|(commit, _)| commit).ok_or(LogError::Overtaken { in_doubt: false });
+        assert_eq!(outcome.map(|stamp| stamp.commit), expected, "cut after {after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_held_up_batch_is_saved_if_only_its_retry_overtook_it() {
     for elects in [false, true] {
         let cluster = Cluster::start(7, 3, 0).await;

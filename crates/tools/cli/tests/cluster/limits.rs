@@ -170,17 +170,12 @@ async fn a_batch_that_waited_for_its_connection_replaces_only_what_came_before_i
     let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
     let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
     cluster.write("keyword", put("b", "draft")).await;
-    // The gateway then finds its queue of connections empty, and so knows that those below came after that draft.
-    let empty = r#"{"ops": []}"#;
-    assert_eq!(status(send(&cluster, "/v1/indexes/keyword/write", empty.len(), empty).await).await, 200);
     let idle = fill_with_idle_clients(&mut cluster).await;
     let mut waiting = Vec::new();
     for ops in [put("a", "draft"), put("b", "corrected")] {
         let body = json!({"ops": ops}).to_string();
         waiting.push(send(&cluster, "/v1/indexes/keyword/write", body.len(), &body).await);
     }
-    // Requests within 20 ms count as simultaneous.
-    sleep(Duration::from_millis(50)).await;
     // This goes over a connection that is open already.
     cluster.write("keyword", put("a", "corrected")).await;
     sleep(Duration::from_millis(100)).await;
@@ -241,13 +236,10 @@ async fn of_two_batches_that_waited_for_their_connections_the_first_undoes_no_ac
     drop(idle);
 
     let statuses = join_all(waiting.iter_mut().map(answered)).await;
-    assert!(statuses.contains(&200));
     for (id, pair) in ids.iter().zip(statuses.chunks(2)) {
         let expected = match pair {
             [200 | 503, 200] => json!("corrected"),
             [200, 503] => json!(draft),
-            // With a slow leader, each may be refused along with an overtaken neighbour.
-            [503, 503] => Value::Null,
             _ => panic!("{id}: {pair:?}"),
         };
         assert!(text_of(&cluster, id).await == expected, "{id}: {pair:?}");
