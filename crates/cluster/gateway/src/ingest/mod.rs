@@ -15,4 +15,4 @@ pub use pulse::can_undo;
 pub use queue::SUBMIT_TIMEOUT;
 pub use save::Ingest;
 pub use screen::{RULES_IN_DOUBT, lifted_meanwhile};
-pub use upload::{Head, Moment, is_held_up};
+pub use upload::{Head, Moment, has_waited_long, is_held_up};

@@ -9,7 +9,7 @@ use tidemark_api::ApiError;
 use tidemark_core::{CommitStamp, DocKey, Index, Revision};
 use tidemark_env::Env;
 use tidemark_log::{Arrival, LogClient, LogError, Submission};
-use tidemark_wire::log::Rejection;
+use tidemark_wire::{Refusal, log::Rejection};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::{Instant, sleep_until},
@@ -228,6 +228,17 @@ fn join<'a>(
     })
 }
 
+/// One new writer too many, one overtaken put, or one date that the log no longer reaches, fails a whole submission. None
+/// of it is saved, so its batches can be sent again singly.
+fn may_be_for_one_batch(error: &LogError) -> bool {
+    matches!(
+        error,
+        LogError::Rejected(Rejection::TooManyWriters { .. })
+            | LogError::Overtaken { in_doubt: false }
+            | LogError::NotSaved(Refusal::Expired { .. })
+    )
+}
+
 async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: Vec<Entry>) {
     entries.retain(|entry| !entry.answer.is_closed());
     let Some((first, last)) = entries.first().zip(entries.last()) else { return };
@@ -235,15 +246,12 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
     finished("queue");
     // A large batch takes longer to prepare, but must not win over a correction that came after it.
     entries.sort_by_key(|entry| entry.submission.arrival.map_or(entry.queued, |arrival| arrival.first));
-    // One new writer too many, or one overtaken put, fails the whole submission. Its neighbours must then be sent again.
     let may_fail = |part: &Submission| !part.watermarks.is_empty() || part.arrival.is_some();
     let keep = entries.len() > 1 && entries.iter().any(|entry| may_fail(&entry.submission));
     let parts = entries.iter_mut().map(|entry| &mut entry.submission);
     let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
     match log.submit_in_steps(index, submission, deadline, finished).await {
-        Err(
-            LogError::Rejected(Rejection::TooManyWriters { .. }) | LogError::Overtaken { in_doubt: false },
-        ) if keep => {
+        Err(error) if keep && may_be_for_one_batch(&error) => {
             futures::future::join_all(entries.into_iter().map(async |entry| {
                 let _ = entry
                     .answer

@@ -23,6 +23,8 @@ const LEAST_DELAY: Duration = Duration::from_millis(20);
 const SLOW_BYTES_PER_MS: usize = 1000;
 /// A body of any size is late after this.
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
+/// The log keeps commits for longer than this, so a shorter wait needs no look-up.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A time from which to date a request.
@@ -57,6 +59,11 @@ impl Head {
 /// Whether the head may have come well before it was read.
 pub fn has_waited(head: &Arrival) -> bool {
     head.last - head.first >= LEAST_DELAY
+}
+
+/// Whether the log may have trimmed the commits since the head's date.
+pub fn has_waited_long(head: &Arrival) -> bool {
+    head.last - head.first >= LONG_WAIT
 }
 
 /// For a body that has just come in whole.
@@ -105,8 +112,7 @@ impl Ingest {
         since: Commit,
         submission: &Submission,
     ) -> Result<Option<Commit>, ApiError> {
-        let vouched = self.none_put_through(index, since, &submission.puts).await;
-        let after = since.max(vouched.unwrap_or_default());
+        let after = self.vouched_through(index, since, &submission.puts).await;
         let newest = self.views.pass_within(READ_TIMEOUT).await?.commits()[index];
         let slots = || submission.puts.iter().map(|put| put.key.slot());
         let slots = SlotRange { start: slots().min().unwrap_or(0), end: slots().max().unwrap_or(0) + 1 };
@@ -114,6 +120,11 @@ impl Ingest {
         let found = self.log.has_other_content(index, (after, newest), slots, &marks, deadline).await;
         let is_overtaken = found.map_err(|refusal| unavailable(refusal.to_string()))?;
         Ok((!is_overtaken).then_some(after.max(newest)))
+    }
+
+    /// `since`, or a later commit if the shards know that nothing up to it has overtaken these puts.
+    pub async fn vouched_through(&self, index: Index, since: Commit, puts: &[Put]) -> Commit {
+        since.max(self.none_put_through(index, since, puts).await.unwrap_or_default())
     }
 
     /// A commit up to which none of these revisions has been put after `since`. A later revision may hide such a put.

@@ -14,7 +14,7 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, can_undo, is_held_up},
+    ingest::{Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, can_undo, has_waited_long, is_held_up},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -43,7 +43,7 @@ impl Gateway {
     }
 
     /// As [`Gateway::write_json`], for a body that has just come in whole.
-    pub(crate) async fn write_upload(
+    pub async fn write_upload(
         &self,
         index: Index,
         body: Bytes,
@@ -94,6 +94,8 @@ impl Gateway {
                 let mut checked = head.checked.max(session[index]);
                 if is_held_up {
                     checked = ingest.check_held_up(index, checked, &submission).await?;
+                } else if has_waited_long(&head) {
+                    checked = ingest.vouched_through(index, checked, &submission.puts).await;
                 }
                 submission.arrival = Some(Arrival { checked, ..head });
             }
