@@ -284,6 +284,15 @@ mod tests {
         attention
     }
 
+    #[test]
+    #[should_panic(expected = "the request passes for newer than a correction")]
+    fn a_request_that_lay_unread_for_60_ms_is_dated_from_before_that() {
+        let came = now();
+        let read = Moment { instant: came.instant + Duration::from_millis(60), ..came };
+        let head = Dates::new(Attention::new(move || read), came).head();
+        assert!(head.earliest.instant == came.instant, "the request passes for newer than a correction");
+    }
+
     #[tokio::test]
     async fn a_probe_that_fails_ends_nothing_and_vouches_for_nothing() {
         let (attention, mut sockets) = (Attention::new(now), UnixStream::pair().unwrap());

@@ -10,7 +10,7 @@ use axum::{
     http::{Method, StatusCode},
 };
 use serde_json::{Value, json};
-use tidemark_client::{Client, ClientOptions, Error};
+use tidemark_client::{Client, ClientOptions, Error, Loader};
 use tidemark_core::Index;
 use tidemark_wire::map::Role;
 use tokio::{
@@ -36,13 +36,13 @@ async fn deliver(url: &str, request: &[u8]) -> (StatusCode, String) {
 
 /// Makes a call through a proxy that keeps its first change and answers 504. Returns that copy.
 async fn first_copy<T>(gateway: &Gateway, call: impl AsyncFnOnce(Client) -> Result<T, Error>) -> Vec<u8> {
-    unanswered(gateway, false, call).await
+    unanswered(gateway, |_| Vec::new(), call).await
 }
 
-/// If it `arrives`, the proxy passes that copy on, and loses only its answer.
+/// Before its 504, the proxy delivers the requests that `arriving` makes of that copy.
 async fn unanswered<T>(
     gateway: &Gateway,
-    arrives: bool,
+    arriving: fn(Vec<u8>) -> Vec<Vec<u8>>,
     call: impl AsyncFnOnce(Client) -> Result<T, Error>,
 ) -> Vec<u8> {
     let kept = Arc::new(Mutex::new(None));
@@ -53,7 +53,7 @@ async fn unanswered<T>(
         let request = on_the_wire(&head.method, &head.uri.to_string(), &body);
         let is_change = head.method != Method::GET && body != r#"{"ops":[]}"#;
         if is_change && keeping.lock().unwrap().is_none() {
-            if arrives {
+            for request in arriving(request.clone()) {
                 deliver(&url, &request).await;
             }
             *keeping.lock().unwrap() = Some(request);
@@ -109,7 +109,7 @@ async fn a_lift_whose_answer_is_lost_is_reported_as_done() {
     let cluster = Cluster::start().await;
     cluster.post("/v1/seal-rules", json!({"filter": {"docket": "24-1138"}})).await.unwrap();
     let id = cluster.client.seal_rules().await.unwrap().remove(0).id;
-    unanswered(&cluster, true, async |client| client.lift_seal_rule(&id).await).await;
+    unanswered(&cluster, |copy| vec![copy], async |client| client.lift_seal_rule(&id).await).await;
     assert!(cluster.client.seal_rules().await.unwrap().is_empty());
     assert_eq!(cluster.client.lift_seal_rule(&id).await.unwrap_err().status(), Some(404));
 }
@@ -145,6 +145,39 @@ async fn a_late_copy_withholds_nothing_from_newer_receipts() {
     let seal = parsed(&json!({"filter": {"docket": "24-1138"}, "through": 1}));
     let copy = first_copy(&cluster, async |client| client.withhold(&seal).await).await;
     assert_too_late(&cluster, &copy).await;
+}
+
+async fn assert_corrected(cluster: &Cluster) {
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    let read = cluster.read("keyword", json!({"ids": ["a"], "session": session})).await;
+    assert!(read["documents"][0]["text"] != "draft", "the draft has undone the correction");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the draft has undone the correction")]
+async fn a_kept_copy_that_is_within_its_last_commit_undoes_no_correction() {
+    let cluster = Cluster::start().await;
+    let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    let kept = json!({"ops": put("draft"), "session": session, "land_within": 1000});
+    cluster.write("keyword", put("corrected")).await;
+    let _ = cluster.try_write("keyword", kept).await;
+    assert_corrected(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the draft has undone the correction")]
+async fn a_client_that_sends_its_batch_again_undoes_no_correction() {
+    let cluster = Cluster::start().await;
+    let draft = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": "draft"}]});
+    let then_corrected = |copy| {
+        let correction = r#"{"ops": [{"op": "put", "id": "a", "revision": 1, "text": "corrected"}]}"#;
+        vec![copy, on_the_wire(&Method::POST, "/v1/indexes/keyword/write", &correction.into())]
+    };
+    let load = async |client| Loader::new(client, PATIENCE).load(Index::Keyword, parsed(&draft)).await;
+    let copy = unanswered(&cluster, then_corrected, load).await;
+    assert!(String::from_utf8(copy).unwrap().contains("draft"));
+    assert_corrected(&cluster).await;
 }
 
 #[tokio::test]
