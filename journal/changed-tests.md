@@ -134,5 +134,5 @@ Both are in `limits.rs`, and [failed now and then](bugs/waiting-connection-undoe
 
 | Test | Change |
 |-|-|
-| `a_batch_that_waited_…` | It waits 50 ms between a draft and its correction, and makes one new connection before the gateway fills. Its assertions are the same |
-| `of_two_batches_…` | It checks the stored text after every outcome. It is weaker in one way: both of a pair may get 503 if nothing was saved, which is [an open bug](bugs/overtaken-batch-fails-its-neighbours.md) with its own test |
+| `a_batch_that_waited_…` | For a time it waited 50 ms between a draft and its correction, and made one new connection before the gateway filled. That hid a stale ring, and both are gone |
+| `of_two_batches_…` | It checks the stored text after every outcome. It let both of a pair get 503 until [that bug](bugs/overtaken-batch-fails-its-neighbours.md) was fixed, and now requires a 200 in each pair |

@@ -1,6 +1,4 @@
-# An overtaken batch fails its neighbours while the leader is slow
-
-Open. It costs a retry, and loses nothing.
+# An overtaken batch failed its neighbours while the leader was slow
 
 ## Found by
 A test of [batches that waited](waiting-connection-undoes-correction.md), with twelve clusters on four cores.
@@ -12,8 +10,17 @@ In 2 of 24 runs, a draft and its correction both got 503 for a later request's c
 A gateway joins batches, and the leader turns the whole submission away if one put was overtaken. The gateway then sends each batch alone, unless the submission
 is in doubt. It is in doubt if the leader took over 200 ms, and a copy that was sent another way has not been answered.
 
+## Fix
+The gateway ends the doubt. The sequencer carries out only the first order with a given id and expiry, and gives its outcome to the others. So the gateway sends
+an order with that id which is always rejected: the release of a hold with an empty id. If the answer is a rejection, no copy can land any more, and each batch is
+sent alone. If it is a commit, a copy had landed, and all get that commit. No message or stored format changes.
+
 ## Test
-`tests/open_bugs/scripts/overtaken_batch_fails_its_neighbours.py`.
+`an_overtaken_batch_with_an_unanswered_copy_is_left_in_no_doubt` in the log's `overtaking.rs`. `limits::of_two_batches_…` again takes no pair of 503s.
+On real processes with a silent log node, 18 of 19 neighbours were refused in every round, and now none is.
+
+## Cost
+Such a submission waits for one more commit. If the log decides nothing until the deadline, or the order has expired, all its batches still get 503.
 
 ## What failed
 Sending every batch that waited alone. After a stall of 150 ms, 9,000 small writers then waited for seconds, and thousands got 503.

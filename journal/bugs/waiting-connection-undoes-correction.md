@@ -34,8 +34,9 @@ In `limits`: `a_batch_that_waited_for_its_connection_replaces_only_what_came_bef
 `of_two_batches_that_waited_for_their_connections_the_first_undoes_no_acknowledged_second` and `a_connection_that_waited_may_correct_its_own_acknowledged_draft`.
 For the third round: `limits::a_short_pause_that_is_over_refuses_no_correction` and the test in `dating.rs`. The load of searches then undid 0 of 2,853.
 
-Two tests were wrong. `a_batch_that_waited_…` sent its draft and correction within the 20 ms that count as simultaneous, and its other correction could be dated
-from before its own draft. `of_two_batches_…` took no pair of 503s, which [a slow leader can give](overtaken-batch-fails-its-neighbours.md). It now reads the text after every outcome.
+Two tests were thought wrong. `a_batch_that_waited_…` sent its draft and correction within the 20 ms that count as simultaneous, and its other correction could be dated
+from before its own draft. `of_two_batches_…` took no pair of 503s, which [a slow leader could give](overtaken-batch-fails-its-neighbours.md). It now reads the text after every outcome.
+The allowances that both were given hid the refusals below and that one, and went when those were fixed.
 
 ## Cost
 Such a batch gets 503 if other content was put at its revision since its date, which may be long before it
@@ -50,8 +51,16 @@ On paper, refusing every batch that waited, as after a pause. A writer that open
 Also on paper, ending a connection's wait at its first answer. Pipelined requests and HTTP/2 streams may have waited with the first.
 
 ## Two needless refusals that the probe brought
-An independent test of 1537d86 found both. They lose nothing, and are open, with no fix tried.
+An independent test of 1537d86 found both. They lost nothing.
 
-- The wait for a connection keeps a ring that was for one already accepted, and dates the next from it: 2 of 6,000 corrections, and 24 of 222 with `epoll_wait` slowed. Starting afresh after an accept that finds nothing should mend it.
-  The script is `stale_bell_refuses_correction.py`.
-- A batch that waited no longer asks the shards, so the leader must vouch for commits that may have been trimmed. Asking after waits of over a second should mend it. The script is `waited_batch_refused_after_trim.py`.
+**A stale ring.** The wait for a connection kept a ring that was for one already accepted, and dated the next from it. With `epoll_wait` slowed, 15 of 222 corrections
+got 503, and now none does. A ring that brings no connection is forgotten. The test is `a_connection_is_dated_by_its_own_ring_however_late_it_is_accepted` in `dating.rs`.
+
+The first idea was also to take the queue for empty at that moment. That is unsafe: a ring can come after its readiness has been cleared, and then no `accept` is made.
+
+**A date in trimmed commits.** A batch that waited no longer asked the shards, so after an election or a bulk load nobody could vouch for the commits since its date. With a gateway
+full for 47 s, 20 of 20 puts of new ids got 503, and now none does. After a wait of a second or more the shards vouch for what they can, and the leader judges the rest.
+If they can't, and the log is trimmed, that batch alone gets 503: its neighbours are sent again.
+The test is `paused_gateway::of_batches_that_waited_while_the_log_was_trimmed_only_an_overtaken_one_is_refused`. Such a batch costs one look-up, of at most a second.
+
+The first idea was the whole check of late bodies. On paper it refuses more: a writer's repeat of a saved batch would need the trimmed log, though the leader knows its content.
