@@ -21,3 +21,11 @@ If the old cluster is lost during the restore, the restore stays unfinished unti
 
 ## What failed
 Nothing else was tried.
+
+## Killed in the last wait
+An independent test of recorded histories killed the command after its marks had gone, while it waited for a slow shard. The restore was whole, but a second run said
+"restore into a new one", and nothing had printed the time from which writers must deliver again.
+
+A second run now knows the backup by [the note on its receipt key](loss-misjudges-inherited-receipt.md), says that it has been restored, and gives that time:
+`backup::refusals::a_backup_that_has_been_restored_is_refused_with_the_time_to_go_on_from`. It still exits with 1, since someone who means to go back to the backup must not be told that this was done.
+A backup of 0.1.0 that was never followed has no key, and gets the old message.

@@ -58,13 +58,17 @@ impl Losses {
         self.add(Loss { kept_through: backed_up, before_era: 0 });
     }
 
+    /// What [`Self::note_backup`] noted.
+    pub fn backup(&self) -> Option<PerIndex<Timestamp>> {
+        self.0.iter().find(|loss| loss.before_era == 0).map(|loss| loss.kept_through)
+    }
+
     /// Adds a loss in a cluster that has inherited the key. That cluster's times say nothing of the receipts: its clock is
     /// another, and its writers may have been behind. It is only known to have had what the key's backup had.
     ///
     /// Earlier versions noted no backup, and leave nothing better to go by than `kept_through`.
     pub fn add_as_inherited(&mut self, kept_through: PerIndex<Timestamp>) {
-        let backup = self.0.iter().find(|loss| loss.before_era == 0);
-        self.add(Loss::of_restore(backup.map_or(kept_through, |backup| backup.kept_through)));
+        self.add(Loss::of_restore(self.backup().unwrap_or(kept_through)));
     }
 
     pub fn merge(&mut self, other: Self) {

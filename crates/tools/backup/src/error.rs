@@ -2,6 +2,7 @@
 
 use std::io;
 
+use tidemark_core::Timestamp;
 use tidemark_env::state_file::StateFileError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -43,6 +44,13 @@ pub enum Error {
     OtherVectors { backup: String, cluster: String },
     #[error("the cluster already holds documents; restore into a new one")]
     NotEmpty,
+    #[error(
+        "the cluster already holds documents: this backup has been restored into it in full, so nothing was done. If \
+         that command was cut short before it said so, repeat or import the seals that came after {0}. Have the \
+         writers deliver again from {0}, or from earlier if they send no watermarks and were behind then. To go back \
+         to the backup, restore into a new cluster"
+    )]
+    AlreadyRestored(Timestamp),
     #[error("the cluster holds part of backup {0}; finish that restore, or use a new cluster")]
     OtherRestore(String),
     #[error(

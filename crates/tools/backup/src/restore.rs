@@ -188,7 +188,18 @@ impl<'a> Restore<'a> {
         }
         let partitions = self.cluster.current_progress().await?;
         let is_empty = partitions.iter().flat_map(|it| it.documents.values()).all(|&count| count == 0);
-        if is_empty || is_rerun { Ok(()) } else { Err(Error::NotEmpty) }
+        if is_empty || is_rerun {
+            return Ok(());
+        }
+        // A restore's last step puts its backup's key next to the cluster's own.
+        let keys = self.cluster.receipt_keys(&[]).await?;
+        let made = self.backup.manifest.at.map(|stamp| stamp.time);
+        if keys.get(1).and_then(|key| key.losses.backup()) != Some(made) {
+            return Err(Error::NotEmpty);
+        }
+        Err(Error::AlreadyRestored(
+            self.backup.complete_through().values().copied().min().unwrap_or_default(),
+        ))
     }
 
     /// Waits for the shards that take the puts, which keeps the restore to their pace and their disks' room.

@@ -67,6 +67,21 @@ async fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() 
 }
 
 #[tokio::test]
+async fn a_backup_that_has_been_restored_is_refused_with_the_time_to_go_on_from() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [place, later] = folders.each_ref().map(|folder| Place::folder(folder.path()));
+    let (source, target) = tokio::join!(backed_up(&place), Cluster::start_with(SMALL, |_| {}));
+    later.run("backup create", Some(&source)).await.unwrap();
+    let said = place.run(RESTORE, Some(&target)).await.unwrap();
+    let time = said.split_once("deliver again from ").unwrap().1.split_once(',').unwrap().0;
+
+    let again = place.run(RESTORE, Some(&target)).await;
+    refused(again.clone(), "has been restored into it in full");
+    refused(again, &format!("deliver again from {time},"));
+    refused(later.run(RESTORE, Some(&target)).await, "documents; restore into a new one");
+}
+
+#[tokio::test]
 async fn a_restore_needs_confirmed_seals_and_an_empty_cluster_of_the_same_shape() {
     let folder = tempfile::tempdir().unwrap();
     let place = Place::folder(folder.path());
