@@ -23,6 +23,9 @@ The revision is still deleted then: `backup::known_issues::a_restore_under_a_pas
 No rule stands behind the first two, so without the delete a writer that goes back before the backup would have the revision shown to searches.
 In the third it is stored already. Only a delete or a later put keeps it out of sight, and a withheld public hit is the lesser harm.
 
+Leaving the delete out was tried. The test above then passed, and `backup::corrections::a_revision_that_a_restore_left_out_is_not_shown_if_a_writer_delivers_it` failed:
+a search showed the sealed revision. A fix needs a delete of one revision alone, which the log, the shards' tombstones, backups and exports would all have to learn.
+
 ## What failed
 In b02cb80 the restore copied the old cluster's later revisions in that place. An independent test of that change found four faults:
 

@@ -24,6 +24,21 @@ though no further than the cluster's newest commit.
 ## Cost
 Earlier versions refuse the new audit text. Saving past seals passes one barrier.
 
-## Still open
-The test is `imported_seal_misses_faster_clock.py`. The cluster sees just what it would with right clocks and the events in the other order.
-So any fix must withhold in that history too. An import could bind every receipt so far. With right clocks, a rule that was lifted years ago would then withhold today's public hits, once they are edited.
+## Still open: an imported seal and a clock that is ahead
+The test is `imported_seal_misses_faster_clock.py`. No fix can be right for every input. Take these two histories:
+
+| | The new cluster's clock | Order of events | The receipt must |
+| --- | --- | --- | --- |
+| 1 | 10 minutes ahead | A filing enters the docket, is cited and moves on. A minute later the old cluster seals the docket. Export, import | Withhold it |
+| 2 | Right | The old cluster seals the docket. Nine minutes later a filing enters it, is cited and moves on. Export, import | Show it |
+
+The old cluster has no delete for the filing in either, so the exports are the same. The new cluster gets the same requests at the same times by its clock.
+
+### The attempt
+An import gave each seal the cluster's newest commit, so that it bound every receipt so far and compared no clocks. That took one line, and the script passed.
+But on real processes with right clocks and no fault, history 2 then withheld a hit that the old cluster's own receipt showed. That can't be undone, and it reaches back without limit:
+one import of a rule that was lifted years ago would withhold every edited filing of its docket that the cluster has cited since. On a restored cluster it would also
+bring back [the lift that withheld later receipts](lift-withholds-later-receipts-of-the-old-cluster.md). The bug needs a wrong clock, and reaches only as far as that is wrong. So the change was not kept.
+
+On paper, an export could give each seal's age, and the import count back from its own clock. History 2 would then go wrong only for as long after the seal as the file was on its way.
+That needs a new version of the file, and still fails if a clock is set between the receipt and the import.
