@@ -11,6 +11,7 @@ mod conflicts;
 mod deliver;
 mod error;
 mod filing;
+mod lists;
 mod memory;
 mod options;
 mod resume;

@@ -6,10 +6,10 @@
 use std::slice;
 
 use jiff::{fmt::strtime::BrokenDownTime, tz::TimeZone};
-use serde_json::{Map, Number, Value};
+use serde_json::{Number, Value};
 use tidemark_core::spelling::{self, is_digits, is_numeral};
 
-use crate::{Input, error::excerpt, options::CellKind};
+use crate::{Input, error::excerpt, lists, options::CellKind};
 
 /// Words that name a column of dates.
 const DATE_WORDS: [&str; 6] = ["date", "filed", "decided", "argued", "datefiled", "datedecided"];
@@ -111,8 +111,10 @@ fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
         None
     } else if is_within("[\"", "\"]") || is_within("['", "']") {
         Some(format!("a list; give --type {column}=list"))
-    } else if !input.is_id(column) && column != "fields" && is_database_list(text) {
-        Some(format!("a database's list; part its items by semicolons and give --type {column}=list"))
+    } else if !input.is_id(column) && column != "fields" && lists::is_list(text) {
+        Some(format!(
+            "a list in brackets; remove them, part its items by semicolons and give --type {column}=list"
+        ))
     } else if let Some(whole) = text.strip_suffix(".0").filter(|it| input.is_id(column) && is_digits(it)) {
         Some(format!("as a data frame writes a whole number; write it as {whole}"))
     } else if is_within("'", "'") || is_within("=\"", "\"") {
@@ -120,42 +122,6 @@ fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
     } else {
         (text == "\\N").then(|| "a database's sign for no value; name it in --null".into())
     }
-}
-
-/// Whether it is a list in braces, such as PostgreSQL's `{Lynch,"Van Dyke"}` or Python's `{'Van Dyke'}`, and not a remark.
-fn is_database_list(text: &str) -> bool {
-    let Some(items) = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')) else { return false };
-    let unquoted: String = items.replace(r"\\", "").replace(r#"\""#, "").split('"').step_by(2).collect();
-    if serde_json::from_str::<Map<_, _>>(text).is_ok() || unquoted.contains("':") || is_windows_guid(items) {
-        return false;
-    }
-    let is_of_words = unquoted.split(',').all(|item| !item.trim().contains([' ', '{', '}', '\\']));
-    let has_bare_comma = unquoted.split(',').skip(1).any(|item| !item.starts_with(' '));
-    let is_quoted = items.starts_with(['\'', '"']) && items.ends_with(['\'', '"']);
-    let is_of_names =
-        items.contains(',') && !items.contains([':', '=']) && items.split(',').all(is_capitalised);
-    is_of_words || has_bare_comma || is_quoted || is_of_names
-}
-
-/// Whether its first and last words have capitals, as `Bank of Ohio` does and `See the note` does not.
-fn is_capitalised(item: &str) -> bool {
-    let mut words = item.split_whitespace();
-    [words.next(), words.next_back()].into_iter().flatten().all(|word| word.contains(char::is_uppercase))
-}
-
-/// Windows writes a GUID in braces too, but in capitals.
-fn is_windows_guid(text: &str) -> bool {
-    text.split('-').map(str::len).eq([8, 4, 4, 4, 12]) && !text.contains(char::is_lowercase)
-}
-
-/// The items of `Lynch; Stahl`, or of a JSON array. Nothing if it is a list in another syntax.
-fn list_items(text: &str) -> Option<Vec<String>> {
-    let is_bracketed =
-        text.starts_with('[') && text.ends_with(']') && (text == "[]" || text.contains([',', '"', '\'']));
-    if is_bracketed || (text.starts_with('{') && text.ends_with('}')) {
-        return serde_json::from_str(text).ok();
-    }
-    Some(text.split(';').map(String::from).collect())
 }
 
 /// The date in ISO's form, with its time and offset if the format has them. Also its year.
@@ -280,8 +246,8 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
             None => unclear("which is no number that can be kept exactly; mend it, name it in --null"),
         },
         Some(CellKind::List) => {
-            let Some(items) = list_items(&written) else {
-                return unclear("a list in another form; part its items by semicolons, write it as JSON");
+            let Some(items) = lists::items(&written) else {
+                return unclear("a list in another form; write it as `a; b`, or as a JSON array of strings");
             };
             let items = items.iter().filter(|it| !it.trim().is_empty());
             items.map(|it| item(it)).filter(|it| it != &Ok(Value::Null)).collect()

@@ -687,7 +687,6 @@ fn an_option_for_another_format_is_refused() {
 
 #[test]
 fn a_databases_list_is_refused_and_other_braces_are_text() {
-    let csv = |cell: &str| table("matter", &[&format!("\"{}\"", cell.replace('"', "\"\""))]);
     for cell in [
         "{1:24-cv-01138,1:24-cv-01139}",
         "{24-1138}",
@@ -704,9 +703,9 @@ fn a_databases_list_is_refused_and_other_braces_are_text() {
         r#"{"O'Brien", 'Van Dyke'}"#,
         "{3f2504e0-4f89-11d3-9a0c-0305e82c3301}",
     ] {
-        assert_refused("f.csv", csv(cell), "--quotes double", "a database's list");
+        assert_refused("f.csv", matters(cell), "--quotes double", "a list in brackets");
         assert_eq!(
-            each("/fields/matter", "f.csv", csv(cell), "--quotes double --type matter=text"),
+            each("/fields/matter", "f.csv", matters(cell), "--quotes double --type matter=text"),
             json!([cell])
         );
     }
@@ -723,9 +722,86 @@ fn a_databases_list_is_refused_and_other_braces_are_text() {
         "{a}-{b}",
         "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}",
     ] {
-        assert_eq!(each("/fields/matter", "f.csv", csv(cell), ""), json!([cell]));
+        assert_eq!(each("/fields/matter", "f.csv", matters(cell), ""), json!([cell]));
     }
     assert_eq!(each("/id", "f.csv", "id,text\n{24-1138},x\n", ""), json!(["{24-1138}"]));
+}
+
+fn matters(cell: &str) -> String {
+    table("matter", &[&format!("\"{}\"", cell.replace('"', "\"\""))])
+}
+
+#[test]
+fn a_list_in_any_brackets_is_refused() {
+    for cell in [
+        "[24-1138, 24-1139]",
+        "[24-1138]",
+        "[12345, 12346]",
+        "[12345 12346]",
+        "[Lynch, Van Dyke]",
+        "[fraud, tort]",
+        "[410 U.S. 113, 93 S. Ct. 705]",
+        "[12(b)(6), 56(a)]",
+        r#"['Lynch', "O'Connor"]"#,
+        r#"["O'Connor", 'a] b']"#,
+        "[[1, 2], [3]]",
+        "('Arden', 'van Dyke')",
+        "('Arden',)",
+        "(12345, 12346)",
+        r#"c("Arden", "Bell")"#,
+        r#"list("Arden")"#,
+        "c(12345, 12346)",
+        "ARRAY['Arden','Bell']",
+    ] {
+        assert_refused("f.csv", matters(cell), "--quotes double", "a list in brackets");
+        assert_refused(
+            "f.csv",
+            matters(cell),
+            "--quotes double --type matter=list",
+            "a list in another form",
+        );
+        assert_eq!(each("/fields/matter", "f.csv", matters(cell), "--type matter=text"), json!([cell]));
+    }
+    assert_refused("f.csv", matters(r#"[ "Stahl", "Boudin" ]"#), "", "a list in brackets");
+    for cell in ["[Lynch]", "[Van Dyke]", "[Selya; Howard]", "[breach of contract, tort]"] {
+        assert_refused("f.csv", matters(cell), "--type matter=list", "a list in another form");
+    }
+}
+
+#[test]
+fn legal_text_in_brackets_is_no_list() {
+    let items = [
+        "[Redacted]",
+        "[Name withheld]",
+        "[2019] UKSC 5",
+        "[2019] UKSC 5, [2020] AC 1 at [12]",
+        "(a)",
+        "(1)",
+        "(a)(1), (b)(2)",
+        "c(1)",
+        "Smith[1]",
+        "(Souter, J.)",
+        "(Scalia, J., dissenting)",
+        "(1st Cir. 2019)",
+        r#"("Acme")"#,
+        r#"(together, "Defendants")"#,
+        r#"("Provided, That")"#,
+        "Defendant(s)",
+    ];
+    for cell in items {
+        assert_eq!(each("/fields/matter", "f.csv", matters(cell), "--type matter=list"), json!([[cell]]));
+    }
+    let remarks = [
+        "[sic]",
+        "[...]",
+        "[]",
+        "[Filed Jan. 5, 2020]",
+        "[Sealed by order, see below]",
+        r#"[{"a":1,"b":2}]"#,
+    ];
+    for cell in items.into_iter().chain(remarks) {
+        assert_eq!(each("/fields/matter", "f.csv", matters(cell), ""), json!([cell]));
+    }
 }
 
 #[test]
@@ -856,5 +932,12 @@ fn a_folder_of_tables_gets_its_own_cause() {
 #[test]
 #[should_panic(expected = "breach of contract, tort")]
 fn a_list_in_braces_of_plain_words_is_refused() {
-    assert_refused("f.csv", table("claims", &["\"{breach of contract, tort}\""]), "", "a database's list");
+    assert_refused("f.csv", table("claims", &["\"{breach of contract, tort}\""]), "", "a list in brackets");
+}
+
+/// A known issue: it has the form of `[Redacted]`.
+#[test]
+#[should_panic(expected = "[Lynch]")]
+fn a_list_of_one_name_in_square_brackets_is_refused() {
+    assert_refused("f.csv", matters("[Lynch]"), "", "a list in brackets");
 }
