@@ -6,6 +6,7 @@
 mod matching;
 mod phrase;
 mod query;
+mod reach;
 mod scan;
 mod snippet;
 mod spans;

@@ -1,11 +1,10 @@
 //! Decides a condition for one document, from the positions of its words.
 
-use std::ops::Range;
-
 use crate::{
-    Condition, Connector, Mark, Pattern, Reach, Rules, TermId,
-    phrase::{Interruptions, has_phrase, has_spelled, phrase_spans, spelled_spans},
-    spans::{Ends, Spans},
+    Condition, Connector, Mark, Pattern, Rules, TermId,
+    phrase::{has_phrase, has_spelled, phrase_spans, spelled_spans},
+    reach::Partners,
+    spans::Spans,
 };
 
 /// One document, as a query's terms see it. Positions count words from 0, and ascend.
@@ -158,51 +157,15 @@ enum Side {
 
 impl Connector {
     /// Keeps those `spans`, on one side of the connector, that have a partner among the other side's.
-    ///
-    /// If any partner before or after a span is in reach, the nearest one is, or the nearest beyond the next
-    /// footnotes. So only those are tried.
     fn retain_linked(self, spans: &mut Spans, side: Side, others: &Spans, places: &mut impl Places) {
         if spans.is_empty() {
             return;
         }
-        let interruptions = Interruptions::of(places);
-        let starts = match self.reach {
-            Reach::Words(_) => &[],
-            Reach::Same(unit) => places.marked(unit.into()),
-        };
-        let in_one_unit = |earlier: u32, later: u32| {
-            starts.get(starts.partition_point(|&start| start <= earlier)).is_none_or(|&next| next > later)
-        };
-        let in_reach = |earlier: u32, later: u32| match self.reach {
-            Reach::Words(words) => {
-                later - earlier <= words || interruptions.distance(earlier, later) <= words
-            }
-            Reach::Same(_) => in_one_unit(earlier, later),
-        };
-        let in_reach_over = |earlier: u32, notes: &Range<u32>, later: u32| match self.reach {
-            Reach::Words(words) => {
-                interruptions.distance(earlier, notes.start) + interruptions.distance(notes.end, later)
-                    <= words
-            }
-            Reach::Same(_) => in_one_unit(earlier, notes.start - 1) && in_one_unit(notes.end, later),
-        };
-        let Ends { firsts, lasts } = others.ends();
-        let before = |at: u32| lasts[..lasts.partition_point(|&last| last < at)].last().copied();
-        let from = |at: u32| firsts.get(firsts.partition_point(|&first| first < at)).copied();
-        spans.retain(|span| {
-            let follows = before(span.first).is_some_and(|last| in_reach(last, span.first))
-                || interruptions.footnotes_around(span.first).0.last().is_some_and(|notes| {
-                    before(notes.start).is_some_and(|last| in_reach_over(last, notes, span.first))
-                });
-            let precedes = from(span.last + 1).is_some_and(|first| in_reach(span.last, first))
-                || interruptions.footnotes_around(span.last).1.first().is_some_and(|notes| {
-                    from(notes.end).is_some_and(|first| in_reach_over(span.last, notes, first))
-                });
-            match (self.ordered, side) {
-                (false, _) => follows || precedes,
-                (true, Side::Left) => precedes,
-                (true, Side::Right) => follows,
-            }
+        let partners = Partners::new(others.ends(), self.reach, places);
+        spans.retain(|span| match (self.ordered, side) {
+            (false, _) => partners.has_one_before(span.first) || partners.has_one_after(span.last),
+            (true, Side::Left) => partners.has_one_after(span.last),
+            (true, Side::Right) => partners.has_one_before(span.first),
         });
     }
 }

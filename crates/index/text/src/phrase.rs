@@ -46,6 +46,10 @@ impl Interruptions {
         Self { asides, aside_set, rejoined, rejoined_in_text, footnotes, parted }
     }
 
+    pub fn footnotes(&self) -> &[Range<u32>] {
+        &self.footnotes
+    }
+
     /// The footnotes that end by `position`, and those that begin after it.
     pub fn footnotes_around(&self, position: u32) -> (&[Range<u32>], &[Range<u32>]) {
         let before = self.footnotes.partition_point(|notes| notes.end <= position);

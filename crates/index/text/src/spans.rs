@@ -29,8 +29,18 @@ pub(crate) struct Spans {
 
 /// Where the spans of a set begin and where they end, each ascending.
 pub(crate) struct Ends {
-    pub firsts: Vec<u32>,
-    pub lasts: Vec<u32>,
+    firsts: Vec<u32>,
+    lasts: Vec<u32>,
+}
+
+impl Ends {
+    pub fn last_before(&self, at: u32) -> Option<u32> {
+        self.lasts[..self.lasts.partition_point(|&last| last < at)].last().copied()
+    }
+
+    pub fn first_from(&self, at: u32) -> Option<u32> {
+        self.firsts.get(self.firsts.partition_point(|&first| first < at)).copied()
+    }
 }
 
 fn unpack(width: u32, firsts: &FixedBitSet) -> impl Iterator<Item = Span> {

@@ -226,35 +226,32 @@ impl Reading {
         all
     }
 
+    /// Whether `start` is near enough after `end`, without the footnotes between them.
+    fn is_in_reach(&self, reach: &Reach, end: usize, start: usize) -> bool {
+        let earlier = |notes: &Range<usize>| self.footnotes_before(notes.start);
+        let all = std::iter::successors(self.footnotes_before(start), earlier);
+        let skipped = Vec::from_iter(all.take_while(|notes| end < notes.start));
+        let is_same = |unit: Unit| {
+            let starts = |a: usize, b: usize| self.units[b][unit as usize] - self.units[a][unit as usize];
+            starts(end, start) == skipped.iter().map(|notes| starts(notes.start - 1, notes.end)).sum::<u32>()
+        };
+        match *reach {
+            Reach::Words(words) => {
+                let is_skipped = |at: &usize| skipped.iter().any(|notes| notes.contains(at));
+                let counted = (end + 1..start).filter(|at| !is_skipped(at) && !self.is(*at, Mark::Aside));
+                let rejoined = counted.clone().filter(|&at| self.is(at, Mark::Rejoined));
+                counted.count() < words + 2 * rejoined.count()
+            }
+            Reach::Sentence => is_same(Unit::Sentence),
+            Reach::Paragraph => is_same(Unit::Paragraph),
+        }
+    }
+
     fn has(&self, chain: &Linked) -> bool {
         let mut reached = self.spans(&chain.sides[0]);
         for (reach, side) in chain.reaches.iter().zip(&chain.sides[1..]) {
-            let is_same =
-                |unit: Unit, a: usize, b: usize| self.units[a][unit as usize] == self.units[b][unit as usize];
-            let in_reach = |end: usize, skipped: Range<usize>, start: usize| match *reach {
-                Reach::Words(words) => {
-                    let between = |mark| {
-                        (end + 1..skipped.start)
-                            .chain(skipped.end..start)
-                            .filter(move |&at| self.is(at, mark))
-                    };
-                    let rejoined = between(Mark::Rejoined).filter(|&at| !self.is(at, Mark::Aside));
-                    start - end - skipped.len() <= words + between(Mark::Aside).count() + 2 * rejoined.count()
-                }
-                Reach::Sentence | Reach::Paragraph => {
-                    let unit =
-                        if matches!(reach, Reach::Sentence) { Unit::Sentence } else { Unit::Paragraph };
-                    match skipped.is_empty() {
-                        true => is_same(unit, end, start),
-                        false => is_same(unit, end, skipped.start - 1) && is_same(unit, skipped.end, start),
-                    }
-                }
-            };
             let precedes = |(_, end): (usize, usize), (start, _): (usize, usize)| {
-                let notes = self.footnotes_before(start).filter(|notes| end < notes.start);
-                end < start
-                    && (in_reach(end, start..start, start)
-                        || notes.is_some_and(|it| in_reach(end, it, start)))
+                end < start && self.is_in_reach(reach, end, start)
             };
             let mut next = self.spans(side);
             next.retain(|&span| reached.iter().any(|&other| precedes(span, other) || precedes(other, span)));
