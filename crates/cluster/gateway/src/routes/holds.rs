@@ -106,6 +106,9 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
     if seen.terms.closure == Some(Closure::Restoring) {
         return Err(unavailable(closure::described(Closure::Restoring, None).message));
     }
+    let session = request.session.unwrap_or_default().0;
+    seen.check_exists(session, session)?;
+    seen.check_session_kept(session)?;
     let at = match request.at {
         Some(at) if at.reaches(&first) => {
             seen.check_after_restore(at.keyword)?;
@@ -117,7 +120,7 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
                 unavailable("some partition has no replica that answers; name `at`, or see /v1/status")
             })?;
             // A saved commit can be held before it is readable.
-            readable.merge(request.session.unwrap_or_default().0).merge(seen.terms.restored_at)
+            readable.merge(session).merge(seen.terms.restored_at)
         }
     };
     let owner = Owner::Key(key.name.clone());

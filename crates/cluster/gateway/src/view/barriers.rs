@@ -226,6 +226,11 @@ impl Barriers {
         self.passed.borrow().clone()
     }
 
+    /// Refuses a session that names a commit which the latest barrier showed to be lost.
+    pub fn check_session_kept(&self, session: Commits) -> Result<(), ApiError> {
+        self.seen().map_or(Ok(()), |seen| seen.check_session_kept(session))
+    }
+
     /// That of the latest barrier, with how far the log is whole, even if this gateway heeds no barrier any more.
     pub fn latest_closure(&self) -> Option<(Closure, Option<WholeThrough>)> {
         let heeded = || self.seen().map(|seen| (seen.terms.closure, seen.whole_by_clock));

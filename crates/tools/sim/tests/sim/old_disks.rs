@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tidemark_api::{ErrorCode, SearchRequest, Session, WriteRequest};
+use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SearchRequest, Session, WriteRequest};
 use tidemark_check::{Failure, Gateway};
-use tidemark_core::{Commits, Index};
+use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::Clock;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
@@ -62,6 +62,21 @@ async fn a_session_is_refused_once_most_voters_old_disks_have_lost_its_commit() 
         client.write(Index::Keyword, write).await.unwrap_err().code(),
         Some(ErrorCode::InvalidRequest)
     );
+
+    let hold = async |session| {
+        let request = HoldRequest { ttl_seconds: 60, label: String::new(), at: None, session: Some(session) };
+        client.place_hold(request).await.map(drop)
+    };
+    hold(before).await.unwrap();
+    let unborn = Session(Commits { dense: Commit(kept.at().dense.0 + 1_000_000), ..before.0 });
+    let read = async |session| {
+        let request = ReadRequest { ids: vec!["a".into()], session: Some(session), ..Default::default() };
+        client.read(Index::Dense, request).await.map(drop)
+    };
+    read(before).await.unwrap();
+    for refusal in [hold(lost).await, hold(unborn).await, read(lost).await] {
+        assert!(matches!(&refusal, Err(Failure::Refused(error)) if error.unknown_session), "{refusal:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
