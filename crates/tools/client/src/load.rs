@@ -48,6 +48,8 @@ struct Learned {
     slow_bytes: Option<usize>,
     land_within: u64,
     newest: PerIndex<Option<(Session, Instant)>>,
+    /// The last commit that any request may land in.
+    last: PerIndex<Option<Commit>>,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +66,7 @@ impl Loader {
             slow_bytes: None,
             land_within: FIRST_LAND_WITHIN,
             newest: PerIndex::default(),
+            last: PerIndex::default(),
         };
         Self {
             client,
@@ -187,6 +190,12 @@ impl Loader {
         self.reach(index, Commit(newest.0 + land_within)).await
     }
 
+    /// Returns once no copy of this load's requests can land. A proxy may keep a copy even of one that was answered.
+    pub async fn outwait_copies(&self, index: Index) -> Result<(), Error> {
+        let Some(last) = self.learned.lock().last[index] else { return Ok(()) };
+        self.reach(index, last).await
+    }
+
     /// Empty writes make an idle index commit sooner.
     async fn reach(&self, index: Index, commit: Commit) -> Result<(), Error> {
         while self.next_commit(index).await?.0[index] < commit {}
@@ -218,6 +227,7 @@ impl Loader {
             (write.ops, bytes) = take_part(rest, part_bytes);
             (write.session, write.land_within) = (Some(session), Some(land_within));
             let last = Commit(session.0[index].0 + land_within);
+            self.learned.lock().note_last(index, last);
             let outcome = self.client.deliver(index, write, Duration::ZERO).await;
             drop(turn);
 
@@ -259,6 +269,10 @@ impl Loader {
 }
 
 impl Learned {
+    fn note_last(&mut self, index: Index, last: Commit) {
+        self.last[index] = self.last[index].max(Some(last));
+    }
+
     /// The size of the next part, and the commits that it has to land in.
     fn terms(&self) -> (usize, u64) {
         (self.slow_bytes.map_or(self.most_bytes, |bytes| bytes.min(self.most_bytes)), self.land_within)

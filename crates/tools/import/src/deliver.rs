@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesOrdered};
+use futures::{StreamExt, TryFutureExt, future::try_join_all, stream::FuturesOrdered};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
@@ -214,6 +214,10 @@ impl Import {
                 }
             }
         }
+        let outwait = |index| {
+            loader.outwait_copies(index).map_err(move |cause| Error::Unsettled { index, cause: cause.into() })
+        };
+        try_join_all(Index::ALL.map(outwait)).await?;
         mark.iter().for_each(Mark::remove);
         reader.await.expect("the reader does not panic")?;
         bookmark.remove();

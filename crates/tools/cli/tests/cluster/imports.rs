@@ -471,6 +471,24 @@ async fn a_request_of_an_import_that_gave_up_cannot_undo_a_correction() {
 }
 
 #[tokio::test]
+async fn no_copy_of_an_answered_request_lands_once_its_import_has_ended() {
+    let (cluster, desk, kept) = (Cluster::start().await, Desk::new(), Arc::new(Mutex::new(None)));
+    let keeper = kept.clone();
+    let copy = move |_: &str, body: &Bytes| {
+        let write =
+            serde_json::from_slice::<Value>(body).ok().filter(|write| write["ops"][0]["text"] == "draft")?;
+        *keeper.lock().unwrap() = Some(write);
+        None
+    };
+    desk.write("a.jsonl", [json!({"id": "a", "text": "draft"})]);
+    desk.run(&serve_proxy(&cluster, copy, |_: &str| async {}).await, "import a.jsonl").await.unwrap();
+    cluster.write("keyword", json!([{"op": "put", "id": "a", "revision": 1, "text": "corrected"}])).await;
+    let draft = kept.lock().unwrap().take().unwrap();
+    assert_eq!(cluster.try_write("keyword", draft).await.unwrap_err().status, 503);
+    assert_eq!(text_of(&cluster, "a").await, "corrected");
+}
+
+#[tokio::test]
 async fn a_request_that_was_given_longer_to_land_cannot_undo_a_correction_either() {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     let (kept, has_failed) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
