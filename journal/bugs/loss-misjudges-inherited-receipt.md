@@ -20,7 +20,7 @@ The note is a loss that concerns no era, so the ring's format is the same and ea
 
 ## Cost
 After a loss, the receipts that the old cluster gave between its backup and the end of the move withhold the hits that have been edited since, also with right clocks.
-Nothing records when the new cluster came to have those revisions. A key that an earlier version restored has no note, and is judged as before.
+Nothing records when the new cluster came to have those revisions. A key that an earlier version restored has no note, and is judged as before; a unit test of `Losses` that is expected to fail shows that.
 
 ## What failed
 Two ideas were dropped unbuilt. Counting every inherited receipt as later than the loss would withhold each edited hit that the old cluster ever cited.

@@ -119,3 +119,20 @@ impl Call for CompleteRing {
     /// The cluster's own key is first, and makes its receipts. The others only open them.
     type Reply = Vec<ReceiptKey>;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "two clusters' clocks are compared")]
+    fn a_loss_vouches_for_no_receipt_of_a_slower_clock_whose_key_an_earlier_version_restored() {
+        let minute = |number: u64| Timestamp::default().plus_millis(number * 60_000);
+        // Given in minute 25, after the last commit that was kept, by a clock that is ten minutes behind.
+        let (receipt, kept_through) = (minute(15), minute(20));
+        let mut losses = Losses::default();
+        losses.add_as_inherited(PerIndex::from_fn(|_| kept_through));
+        assert!(losses.kept_through(Index::Keyword, 0) < Some(receipt), "two clusters' clocks are compared");
+    }
+}

@@ -1,4 +1,4 @@
-"""Runs commands against a cluster, and looks at what it shows."""
+"""Runs commands against a cluster."""
 
 import subprocess
 import time
@@ -29,20 +29,6 @@ def url(c):
 
 def on(c, *a):
     return tm(*a, *url(c))
-
-
-def doc(id, revision, docket):
-    return dict(id=id, revision=revision, fields={"docket": docket})
-
-
-def shown(c, **more):
-    hits = c.must("POST", "/v1/search", {"text": "filing", **more})["hits"]
-    return sorted((h["id"], h["revisions"]["keyword"], h["fields"].get("docket")) for h in hits)
-
-
-def listed(c, docket):
-    code, answer = c.call("POST", "/v1/indexes/keyword/list", {"filter": {"docket": docket}})
-    return [d["id"] for d in answer["documents"]] if code == 200 else []
 
 
 def until(test, seconds, pause=0.1):
