@@ -23,14 +23,25 @@ index. A filing that is left out counts as missing until it is delivered again, 
 
 ## What failed
 The record's end time alone is not enough: `withhold` can be called with no deletes, and a restore would then seal filings that are
-shown. So a record binds backups only once the gateway has seen that no match is shown. A match that arrives while the command
-asks for confirmation prevents that.
+shown. So a record binds backups only once the gateway has seen that no match is shown.
 
 The first fix deleted each match through its revision, and an independent test of it lost public filings in two ways. The delete also hid a correction under the same revision.
 And a lift that was repeated after a forced recovery claimed that the rule had stood until then. Such a lift now vouches only for the time up to which the log is whole.
 
+## Two records that bound no backup
+An independent test of the operator's tools found both. A restore showed the covered revision, and opened a receipt that the old cluster withheld.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| One more filing of the docket arrived while `seal --where … --through` ran | A match was shown, so the gateway vouched for no time | The command takes a commit time before its last list, and sends it as `swept_before` |
+| The seal or the lift came by `seals import` | The cluster can't sweep by a hashed filter, so it never vouches | `restore --seals-from` leaves out a put that matches such a record if the old cluster has replaced it. It deletes nothing |
+
+The tests are `a_seal_binds_backups_though_…` and `an_imported_seal_binds_the_backups_…`. The second fix costs a restore two passes over the keyword files, with a call for each unsealed match.
+Exporting `swept_before` was weighed for it. That would leave out filings that only the second cluster had and still shows, which no writer would deliver again.
+
 ## Still open
-Each has a test in `backup::known_issues`.
+A record that the old cluster imports while a restore runs does not take back a put. That step deletes, and such a record is too weak a ground for it. Its test is in `backup::meanwhile`.
+Each of these has one in `backup::known_issues`:
 
 - An import can't search by a hashed filter, so it binds receipts only, and not a hold on the new cluster. Shards would have to test every kept revision's fields.
 - A covered revision that writers deliver to the new cluster is shown until its replacement arrives, and a receipt keeps it. A past seal does not say which filings

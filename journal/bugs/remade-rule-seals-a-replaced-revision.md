@@ -23,7 +23,8 @@ Such a seal takes up to the retention longer, and so does such an import. With a
 
 ## What failed
 At first one such revision held up the import's whole sweep, and an independent test found the rule's other matches shown meanwhile. They are now sealed first:
-`an_import_that_waits_for_a_replaced_revision_seals_the_other_matches_first`.
+`an_import_that_waits_for_a_replaced_revision_seals_the_other_matches_first`. A further test found that eight waiting rules took all the import's turns. It now sweeps for every rule
+before it waits for any, which takes 2 s for each eight that must wait: `seal_meanwhile::an_import_sweeps_for_every_rule_before_it_waits`.
 
 Leaving those revisions out at once would show them to a search with `at` just after the opening. Refusing all earlier commits, as the end of a restore does, would end the holds that a recovery keeps.
 

@@ -111,7 +111,7 @@ pub struct ListRequest {
     /// Also list a document if only an earlier revision matches, while `at` or a hold can show that.
     #[serde(skip_serializing_if = "Not::not")]
     pub past_revisions: bool,
-    /// In place of the matches, list those that would match by another reading of a date or number.
+    /// In place of the matches, list those that would match by another reading of a date, number or boolean.
     #[serde(skip_serializing_if = "Not::not")]
     pub in_doubt: bool,
     /// With the same filter: the next page.

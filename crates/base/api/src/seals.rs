@@ -86,6 +86,11 @@ pub struct WithholdRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub ended: Option<Timestamp>,
+    /// A keyword commit time from before the listing whose filings the caller has sealed. Backups from before it are then
+    /// bound, though later filings match.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub swept_before: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
     /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.

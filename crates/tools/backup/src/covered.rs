@@ -21,8 +21,23 @@ use tidemark_wire::{
 
 use crate::{Backup, Cluster, cluster::Failure, error::Result};
 
+/// Those that came after the backup.
+pub(crate) struct SealsByFilter {
+    /// They cover every put that matches.
+    pub binding: Vec<PastSeal>,
+    /// The old cluster never swept for these, as it can't for an imported one, and may show a filing that matches. They
+    /// cover only the puts that it has replaced, which its receipts withhold.
+    pub unswept: Vec<PastSeal>,
+}
+
+impl SealsByFilter {
+    fn is_empty(&self) -> bool {
+        self.binding.is_empty() && self.unswept.is_empty()
+    }
+}
+
 pub(crate) struct Cover<'a> {
-    pub seals: Vec<PastSeal>,
+    pub seals: SealsByFilter,
     pub cluster: &'a Cluster,
     /// Without it, any revision may still be in use.
     pub old_cluster: Option<&'a Cluster>,
@@ -54,7 +69,7 @@ impl Cover<'_> {
             unused.retain(|put| !is_in_use(put.revision, &standings[&put.key]));
             retired.extend(unused.iter().map(|put| (put.key, put.revision)));
             // A rule also stops a writer that delivers the put again. A past seal does not.
-            let past_seals = self.seals.iter().filter(|seal| seal.swept_before.is_some());
+            let past_seals = self.seals.binding.iter().filter(|seal| seal.swept_before.is_some());
             self.delete(matching(past_seals, &unused).into_iter().map(delete).collect()).await?;
         }
         Ok(retired)
@@ -73,10 +88,10 @@ impl Cover<'_> {
     ///
     /// A copy may come to be covered in its turn. One can only stand in place of a put that some seal covers.
     pub async fn take_back(&self, backup: &Backup) -> Result<bool> {
-        if self.seals.is_empty() {
+        if self.seals.binding.is_empty() {
             return Ok(true);
         }
-        let (all_seals, mut is_done) = (backup.seals_by_filter(|_| true).await?, true);
+        let (all_seals, mut is_done) = (backup.seals_by_filter(|_| true).await?.binding, true);
         let mut files = std::pin::pin!(backup.keyword_puts());
         while let Some(puts) = files.try_next().await? {
             let mut deletes = Vec::new();
@@ -108,7 +123,7 @@ impl Cover<'_> {
     }
 
     fn covers(&self, held: &Version) -> bool {
-        PastSeal::cover(self.seals.iter(), std::iter::once((held.revision, &*held.fields)))[0]
+        PastSeal::cover(self.seals.binding.iter(), std::iter::once((held.revision, &*held.fields)))[0]
     }
 
     /// What the old cluster has in a revision's place, unless it is the backup's and a delete would do no harm. Any other
@@ -157,7 +172,21 @@ impl Cover<'_> {
         if self.seals.is_empty() {
             return Ok(Vec::new());
         }
-        self.cluster.unsealed(matching(self.seals.iter(), &Vec::from_iter(puts))).await
+        let puts = Vec::from_iter(puts);
+        let mut covered = self.cluster.unsealed(matching(self.seals.binding.iter(), &puts)).await?;
+        let Some(old_cluster) = self.old_cluster.filter(|_| !self.seals.unswept.is_empty()) else {
+            return Ok(covered);
+        };
+        let keys = BTreeSet::from_iter(covered.iter().map(|put| put.key));
+        let mut suspects = matching(self.seals.unswept.iter(), &puts);
+        suspects.retain(|put| !keys.contains(&put.key));
+        for put in self.cluster.unsealed(suspects).await? {
+            let held = old_cluster.held(put.key).await?;
+            if held.is_some_and(|held| held.revision >= put.revision && !held.is(put)) {
+                covered.push(put);
+            }
+        }
+        Ok(covered)
     }
 
     async fn delete(&self, deletes: Vec<Delete>) -> Result<()> {

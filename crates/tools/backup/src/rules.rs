@@ -18,7 +18,12 @@ use tidemark_wire::{
     shard::List,
 };
 
-use crate::{Backup, Cluster, cluster::Failure, covered::Cover, error::Result};
+use crate::{
+    Backup, Cluster,
+    cluster::Failure,
+    covered::{Cover, SealsByFilter},
+    error::Result,
+};
 
 /// Changes that are sent together share a commit.
 const CHANGES_AT_ONCE: usize = 64;
@@ -159,15 +164,17 @@ impl Backup {
     }
 
     /// The chosen rules, and the past seals that would have covered some of the backup's revisions, had those not expired by then.
-    pub(crate) async fn seals_by_filter(&self, is_chosen: impl Fn(&Rule) -> bool) -> Result<Vec<PastSeal>> {
-        let Rules { standing, mut past, .. } = self.rules().await?;
-        past.retain(|seal| Some(self.manifest.at.keyword.time) < seal.swept_before);
-        past.extend(standing.iter().filter(|rule| is_chosen(rule)).map(|rule| {
+    pub(crate) async fn seals_by_filter(&self, is_chosen: impl Fn(&Rule) -> bool) -> Result<SealsByFilter> {
+        let (Rules { standing, past, .. }, made) = (self.rules().await?, self.manifest.at.keyword.time);
+        let (mut binding, mut unswept): (Vec<_>, Vec<_>) =
+            past.into_iter().partition(|seal| Some(made) < seal.swept_before);
+        unswept.retain(|seal| seal.swept_before.is_none() && made < seal.ended);
+        binding.extend(standing.iter().filter(|rule| is_chosen(rule)).map(|rule| {
             let ((id, through), filter) = (lift_of(rule), Arc::new(HashedFilter::of(&rule.filter)));
             let (ended, reach) = (rule.created, Reach::through_time(rule.created));
             PastSeal { id, filter, through, ended, swept_before: None, reach }
         }));
-        Ok(past)
+        Ok(SealsByFilter { binding, unswept })
     }
 
     /// Lifts the rules that were restored from an earlier state of this backup, and that it has dropped since.

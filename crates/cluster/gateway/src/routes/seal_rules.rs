@@ -236,9 +236,10 @@ impl Gateway {
         }
         // This comes first so that the audit log has its outcome, without which a repeat would bind no backup.
         let is_shown = self.shows_a_match(&filter, through).await;
-        if matches!(is_shown, Ok(false)) {
-            seal.swept_before = Some(seal.ended);
-        }
+        seal.swept_before = match is_shown {
+            Ok(false) => Some(seal.ended),
+            _ => request.swept_before.map(|time| time.min(seal.ended)),
+        };
         let audit = audit_of(&[seal.offset_by(self.services()?.views.numbering().offset)]);
         let withhold = async {
             self.add_own_past_seal(log, seal).await?;

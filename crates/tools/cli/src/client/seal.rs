@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use serde::Serialize;
 use tidemark_client::{
@@ -130,57 +130,45 @@ pub async fn run(args: Args) -> Result<()> {
     let (by_filter, through) = (args.ids.is_empty(), args.through.map_or(FOREVER, Revision));
     let mut report = Report { through, leaves_rule: by_filter && args.forever, ..Report::default() };
     if by_filter {
-        let found = list(&client, args.filter.filter(), false).await.context("nothing was sealed")?;
-        if found.is_empty() {
-            if !report.leaves_rule {
-                // A receipt may cite a matching revision that has expired.
-                let warning =
-                    "No unsealed filing matches. Receipts would withhold their hits that do, for good.";
-                if !args.dry_run && (args.yes || super::output::confirm(warning)?) {
-                    withhold(&client, &args.filter, through).await?;
-                }
-                check_doubts(&client, &args.filter).await.context("nothing was sealed")?;
-            }
-            let advice = args.filter.advice();
-            ensure!(report.leaves_rule, "nothing was sealed: no unsealed filing matches.{advice}");
-            report.warnings.push(format!("no unsealed filing matches at present. Check the filter.{advice}"));
-        }
-        report.add(found);
+        report.add(list(&client, args.filter.filter(), false).await.context("nothing was sealed")?);
     } else {
         let named = |id| Document { id, revision: None, through, still_shown: None, is_cut_short: false };
         report.documents = args.ids.into_iter().map(named).collect();
     }
+    let (advice, only_withholds) = (args.filter.advice(), report.is_empty() && !report.leaves_rule);
+    if report.is_empty() && report.leaves_rule {
+        report.warnings.push(format!("no unsealed filing matches at present. Check the filter.{advice}"));
+    }
     if !args.dry_run {
         if by_filter && !args.yes {
-            let warning = format!("{}\nA seal cannot be undone.", report.describe());
+            let warning = match only_withholds {
+                // A receipt may cite a matching revision that has expired.
+                true => {
+                    "No unsealed filing matches. Receipts would withhold their hits that do, for good.".into()
+                }
+                false => format!("{}\nA seal cannot be undone.", report.describe()),
+            };
             ensure!(super::output::confirm(warning)?, "nothing was sealed");
         }
         if let Some(corrected) = report.name_expiring() {
             eprintln!("Sealing the other matches, and then waiting for up to the retention: {corrected}");
         }
         if report.leaves_rule {
-            let mut swept = Vec::new();
-            let rule = async {
-                let rule = make_rule(&client, args.filter.filter(), false, None).await?;
-                sweep(&client, rule, Sweep::Forever, |page| swept.extend(page)).await
-            };
-            let rule = rule.await;
-            report.rule = Some(rule.context(UNFINISHED)?);
-            report.add(swept);
-        }
-        // Before the deletes, after which a second run would find nothing to seal.
-        if by_filter && !report.leaves_rule {
-            withhold(&client, &args.filter, through).await?;
-        }
-        report.seal(&client).await?;
-        if !by_filter {
+            report.seal_by_rule(&client, &args.filter).await?;
+        } else if by_filter {
+            report.seal_matches(&client, &args.filter).await?;
+        } else {
+            report.seal(&client).await?;
             report.seal_keys(&client).await?;
         }
-        if by_filter && !report.leaves_rule {
-            report.outlast_expiring(&client, &args.filter).await.context(UNFINISHED)?;
-            // Now that none is left, this also binds the revisions that only a backup has.
-            withhold(&client, &args.filter, through).await?;
-        }
+    }
+    if only_withholds && report.is_empty() {
+        let outcome = match args.dry_run {
+            true => "nothing was sealed",
+            false => "the receipts so far now withhold their hits that match, but no filing was sealed",
+        };
+        check_doubts(&client, &args.filter).await.context(outcome)?;
+        bail!("{outcome}: no unsealed filing matches.{advice}");
     }
     if !by_filter && report.look_up(&client).await.is_none() {
         let doubt =
@@ -197,9 +185,15 @@ pub async fn run(args: Args) -> Result<()> {
     doubts
 }
 
-async fn withhold(client: &Client, filter: &FilterArgs, through: Revision) -> Result<()> {
+async fn withhold(
+    client: &Client,
+    filter: &FilterArgs,
+    through: Revision,
+    swept_before: Option<Timestamp>,
+) -> Result<()> {
+    let filter = filter.filter();
     let request =
-        WithholdRequest { filter: filter.filter(), through, ended: None, session: None, land_within: None };
+        WithholdRequest { filter, through, ended: None, swept_before, session: None, land_within: None };
     patiently(async || client.withhold(&request).await).await.context(UNFINISHED)?;
     Ok(())
 }
@@ -213,8 +207,8 @@ async fn check_doubts(client: &Client, filter: &FilterArgs) -> Result<()> {
     let more = if in_doubt.len() > ids.len() { " and others" } else { "" };
     ensure!(
         in_doubt.is_empty(),
-        "the filter can't judge {}, and leaves them shown: {}{more}. A date or number there can be read in more \
-         than one way. Seal by id those that are meant.{}",
+        "the filter can't judge {}, and leaves them shown: {}{more}. A date, number or boolean there can be read \
+         in more than one way. Seal by id those that are meant.{}",
         count(in_doubt.len() as u64, "filing"),
         ids.join(", "),
         filter.advice()
@@ -254,6 +248,18 @@ pub async fn make_rule(
     Ok(patiently(async || client.add_seal_rule(&request).await).await?.rule)
 }
 
+fn next_page(rule: &SealRule, sweep: Sweep) -> SealRuleRequest {
+    SealRuleRequest {
+        filter: rule.filter.clone(),
+        sweep,
+        created: Some(rule.created),
+        imported: rule.imported,
+        first_created: None,
+        session: None,
+        land_within: None,
+    }
+}
+
 /// Sweeps until all that came before the rule is sealed. `on_page` gets what was.
 pub async fn sweep(
     client: &Client,
@@ -261,15 +267,7 @@ pub async fn sweep(
     sweep: Sweep,
     mut on_page: impl FnMut(Vec<ListedDocument>),
 ) -> Result<SealRule, Error> {
-    let request = SealRuleRequest {
-        filter: rule.filter,
-        sweep,
-        created: Some(rule.created),
-        imported: rule.imported,
-        first_created: None,
-        session: None,
-        land_within: None,
-    };
+    let request = next_page(&rule, sweep);
     loop {
         let answer = patiently(async || client.add_seal_rule(&request).await).await?;
         on_page(answer.documents);
@@ -277,6 +275,17 @@ pub async fn sweep(
             return Ok(answer.rule);
         }
     }
+}
+
+/// Sweeps until the first failure or wait, and returns the rule if it is not swept by then.
+pub async fn begin_sweep(client: &Client, rule: SealRule, sweep: Sweep) -> Option<SealRule> {
+    let request = next_page(&rule, sweep);
+    while let Ok(answer) = client.add_seal_rule(&request).await {
+        if answer.rule.swept {
+            return None;
+        }
+    }
+    Some(rule)
 }
 
 async fn list(client: &Client, filter: SearchFilter, in_doubt: bool) -> Result<Vec<ListedDocument>> {
@@ -294,6 +303,45 @@ async fn list(client: &Client, filter: SearchFilter, in_doubt: bool) -> Result<V
 }
 
 impl Report {
+    fn is_empty(&self) -> bool {
+        self.documents.is_empty() && self.expiring.is_empty()
+    }
+
+    /// Only the sweep decides how far a filing is sealed. What was listed before may have stopped matching.
+    async fn seal_by_rule(&mut self, client: &Client, filter: &FilterArgs) -> Result<()> {
+        let mut swept = Vec::new();
+        let rule = make_rule(client, filter.filter(), false, None).await.context(UNFINISHED)?;
+        let rule = sweep(client, rule, Sweep::Forever, |page| swept.extend(page)).await;
+        self.rule = Some(rule.context(UNFINISHED)?);
+
+        // The sweep also leaves out those whose page was sealed, and its answer lost.
+        let ids = BTreeSet::from_iter(swept.iter().map(|listed| &listed.id));
+        self.documents.retain(|document| !ids.contains(&document.id));
+        let held = self.held(client, None).await.unwrap_or_default();
+        let as_sealed = |(document, held): (Document, HeldDocument)| {
+            let through = held.deleted_revision.filter(|&deleted| Some(deleted) >= document.revision)?;
+            Some(Document { through, ..document })
+        };
+        self.documents =
+            std::mem::take(&mut self.documents).into_iter().zip(held).filter_map(as_sealed).collect();
+        self.add(swept);
+        self.seal(client).await
+    }
+
+    /// Lists again, since filings may have come and gone while the operator read the first list.
+    async fn seal_matches(&mut self, client: &Client, filter: &FilterArgs) -> Result<()> {
+        // Before the deletes, after which a second run would find nothing to seal.
+        withhold(client, filter, self.through, None).await?;
+        let now = client.deliver(Index::Keyword, &WriteRequest::from(Vec::new()), PATIENCE).await;
+        let listed_after = now.context(UNFINISHED)?.response.commit_time;
+        (self.documents, self.expiring) = Default::default();
+        self.add(list(client, filter.filter(), false).await.context(UNFINISHED)?);
+        self.seal(client).await?;
+        self.outlast_expiring(client, filter).await.context(UNFINISHED)?;
+        // This also binds the revisions that only a backup has.
+        withhold(client, filter, self.through, Some(listed_after)).await
+    }
+
     /// Replaces the entries that have the same ids, and sorts by id.
     fn add(&mut self, listed: Vec<ListedDocument>) {
         let (expiring, listed): (Vec<_>, Vec<_>) = listed.into_iter().partition(|listed| listed.expiring);

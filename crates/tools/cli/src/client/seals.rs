@@ -14,7 +14,7 @@ use tidemark_wire::log::RESTORED_BACKUP;
 
 use super::{
     output::{count, table},
-    seal::{make_rule, patiently, sweep},
+    seal::{begin_sweep, make_rule, patiently, sweep},
     seal_file::{self, Entry, Totals},
     staleness::remove_if_present,
 };
@@ -167,7 +167,11 @@ async fn import(
         }
     }
     let imported = BTreeSet::from_iter(rules.iter().map(|rule| rule.id.clone()));
-    let sweeps = stream::iter(rules).map(|rule| sweep(client, rule, Sweep::Matching, drop));
+    // A sweep that waits for a revision to expire must not keep the other rules from their turn.
+    let sweeps = stream::iter(rules).map(|rule| begin_sweep(client, rule, Sweep::Matching));
+    let unswept: Vec<_> = sweeps.buffer_unordered(RULES_AT_ONCE).collect().await;
+    let sweeps =
+        stream::iter(unswept.into_iter().flatten()).map(|rule| sweep(client, rule, Sweep::Matching, drop));
     sweeps.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect::<()>().await?;
     if is_caught_up {
         confirm_refill(client).await?;

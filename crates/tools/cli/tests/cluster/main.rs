@@ -32,6 +32,7 @@ mod replays;
 mod restart;
 mod retention;
 mod scores;
+mod seal_meanwhile;
 mod seal_rules;
 mod seals;
 mod staleness;

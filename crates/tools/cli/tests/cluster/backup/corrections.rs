@@ -156,8 +156,7 @@ async fn a_seal_that_waits_for_a_corrected_revision_seals_the_other_matches_firs
         let plan = desk.run(&cluster, &format!("{line} --dry-run")).await.unwrap();
         assert_says(&plan, &["2 filings matched only before a recent correction"]);
 
-        let mut waiting =
-            desk.command(&cluster, &line).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+        let mut waiting = desk.command(&cluster, &line).stderr(Stdio::null()).spawn().unwrap();
         let are_sealed = async || (ids(&cluster.search(before.clone()).await) == names(0..2)).then_some(());
         eventually("the other matches are sealed", are_sealed).await;
         assert_eq!((waiting.try_wait().unwrap(), shown(&cluster).await), (None, names(0..3)), "{extent}");

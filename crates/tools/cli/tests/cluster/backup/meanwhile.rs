@@ -319,3 +319,22 @@ async fn a_rule_that_the_old_cluster_takes_meanwhile_spares_what_writers_have_re
     job.finish(restore).await;
     assert_eq!(shown(&job.target).await, names(0..4));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the restored cluster shows the revision that the imported seal covers")]
+async fn a_seal_by_filter_that_the_old_cluster_imports_meanwhile_binds_the_restored_revisions() {
+    let ((job, first), desk) =
+        (tokio::join!(Move::prepare(), Cluster::start_with(SMALL, |_| {})), Desk::new());
+    first.load(&[in_docket(3, 1, "old")]).await;
+    desk.run(&first, "seal --where docket=old --through 1").await.unwrap();
+    desk.run(&first, "seals export seals.jsonl").await.unwrap();
+    job.refile(2, "open").await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    desk.run(&job.source, "seals import seals.jsonl").await.unwrap();
+    job.finish(restore).await;
+    let old = ids(&job
+        .target
+        .search(json!({"filter": {"docket": "old"}, "session": settled(&job.target).await}))
+        .await);
+    assert_eq!(old, names([]), "the restored cluster shows the revision that the imported seal covers");
+}

@@ -7,6 +7,7 @@ use super::{Place, settled};
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
+    seal_meanwhile::run_held_up,
     seals::{in_docket, shown},
 };
 
@@ -50,6 +51,47 @@ async fn a_restore_seals_the_revisions_that_had_expired_before_their_seal() {
     assert_eq!(shown(&target).await, names([3, 4]));
     move_out(&target, &[0, 2]).await;
     assert_eq!(shown(&target).await, shown(&source).await);
+}
+
+#[tokio::test]
+async fn a_seal_binds_backups_though_filings_of_its_docket_keep_arriving() {
+    let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    source.load(&[in_docket(0, 1, "busy"), in_docket(1, 1, "busy"), in_docket(2, 1, "open")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    move_out(&source, &[0]).await;
+
+    let mut ranks = 3..;
+    let arrive = async || drop(source.load(&[in_docket(ranks.next().unwrap(), 1, "busy")]).await);
+    run_held_up(&source, "seal --where docket=busy --through 1", "POST /v1/receipts/withhold", arrive).await;
+    assert_eq!(shown(&source).await, names([0, 2, 4]));
+    let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([2]));
+}
+
+#[tokio::test]
+async fn an_imported_seal_binds_the_backups_revisions_that_have_been_replaced_since() {
+    let start = || Cluster::start_with(SMALL, |_| {});
+    let ((first, source), folder) = (tokio::join!(start(), start()), tempfile::tempdir().unwrap());
+    let (place, desk) = (Place::folder(folder.path()), Desk::new());
+    let dockets = ["through", "lifted", "through", "through", "through"];
+    source.load(&[0, 1, 2, 3, 4].map(|rank| in_docket(rank, 1, dockets[rank]))).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    // The last filing is only delivered again. The first cluster never had it, so it is public.
+    let edits = [in_docket(2, 2, "open"), in_docket(3, 1, "open"), in_docket(4, 1, "through")];
+    source.load_into(&["keyword"], &edits).await;
+    move_out(&source, &[0, 1]).await;
+    first.load(&[in_docket(5, 1, "through")]).await;
+    desk.run(&first, "seal --where docket=through --through 1").await.unwrap();
+    seal_and_lift(&desk, &first, "lifted").await;
+    desk.run(&first, "seals export seals.jsonl").await.unwrap();
+    desk.run(&source, "seals import seals.jsonl").await.unwrap();
+
+    let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([4]));
+    target.load_into(&["keyword"], &edits).await;
+    move_out(&target, &[0, 1]).await;
+    assert_eq!(shown(&target).await, names(0..5));
 }
 
 #[tokio::test]
