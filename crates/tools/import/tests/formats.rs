@@ -763,7 +763,8 @@ fn a_list_in_any_brackets_is_refused() {
         assert_eq!(each("/fields/matter", "f.csv", matters(cell), "--type matter=text"), json!([cell]));
     }
     assert_refused("f.csv", matters(r#"[ "Stahl", "Boudin" ]"#), "", "a list in brackets");
-    for cell in ["[Lynch]", "[Van Dyke]", "[Selya; Howard]", "[breach of contract, tort]"] {
+    for cell in ["[Lynch]", "[Van Dyke]", "[Selya; Howard]", "[breach of contract, tort]", "[pro se, sealed]"]
+    {
         assert_refused("f.csv", matters(cell), "--type matter=list", "a list in another form");
     }
 }
@@ -850,6 +851,8 @@ fn a_partitioned_tables_folders_give_columns() {
         ("court=ca1/docket=__HIVE_DEFAULT_PARTITION__", &[], json!({"court": "ca1"})),
         ("court=ca1/year=2019", &["--ignore", "court", "--type", "year=text"], json!({"year": "2019"})),
         ("year=2019/court=ca2/../court=ca1", &[], json!({"court": "ca1", "year": 2019})),
+        ("matter=m1/Docket No.=24-1138", &[], json!({"matter": "m1", "docket no.": "24-1138"})),
+        ("Case #=7/case.court=ca1/a%3Ab=x", &[], json!({"case #": 7, "case.court": "ca1", "a:b": "x"})),
         ("dt=2024/table/court=ca1", &[], json!({"court": "ca1"})),
         ("dt=2024/../plain", &[], json!({})),
         ("smb-share:server=nas,share=legal", &[], json!({})),
@@ -857,6 +860,9 @@ fn a_partitioned_tables_folders_give_columns() {
     ] {
         assert_eq!(fields_at(&format!("{folders}/part-0.csv"), row, options), Ok(fields), "{folders}");
     }
+    let appended = "court=ca1/0b9e7c1a-52f4-4d0e-9c3b-7a61e2f80d45.csv";
+    assert_eq!(fields_at(appended, row, &[]), Ok(json!({"court": "ca1"})));
+    assert_eq!(fields_at("court=ca1/2019-04-02.csv", row, &[]), Ok(json!({})));
     assert!(fields_at("filed=20190402/part-0.csv", row, &[]).unwrap_err().contains("--type filed=%Y%m%d"));
     #[cfg(feature = "parquet")]
     assert_eq!(fields_at("bench=a/f.parquet", include_bytes!("filings.parquet"), &[]).unwrap()["bench"], "a");

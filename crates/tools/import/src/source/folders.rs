@@ -1,7 +1,7 @@
 //! The columns that a partitioned table keeps only in its folders' names, as in `court=ca1/part-0.parquet`.
 //!
 //! Other folders have an `=` too, such as a share's `smb-share:server=nas`. So only those count that stand directly above
-//! a file as such tables have it, and that begin with a column's name.
+//! a file as such tables have it, and that have no bare colon or comma before the `=`.
 
 use std::path::{self, Component, Path};
 
@@ -9,7 +9,7 @@ use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
 use super::{lower_case_name, parse_fields};
-use crate::{BadInput, Format, Input, Place, filing::Row, options::column_name, value};
+use crate::{BadInput, Format, Input, Place, filing::Row, lists::is_uuid, options::column_name, value};
 
 /// The folder of the rows that have no value.
 const NO_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -48,13 +48,14 @@ impl FolderColumns {
     }
 }
 
-/// Whether it is Parquet, or has a name such as `part-0.csv` or `data_0.json`, which Spark, pyarrow and DuckDB give.
+/// Whether it is Parquet, or has a name such as `part-0.csv`, `data_0.json` or a UUID, which Spark, pyarrow and DuckDB give.
 fn is_part(file: &Path, format: Option<Format>) -> bool {
     let name = lower_case_name(file);
     let number = name.strip_prefix("part-").or(name.strip_prefix("data_"));
+    let is_numbered = number.is_some_and(|it| it.starts_with(char::is_numeric));
     match format {
         Some(Format::Parquet) => true,
-        Some(Format::Csv | Format::Jsonl) => number.is_some_and(|it| it.starts_with(char::is_numeric)),
+        Some(Format::Csv | Format::Jsonl) => is_numbered || name.split('.').next().is_some_and(is_uuid),
         Some(Format::Text) | None => false,
     }
 }
@@ -62,9 +63,9 @@ fn is_part(file: &Path, format: Option<Format>) -> bool {
 fn column(folder: &str) -> Option<(String, String)> {
     let (name, cell) = folder.split_once('=')?;
     let decoded = |text| percent_decode_str(text).decode_utf8().ok();
-    let name = column_name(&decoded(name)?);
-    let is_name = !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || "_- ".contains(it));
-    is_name.then_some((name, decoded(cell)?.into()))
+    let column = column_name(&decoded(name)?);
+    let is_column = !column.is_empty() && !name.contains([':', ',']);
+    is_column.then_some((column, decoded(cell)?.into()))
 }
 
 fn has_column(row: &Row, column: &str, input: &Input) -> bool {
