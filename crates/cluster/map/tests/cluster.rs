@@ -241,6 +241,31 @@ async fn every_log_node_learns_the_trim_point_and_a_restarted_shard_withdraws_it
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_folder_without_its_membership_is_refused_in_another_role_than_its_data_has() {
+    let mut cluster = Cluster::running().await;
+    let (log, store) = ("raft/keyword/000000000001.log", "store/keyword/manifest");
+    for (name, path, owner) in
+        [("shard8:1", log, Role::Log), ("gateway8:1", store, Role::Shard), ("log8:1", store, Role::Shard)]
+    {
+        let disk = cluster.bed.disk(name);
+        disk.replace(path, b"data").unwrap();
+        let before = disk.snapshot();
+        assert!(
+            matches!(cluster.start(name).await, Err(JoinError::OtherRole(role)) if role == owner),
+            "{name}"
+        );
+        assert_eq!(disk.snapshot(), before);
+    }
+
+    // Earlier versions could leave both roles' data in one folder.
+    for path in [log, store] {
+        cluster.bed.disk("shard9:1").replace(path, b"data").unwrap();
+    }
+    cluster.start("shard9:1").await.unwrap();
+    cluster.joined("shard9:1").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejoins() {
     let (mut cluster, mut other) = (Cluster::running().await, Cluster::new());
     other.bed = Testbed::new(2);

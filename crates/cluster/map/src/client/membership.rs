@@ -1,12 +1,12 @@
 //! The file that ties a data folder to one cluster.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_env::{
     Env, Lane,
-    disk::is_unreadable,
+    disk::{Disk, is_unreadable},
     state_file::{self, StateFileError},
 };
 use tidemark_wire::{Address, map::Role};
@@ -16,6 +16,8 @@ use super::JoinError;
 /// Two copies, so that a flipped bit loses neither the role nor the voters.
 const PATHS: [&str; 2] = ["membership", "membership.copy"];
 const VERSION: u32 = 1;
+/// The folders that only one role makes.
+const ROLES_FOLDERS: [(Role, &str); 2] = [(Role::Log, "raft"), (Role::Shard, "store")];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Membership {
@@ -45,9 +47,23 @@ impl Remnants {
     }
 }
 
+/// The roles whose data a folder holds.
+fn owners(disk: &dyn Disk) -> io::Result<Vec<Role>> {
+    let mut owners = Vec::new();
+    for (role, folder) in ROLES_FOLDERS {
+        if !disk.list(folder)?.is_empty() {
+            owners.push(role);
+        }
+    }
+    Ok(owners)
+}
+
 impl Membership {
     /// Reads either copy, and mends a damaged one.
-    pub async fn load(env: &Env) -> Result<(Option<Self>, Remnants), JoinError> {
+    ///
+    /// Without one, it refuses another role's data. The node would tie the folder to its own role, and leave that data
+    /// where no erasure reaches it.
+    pub async fn load(env: &Env, role: Role) -> Result<(Option<Self>, Remnants), JoinError> {
         let disk = env.disk();
         let load = move || {
             let (mut sound, mut damaged, mut unreadable) = (None, Vec::new(), None);
@@ -58,13 +74,17 @@ impl Membership {
                     copy => sound = sound.or(copy?),
                 }
             }
+            let owners = if sound.is_none() { owners(&*disk)? } else { Vec::new() };
             match unreadable {
                 Some(error) if sound.is_none() => Err(StateFileError::Io(error)),
-                _ => Ok((sound, unreadable.is_some() || !damaged.is_empty(), damaged)),
+                _ => Ok((sound, unreadable.is_some() || !damaged.is_empty(), damaged, owners)),
             }
         };
-        let (sound, needs_mending, damaged) =
+        let (sound, needs_mending, damaged, owners) =
             env.run(Lane::Raft, load).await.map_err(|error| JoinError::Disk(Arc::new(error)))?;
+        if !owners.is_empty() && !owners.contains(&role) {
+            return Err(JoinError::OtherRole(owners[0]));
+        }
         let Some(membership) = sound else { return Ok((None, Remnants(damaged))) };
         // A missing copy waits until the node is ready, so that a node which refuses its folder leaves it unchanged.
         if needs_mending {

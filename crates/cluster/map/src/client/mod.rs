@@ -84,7 +84,7 @@ impl MapClient {
     /// serves or calls anything else, so that a folder from another cluster is never heard.
     pub async fn join(env: Env, rpc: Rpc, seeds: Vec<Address>, me: Identity) -> Result<Self, JoinError> {
         let first_seed = seeds.first().ok_or(JoinError::NoSeeds)?;
-        let (membership, remnants) = Membership::load(&env).await?;
+        let (membership, remnants) = Membership::load(&env, me.role).await?;
         if let Some(saved) = &membership {
             if saved.role != me.role {
                 return Err(JoinError::OtherRole(saved.role));
