@@ -205,10 +205,14 @@ impl Gateway {
                 // The old cluster may go on giving receipts, all with lower numbers than any commit here.
                 match book.restored.get(&id).filter(|&&swept_by| swept_by != Commit::NEVER) {
                     Some(&swept_by) => {
-                        add_past_seal(log, PastSeal { reach: Reach::through_commit(swept_by), ..seal })
-                            .await?
+                        let seal = PastSeal { reach: Reach::through_commit(swept_by), ..seal };
+                        let audit = audit_of(std::slice::from_ref(&seal));
+                        audit.around(add_past_seal(log, seal), |()| "done".into()).await?
                     }
-                    None => self.add_own_past_seal(log, seal).await?,
+                    None => {
+                        let audit = audit_of(&[seal.offset_by(self.services()?.views.numbering().offset)]);
+                        audit.around(self.add_own_past_seal(log, seal), |()| "done".into()).await?
+                    }
                 }
             }
             change_rules(log, RuleChange::Lift(id)).await?;

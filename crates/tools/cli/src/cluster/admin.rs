@@ -4,7 +4,10 @@ use anyhow::{Result, ensure};
 use tidemark_core::WholeThrough;
 use tidemark_wire::{Address, map::NodeAction};
 
-use super::link::{self, CallerArgs};
+use super::{
+    backup::WHOLE_AUDIT_LOG,
+    link::{self, CallerArgs},
+};
 use crate::client::output::print;
 
 #[derive(clap::Subcommand)]
@@ -63,7 +66,7 @@ pub async fn run(command: Command) -> Result<()> {
             };
             print(format!(
                 "The surviving log nodes now make up the cluster. It may have lost seals, so it is closed to searches.\n\
-                 1. With the writers stopped, repeat the deletes and lifts since {seals}.\n\
+                 1. With the writers stopped, repeat the deletes and lifts since {seals}. {WHOLE_AUDIT_LOG}\n\
                  2. Check `tidemark seals rules`, and run `tidemark seals confirm`.\n\
                  3. Have the writers deliver again from before {writes}, and run \
                  `tidemark staleness accept-loss` once they all have. Then make any missing rules.\n\

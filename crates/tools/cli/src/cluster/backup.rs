@@ -18,6 +18,9 @@ use crate::client::{
 
 /// As the other commands' `--timeout` is by default.
 const VERIFY_PATIENCE: Duration = Duration::from_secs(300);
+/// A seal that was lost may be logged with any time, and one that survived can be repeated without harm.
+pub(super) const WHOLE_AUDIT_LOG: &str =
+    "If you go by the audit log, repeat all its seals, however old, since a gateway's clock may be wrong.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -126,7 +129,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         old_cluster.is_some() || args.accept_missing_seals,
         "the backup cannot know of seals after {}, so such a filing would be shown again. If the old cluster \
          still runs, name its log nodes with --seals-from. Otherwise seal those filings in the new cluster, from \
-         the audit log or the source, and add --accept-missing-seals",
+         the audit log or the source, and add --accept-missing-seals. {WHOLE_AUDIT_LOG}",
         backup.seals.reach()
     );
     let (cluster, progress) = (connect(&args.caller).await?, progress());
@@ -148,9 +151,10 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             .into(),
         false => format!("Any filing that was sealed after {} must be sealed again.", seals.reach()),
     };
+    let repeating = if seals_missing { format!(" {WHOLE_AUDIT_LOG}") } else { String::new() };
     let puts_reach = backup.complete_through().values().copied().min().unwrap_or_default();
     print(format_args!(
-        "Restored. {sealing}{opening}\nHave the writers deliver again from {puts_reach}, or from earlier if they send no \
+        "Restored. {sealing}{opening}{repeating}\nHave the writers deliver again from {puts_reach}, or from earlier if they send no \
          watermarks and were behind then. Searches count as no fresher than that until they have done so and sent \
          watermarks, or you run `tidemark staleness accept-backup`. Run that once all have caught up, so that the seal \
          rules seal for ever again."

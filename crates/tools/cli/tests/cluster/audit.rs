@@ -1,11 +1,19 @@
 //! What the audit log records, whatever becomes of the gateway.
 
-use std::fs;
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use serde_json::json;
-use tokio::process::Command;
+use tidemark_wire::map::Settings;
+use tokio::{
+    net::TcpStream,
+    process::{Child, Command},
+};
 
-use crate::{harness::*, seals::audit_log};
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+    seals::{audit_log, in_docket, shown},
+};
 
 fn has_event(log: &str, parts: &[&str]) -> bool {
     log.lines().any(|line| line.contains(" audit: ") && parts.iter().all(|part| line.contains(part)))
@@ -82,4 +90,91 @@ async fn holds_that_an_erasure_ends_and_admins_reads_are_recorded() {
 
     cluster.get("/v1/seal-rules").await.unwrap();
     assert!(logs.any(|file| has_event(&fs::read_to_string(file).unwrap(), &["/v1/seal-rules", "key="])));
+}
+
+fn faketime() -> Option<PathBuf> {
+    let folders = fs::read_dir("/usr/lib").ok()?.flatten();
+    folders.map(|folder| folder.path().join("faketime/libfaketimeMT.so.1")).find(|path| path.exists())
+}
+
+/// Starts the first gateway again, with a clock that is an hour behind.
+async fn set_clock_back(cluster: &mut Cluster) -> Child {
+    let node = cluster.node("gateway-1");
+    node.kill().await;
+    let mut command = Command::new(PROGRAM);
+    command.args(["node", "--data"]).arg(&node.folder).args(&node.arguments).kill_on_drop(true);
+    match faketime() {
+        Some(library) => drop(command.env("LD_PRELOAD", library)),
+        None => eprintln!("skipped the wrong clock: libfaketime is not installed"),
+    }
+    command.envs([("FAKETIME", "-3600"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("NO_FAKE_STAT", "1")]);
+    let child =
+        command.stderr(fs::File::options().append(true).open(&node.log_file).unwrap()).spawn().unwrap();
+    let address = cluster.url.trim_start_matches("http://");
+    eventually("the gateway listens", async || TcpStream::connect(address).await.ok()).await;
+    eventually("the gateway is back", async || cluster.try_search(json!({})).await.ok()).await;
+    child
+}
+
+/// Steps 2 and 4 of the runbook "Opening a closed cluster".
+async fn repeat_all(log: &str, desk: &Desk, cluster: &Cluster) {
+    let subjects = |action| log.lines().filter_map(move |line| Some(line.split_once(action)?.1));
+    let entries = subjects("about to delete subject=").flat_map(str::split_whitespace);
+    for (id, revision) in BTreeSet::from_iter(entries.filter_map(|entry| entry.split_once('@'))) {
+        desk.run(cluster, &format!("seal {} --through {revision}", id.trim_matches('"'))).await.unwrap();
+    }
+    let texts = Vec::from_iter(subjects(" part 1/1 ").filter_map(|rest| rest.split_whitespace().next()));
+    cluster.post("/v1/seals", json!({"seals": [], "past_seals": texts})).await.unwrap();
+}
+
+#[tokio::test]
+async fn repeating_the_whole_log_makes_the_lost_seals_of_a_slow_clock_and_no_others() {
+    let small = Settings { partitions: 1, replicas: 1, retention_ms: 1000, ..SETTINGS };
+    let (mut old, new) =
+        tokio::join!(Cluster::start_with(small.clone(), |_| {}), Cluster::start_with(small, |_| {}));
+    let (desk, folder) = (Desk::new(), tempfile::tempdir().unwrap());
+    let _gateway = set_clock_back(&mut old).await;
+    let on_backup = async |words: &[&str], cluster: &Cluster| {
+        let join = format!("--join={}", cluster.local.layout.seeds());
+        outcome(Command::new(PROGRAM).args(words).arg(folder.path()).arg(join)).await.unwrap()
+    };
+    let seal_and_lift = async |docket| {
+        let made = desk.json(&old, &format!("seal --where docket={docket} --forever")).await;
+        desk.run(&old, &format!("seals lift {}", made["rule"]["id"].as_str().unwrap())).await.unwrap();
+    };
+    let cite_and_edit = async |ranks: &[usize]| {
+        let cited = old.search(json!({"receipt": true, "session": old.load(&[]).await})).await;
+        let session = old.load(&Vec::from_iter(ranks.iter().map(|&rank| in_docket(rank, 2, "open")))).await;
+        old.outlive(&commits(&old.search(json!({"session": session})).await)).await;
+        cited["receipt"].clone()
+    };
+
+    // These seals survive. Filing 0 is redacted, and 1 and 2 come to dockets that are no longer sealed.
+    old.load(&[in_docket(0, 1, "redacted")]).await;
+    desk.run(&old, "seal --where docket=redacted --through 1").await.unwrap();
+    seal_and_lift("reopened").await;
+    old.load(&[in_docket(0, 2, "redacted"), in_docket(1, 1, "redacted"), in_docket(2, 1, "reopened")]).await;
+    old.load(&[in_docket(3, 1, "open"), in_docket(4, 1, "lifted")]).await;
+    let receipt = cite_and_edit(&[1, 2, 4]).await;
+    on_backup(&["backup", "create"], &old).await;
+    // These are lost.
+    seal_and_lift("lifted").await;
+    desk.run(&old, &format!("seal {} --forever", name(3))).await.unwrap();
+    let is_logged = async || has_event(&audit_log(&old), &[&format!("{:?}@", name(3))]).then_some(());
+    eventually("the last seal is logged", is_logged).await;
+
+    assert_says(&on_backup(&["restore", "--accept-missing-seals"], &new).await, &["however old"]);
+    repeat_all(&audit_log(&old), &desk, &new).await;
+    crate::closure::open(&new).await;
+    for cluster in [&old, &new] {
+        assert_eq!(shown(cluster).await, names([0, 1, 2, 4]));
+    }
+    let cited = async |cluster: &Cluster| {
+        ids(&cluster.post("/v1/receipts/open", json!({"receipt": receipt})).await.unwrap())
+    };
+    assert_eq!(cited(&old).await, names([0, 1, 2]));
+    assert_eq!(cited(&new).await, names([0, 1, 2]));
+
+    repeat_all(&audit_log(&old), &desk, &old).await;
+    assert_eq!((shown(&old).await, cited(&old).await), (names([0, 1, 2, 4]), names([0, 1, 2])));
 }

@@ -1,0 +1,25 @@
+# A gateway's slow clock hid a lost seal from the runbook
+
+**Found by** an independent check of recorded histories, with a gateway 20 s and 60 s behind.
+
+**How it showed.** After `restore --accept-missing-seals` or a forced recovery, the operator repeated the audit log's deletes since the printed time. A lost seal was logged before that time, so its filing was shown once the cluster opened.
+
+**Cause.** The printed time comes from commits, and an event's from its gateway's clock.
+
+**Fix.** No event is picked by time. The commands and the runbook say to repeat all the log's seals, and the printed time is left for the source.
+
+| Repeated, though it survived | Effect |
+| --- | --- |
+| A delete, at its own revision | None. A later revision stays public |
+| A `withhold from receipts` text | It is joined to the seal that is there, and keeps its own commit and time |
+| A lifted rule's filter, sent to `withhold` as the runbook had it | **Harmful:** it is dated now, so it binds receipts from after the lifting |
+
+So a lifting now logs its past seal as a `withhold from receipts` text, and that step is only for the logs of earlier versions.
+
+**Test.** `repeating_the_whole_log_makes_the_lost_seals_of_a_slow_clock_and_no_others` follows the steps with a gateway an hour behind, on a restored cluster and on the one that lost nothing.
+Without the lifting's event, a receipt shows a hit that it should withhold.
+
+**Cost.** There is more to repeat, so the cluster stays closed for longer. An old delete that failed and was never sent again takes effect, unless the operator finds its revision public in the source.
+A repeated text also binds the receipts up to its time, as any imported one does. That can withhold more only among another cluster's receipts, or where two clusters' clocks disagree.
+
+**Rejected.** Printing commits in place of times. A recovery knows only times, so it would need a new message. Liftings and deletes with no outcome have no commit either.
