@@ -58,6 +58,11 @@ So each batch of a handover now has a directive with the last lost commit of its
 contents until then. The read of the log that tells moves from puts now serves all three indexes, and dates such puts by that number.
 `of_two_witnesses_with_different_lost_corrections_the_later_wins_unless_a_writer_has_spoken` covers both orders, a return after the log has been archived, and a writer who repeats the earlier contents.
 
+An independent test of that fix started both witnesses at once, and up to 8,000 of 15,000 new filings kept the draft. Both had found that the peer lacked the revision, and the second batch yielded to the first.
+Every batch of a handover is now guarded as corrections were, so the log refuses the second, and its sender compares again. The test is `of_two_witnesses_that_return_at_once_the_later_wins`.
+Guarding batches that still yielded changed nothing, since the log counts all yielding puts as one content.
+The test passed without the fix until its story had only the new filing: one correction in a batch had guarded it all. The cost is a second's pause whenever a writer delivers other content for one of a batch's filings in the same moment.
+
 The directive has version 2. Older logs have none, and their handovers count as writers' puts, as before. A replica that finds one of its lost puts repeated reads its partition's part
 of that index's log, from the basis to the repetition. That delays its handover, and no search or write.
 
@@ -77,8 +82,7 @@ A shard whose store fails to open with I/O errors stays with that store when it 
 reports a failing disk and is replaced. Letting it go after a time would turn a passing fault into a loss.
 
 Of two witnesses, the first still wins wherever the log can't be read from a basis that is earlier than the lost commit: after a trim, a second recovery, or old disks
-under which the partition went on. `of_two_witnesses_the_later_wins_though_the_log_has_moved_on` is expected to fail. From reading, it also wins if both give back a revision that
-the peer lacks in the same moment, since such puts yield. Guarding them as corrections are would let writers who deliver again hold up every ordinary handover.
+under which the partition went on. `of_two_witnesses_the_later_wins_though_the_log_has_moved_on` is expected to fail. An erasure between the two returns trims the log too.
 
 If old disks returned with clocks that went back too, commit numbers can be used twice. A lost correction may then replace one from before the recovery. The closure's times cover both.
 

@@ -66,14 +66,6 @@ pub(super) struct Present {
     view: View,
 }
 
-/// Why a partition needs a put.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Need {
-    Revision,
-    /// It has an earlier put of the same revision.
-    Correction,
-}
-
 /// A partition and an era.
 type ReadFor = (u16, u64);
 
@@ -91,24 +83,24 @@ impl<'a> Courier<'a> {
         Self { shard, log: shard.log.afresh(), following, later_puts: Mutex::default() }
     }
 
-    /// Why the partition needs a put that this replica got at commit `born`, if it does. `now` is the document's standing.
-    pub async fn need(
+    /// Whether the partition needs a put that this replica got at commit `born`. `now` is the document's standing.
+    pub async fn is_needed(
         &self,
         index: Index,
         (key, revision): (DocKey, Revision),
         born: Commit,
         now: &Standing,
         &Present { partition, ref terms, view, .. }: &Present,
-    ) -> Result<Option<Need>, Obstacle> {
+    ) -> Result<bool, Obstacle> {
         if revision <= now.sealed {
-            return Ok(None);
+            return Ok(false);
         } else if now.held[index] < Some(revision) {
-            return Ok(Some(Need::Revision));
+            return Ok(true);
         }
         let mut lost = terms.lost.iter().chain(&terms.skipped);
         if now.held[index] != Some(revision) || !lost.any(|(of, range)| *of == index && range.contains(&born))
         {
-            return Ok(None);
+            return Ok(false);
         }
         // Every commit since a loss has a higher number than the lost ones.
         let is_last = match now.born[index].cmp(&born) {
@@ -127,7 +119,7 @@ impl<'a> Courier<'a> {
             }
             Ordering::Equal => false,
         };
-        Ok(is_last.then_some(Need::Correction))
+        Ok(is_last)
     }
 
     fn slots(&self, partition: u16) -> SlotRange {
@@ -164,17 +156,15 @@ impl<'a> Courier<'a> {
         covered: &mut BTreeSet<DocKey>,
     ) -> Result<usize, Obstacle> {
         let present = self.look_up(partition, puts.iter().map(|lost| lost.put.key).collect()).await?;
-        let (mut submission, mut done) = (Submission { is_yielding: true, ..Submission::default() }, 0);
+        // A writer or another replica may put one of these meanwhile, and they must then be compared again.
+        let arrival = Some(yielding_to_puts_after(present.view.at[index]));
+        let (mut submission, mut done) = (Submission { arrival, ..Submission::default() }, 0);
         let mut last_born = Commit::ZERO;
         for (LostPut { put, born }, now) in puts.iter().zip(&present.standings) {
             done += 1;
-            let need = self.need(index, (put.key, put.revision), *born, now, &present).await?;
-            if need.is_none() || covered.contains(&put.key) {
+            let is_needed = self.is_needed(index, (put.key, put.revision), *born, now, &present).await?;
+            if !is_needed || covered.contains(&put.key) {
                 continue;
-            }
-            if need == Some(Need::Correction) {
-                submission.is_yielding = false;
-                submission.arrival = Some(yielding_to_puts_after(present.view.at[index]));
             }
             if index == Index::Keyword {
                 submission.text_bytes += tidemark_keyword::text_bytes(&put.content);

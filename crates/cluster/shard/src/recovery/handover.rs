@@ -170,9 +170,10 @@ impl<'a> Handover<'a> {
             };
             deletes.extend(stocked.delete().filter(is_lacked));
             if let Some(held) = own.held[index].filter(|held| *held > own.sealed) {
-                let need =
-                    self.courier.need(index, (stocked.key, held), own.born[index], peers, &present).await?;
-                puts.extend(need.map(|_| stocked.key));
+                let put = (stocked.key, held);
+                if self.courier.is_needed(index, put, own.born[index], peers, &present).await? {
+                    puts.push(stocked.key);
+                }
             }
         }
         Ok((deletes, puts))

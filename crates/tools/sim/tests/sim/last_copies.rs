@@ -444,9 +444,9 @@ async fn corrected_indexes(client: &Client, number: u64, of: u64) -> Vec<Index> 
     indexes
 }
 
-/// Three replicas, of which the last two are down. In lost commits, both saw filings 1, 2 and 100 get the contents of 50,
+/// Three replicas, of which the last two are down. In lost commits, both saw these filings get the contents of 50,
 /// and only the last saw them get those of 51. Filing 100 is new.
-async fn with_two_witnesses() -> (Story, Vec<Address>) {
+async fn with_two_witnesses(filings: &[u64]) -> (Story, Vec<Address>) {
     let (cluster, client) =
         loaded(Shape { partitions: 1, replicas: 3, gateways: 1, ..Shape::default() }).await;
     let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
@@ -454,7 +454,7 @@ async fn with_two_witnesses() -> (Story, Vec<Address>) {
     for (shard, of) in shards.iter().zip([50, 51]) {
         cluster.kill(shard);
         sleep(seconds(3)).await;
-        for number in [1, 2, 100] {
+        for &number in filings {
             correct(&client, number, of).await;
         }
         sleep(seconds(8)).await;
@@ -471,7 +471,7 @@ async fn with_two_witnesses() -> (Story, Vec<Address>) {
 #[tokio::test(start_paused = true)]
 async fn of_two_witnesses_with_different_lost_corrections_the_later_wins_unless_a_writer_has_spoken() {
     for (order, pause) in [([1, 2], LOG_MOVES_ON), ([2, 1], 5)] {
-        let (story, shards) = with_two_witnesses().await;
+        let (story, shards) = with_two_witnesses(&[1, 2, 100]).await;
         story.cluster.boot(&shards[order[0]]);
         sleep(seconds(pause)).await;
         // The very contents that the earlier witness has.
@@ -485,11 +485,23 @@ async fn of_two_witnesses_with_different_lost_corrections_the_later_wins_unless_
     }
 }
 
+/// Both find that the partition lacks filing 100, and the later one's batch is slower to reach the log.
+#[tokio::test(start_paused = true)]
+async fn of_two_witnesses_that_return_at_once_the_later_wins() {
+    let (story, shards) = with_two_witnesses(&[100]).await;
+    for (witness, delay_ms) in [(&shards[1], 30), (&shards[2], 31)] {
+        story.cluster.boot(witness);
+        story.cluster.bed.network.set_extra_delay(witness, Duration::from_millis(delay_ms));
+    }
+    story.until_healthy().await;
+    assert_eq!(corrected_indexes(&story.client, 100, 51).await, Index::ALL);
+}
+
 /// journal/bugs/last-copy-refilled.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the last correction is gone")]
 async fn of_two_witnesses_the_later_wins_though_the_log_has_moved_on() {
-    let (story, shards) = with_two_witnesses().await;
+    let (story, shards) = with_two_witnesses(&[1, 2, 100]).await;
     story.cluster.boot(&shards[1]);
     story.cluster.administer(&shards[2], NodeAction::Forget).await.unwrap();
     sleep(seconds(2 * LOG_MOVES_ON)).await;
