@@ -61,7 +61,7 @@ fn trimming_leaves_two_replicas_able_to_go_on_in_all_three_indexes() {
 
 #[test]
 fn pairs_that_are_up_in_turn_do_not_trim_each_other_out_under_one_leader_or_several() {
-    for changes_leader in [false, true] {
+    for (changes_leader, leads_for) in [(false, 0), (true, 0), (true, 30)] {
         let mut trimmed = Trimmed::new(3, "a1 b1 c1");
         trimmed.stop("c1");
         trimmed.checkpoint("a1", "10.90.90");
@@ -73,9 +73,10 @@ fn pairs_that_are_up_in_turn_do_not_trim_each_other_out_under_one_leader_or_seve
                 trimmed.change_leader();
             }
             trimmed.restart(returning);
-            if changes_leader {
-                trimmed.wait(30);
-            }
+            trimmed.wait(leads_for);
+        }
+        if changes_leader {
+            trimmed.wait(30 - leads_for);
         }
         assert_eq!(trimmed.log.to_string(), "10.10.90");
         trimmed.checkpoint("a1", "99.99.99");
