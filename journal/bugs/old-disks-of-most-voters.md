@@ -56,5 +56,6 @@ A backup's follower copies the shards' tombstones again after a gap, and every r
 - Skipping only in the numbers that clients see would have left every log line and metric with other numbers than the API, after any restart.
 - Skipping at every election is simpler, but would push the gaps that matter off the list.
 - Two calls took a lost session without a word: a hold, as an independent test of the core saw, and a read of another index than the one that had lost the commit. Both now refuse it, as a search does.
+  The first fix left such a read without `unknown_session` if the commit had never existed, so the Python client kept its session for ever.
 - With the skip, a sole voter's old disk gets *ahead* of the true log at once, and shards that polled it would have stopped for good. They now
   take a record that does not follow from their own only from a voter that a barrier has settled on.

@@ -24,7 +24,7 @@ pub async fn resolve(
             .await
             .map_or(Ok(()), |seen| seen.check_exists(session, session))?;
     }
-    views.barriers.check_session_kept(session)?;
+    views.barriers.seen().map_or(Ok(()), |seen| seen.check_session_kept(session))?;
     Ok((session, landing.land_within.map(|commits| Commit(session[index].0.saturating_add(commits)))))
 }
 

@@ -121,8 +121,6 @@ async fn read(
             Ok((stamp, judged, held))
         })
         .await?;
-    // A lost commit of another index may have sealed one of these.
-    views.barriers.check_session_kept(session)?;
     let documents = request.ids.into_iter().zip(held).map(|(id, held)| held_document(index, id, held));
     let response = ReadResponse {
         commit: stamp.commit,

@@ -75,7 +75,7 @@ impl Seen {
             }
         }
         wanted.at.keyword.map_or(Ok(()), |at| self.check_after_restore(at))?;
-        self.check_session_kept(wanted.session)
+        self.check_session_kept(wanted.whole_session())
     }
 
     /// A restore may have replaced a revision that a seal covers, which earlier keyword commits still have.
@@ -224,11 +224,6 @@ impl Barriers {
     /// The latest barrier. It began before the caller's request did, so it proves nothing about seals.
     pub fn seen(&self) -> Option<Arc<Seen>> {
         self.passed.borrow().clone()
-    }
-
-    /// Refuses a session that names a commit which the latest barrier showed to be lost.
-    pub fn check_session_kept(&self, session: Commits) -> Result<(), ApiError> {
-        self.seen().map_or(Ok(()), |seen| seen.check_session_kept(session))
     }
 
     /// That of the latest barrier, with how far the log is whole, even if this gateway heeds no barrier any more.

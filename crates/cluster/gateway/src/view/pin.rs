@@ -80,7 +80,7 @@ impl<'a> Pin<'a> {
         let watermark = self.seat.wave.survey.watermark;
         let unproven =
             |index| if named[index] > watermark[index].max(Commit(1)) { named[index] } else { Commit::ZERO };
-        seen.check_exists(Commits::from_fn(unproven), self.wanted.session)?;
+        seen.check_exists(Commits::from_fn(unproven), self.wanted.whole_session())?;
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
     }
 

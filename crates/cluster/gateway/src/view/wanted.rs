@@ -37,6 +37,14 @@ impl Wanted {
         }
     }
 
+    /// With the part that a read has in `seals`, since it waits for one index alone. A cursor's `seals` come with `at`.
+    pub(super) fn whole_session(&self) -> Commits {
+        Commits::from_fn(|index| match self.at[index] {
+            Some(_) => self.session[index],
+            None => self.session[index].max(self.seals[index]),
+        })
+    }
+
     pub(super) fn check(&self) -> Result<(), ApiError> {
         for (index, at) in self.at.iter().filter_map(|(index, at)| Some((index, (*at)?))) {
             if at == Commit::ZERO {

@@ -68,13 +68,13 @@ async fn a_session_is_refused_once_most_voters_old_disks_have_lost_its_commit() 
         client.place_hold(request).await.map(drop)
     };
     hold(before).await.unwrap();
-    let unborn = Session(Commits { dense: Commit(kept.at().dense.0 + 1_000_000), ..before.0 });
+    let unborn = Session(Commits { token: Commit(kept.at().token.0 + 1_000_000), ..before.0 });
     let read = async |session| {
         let request = ReadRequest { ids: vec!["a".into()], session: Some(session), ..Default::default() };
         client.read(Index::Dense, request).await.map(drop)
     };
     read(before).await.unwrap();
-    for refusal in [hold(lost).await, hold(unborn).await, read(lost).await] {
+    for refusal in [hold(lost).await, hold(unborn).await, read(lost).await, read(unborn).await] {
         assert!(matches!(&refusal, Err(Failure::Refused(error)) if error.unknown_session), "{refusal:?}");
     }
 }
