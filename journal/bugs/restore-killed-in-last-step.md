@@ -29,3 +29,6 @@ An independent test of recorded histories killed the command after its marks had
 A second run now knows the backup by [the note on its receipt key](loss-misjudges-inherited-receipt.md), says that it has been restored, and gives that time:
 `backup::refusals::a_backup_that_has_been_restored_is_refused_with_the_time_to_go_on_from`. It still exits with 1, since someone who means to go back to the backup must not be told that this was done.
 A backup of 0.1.0 that was never followed has no key, and gets the old message.
+
+That message at first gave the backup's time for the seals too. An independent test followed it after a restore from a closed cluster, whose lost seals were older, and a sealed filing was shown.
+Both runs now share their closing advice, and the second says what to do if the old cluster was closed, which it can't always know: `a_restored_backup_of_a_closed_cluster_is_refused_with_no_time_for_the_seals`.

@@ -20,7 +20,7 @@ A copy is newer than the seals that the restore has read. A second run copied at
 | After any copy the seals are read again | A seal that comes while the restore copies |
 | Nothing is copied that matches a rule which the old cluster no longer has. The seals are read again first | A lift in the last step, also of a first run |
 
-What stands in a backup's put's place may be a writer's, and public. So it is only ever replaced with the old cluster's revision, and never deleted.
+What stands in a backup's put's place may be a writer's, and public. So it is never deleted, and is replaced only [as described below](#the-fix-replaced-a-writers-correction).
 
 ## Test
 In `backup::meanwhile`: `a_second_run_keeps_no_copy_that_is_sealed_while_it_runs`, `what_a_second_run_copies_meets_no_rule_that_was_lifted_while_it_checked_the_backup`,
@@ -34,3 +34,21 @@ had restored under a later rule, as it did between the runs. Searches are closed
 Copying only at the end was the first plan. It leaves the same two faults in the last step, which reads every keyword file, and in a run that is killed there.
 
 A run without `--seals-from` has nothing to put in a copy's place. If it follows one that was killed after copying, a later `--through` seal must be repeated, as for any seal that such a restore may lack.
+
+## The fix replaced a writer's correction
+An independent test of the fix found two new faults and two holes.
+
+| Fault | Cause | Fix | Test in `backup::meanwhile` |
+| --- | --- | --- | --- |
+| A writer's correction in the new cluster was replaced with the old cluster's content of that revision | Whatever a seal matched was taken for a copy, though a past seal matches later puts too | A run remembers its copies. Only those and the backup's puts, text included, give way to the same revision | `a_writers_correction_that_a_past_seal_matches_is_not_replaced` |
+| The restore did not end while the old cluster kept editing a filing under a lifted rule | Each copy matched that past seal again | A seal that had ended before a copy was made does not cover it | `a_restore_does_not_chase_a_filing_that_is_edited_after_its_rule_was_lifted` |
+| A sealed copy kept its text, if the old cluster had filed other text with the same revision and fields | Texts were not compared | They are | `a_copy_that_is_sealed_and_reworded_under_its_revision_is_replaced_or_stops_the_restore` |
+| A killed run's copy escapes a later `--through` seal, if the rule that caused it was lifted before its sweep ended | Copies are looked for only where a seal matches the backup's put | Open | `a_second_run_finds_a_copy_whose_rule_was_lifted_before_its_sweep`, expected to fail |
+
+A second run can't tell the first run's copy from a writer's put. Where that would decide, it stops and names the filing. So does any run that finds other text under the backup's revision and fields,
+which the old cluster may have had and sealed. A copy of the same revision also has the log's guard against overtaking, so a writer that comes between the look and the copy stops the restore. No test forces that moment.
+
+This costs the memory of a run's copies, and a step by hand in those cases.
+
+Looking under the unswept past seals too was built for the open hole, and changed nothing: a rule that is lifted before its sweep leaves no record at all. The filters of past seals are hashed, so the
+new cluster can't be asked for their matches. That leaves reading every filing in it, or storing a list of the copies, and neither was built.

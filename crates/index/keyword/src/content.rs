@@ -110,6 +110,11 @@ pub fn fields_of(content: &[u8]) -> Result<&str, Damaged> {
     split(content).map(|(fields, _)| fields)
 }
 
+/// The text that [`encode`] was given.
+pub fn text_of(content: &[u8]) -> Result<String, Damaged> {
+    decompress(split(content)?.1)
+}
+
 /// The fields and the compressed text.
 pub(crate) fn split(content: &[u8]) -> Result<(&str, &[u8]), Damaged> {
     let (&[version, length @ ..], rest) = content.split_first_chunk::<5>().ok_or(MALFORMED)?;

@@ -17,7 +17,7 @@ mod wide;
 mod word_key;
 
 pub use bound::{Matches, matching_rows};
-pub use content::{encode, encode_under, fields_of, text_bytes};
+pub use content::{encode, encode_under, fields_of, text_bytes, text_of};
 pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::KeywordSegment;
 pub use tally::{Change, Tally};

@@ -4,6 +4,8 @@
 //! revision in every index, and the replacement may have the same revision, or still use its vectors. So the put is left out, or
 //! replaced if it has been restored already. It is deleted only if the old cluster has no use for its revision, and nothing else
 //! would keep it out of sight: a delete also binds the lower revisions, which receipts may cite.
+//!
+//! A replacement of the same revision does not yield, so it may only take the place of what is known to be the restore's own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,13 +15,17 @@ use tidemark_core::{
     record::{Delete, Put},
     sealing::may_be_in_use,
 };
-use tidemark_log::Submission;
+use tidemark_log::{Arrival, Submission};
 use tidemark_wire::{
     seals::PastSeal,
     shard::{Content, ExportPuts, GetStandings, Held, Read, ShardCall, Standing},
 };
 
-use crate::{Backup, Cluster, cluster::Failure, error::Result};
+use crate::{
+    Backup, Cluster,
+    cluster::Failure,
+    error::{Error, Result},
+};
 
 /// Those that came after the backup.
 pub(crate) struct SealsByFilter {
@@ -43,16 +49,46 @@ pub(crate) struct Cover<'a> {
     pub old_cluster: Option<&'a Cluster>,
 }
 
-/// All that a seal by filter sees of a keyword put.
+/// A keyword put as a cluster holds it.
+#[derive(PartialEq)]
 struct Version {
     revision: Revision,
     fields: String,
+    text: String,
 }
 
 impl Version {
-    fn is(&self, put: &Put) -> bool {
+    /// In all that a seal by filter sees.
+    fn is_like(&self, put: &Put) -> bool {
         self.revision == put.revision && self.fields == fields(put)
     }
+
+    fn is(&self, put: &Put) -> bool {
+        self.is_like(put) && tidemark_keyword::text_of(&put.content).is_ok_and(|text| text == self.text)
+    }
+
+    fn is_covered_by<'a>(&'a self, seals: impl Iterator<Item = &'a PastSeal>) -> bool {
+        PastSeal::cover(seals, std::iter::once((self.revision, &*self.fields)))[0]
+    }
+}
+
+/// What this run has copied from the old cluster. Nothing in the new cluster tells a copy from a writer's put.
+pub(crate) struct Copies {
+    made: BTreeMap<DocKey, Copied>,
+    may_follow_others: bool,
+}
+
+impl Copies {
+    /// An earlier run may have made some if the cluster has filings.
+    pub fn new(may_follow_others: bool) -> Self {
+        Self { made: BTreeMap::new(), may_follow_others }
+    }
+}
+
+struct Copied {
+    put: Put,
+    /// They match it, but had ended when the old cluster still showed it.
+    outlived: Vec<PastSeal>,
 }
 
 impl Cover<'_> {
@@ -87,7 +123,7 @@ impl Cover<'_> {
     /// again with newer seals, since it has found the old cluster further on than those.
     ///
     /// A copy may come to be covered in its turn. One can only stand in place of a put that some seal covers.
-    pub async fn take_back(&self, backup: &Backup) -> Result<bool> {
+    pub async fn take_back(&self, backup: &Backup, copies: &mut Copies) -> Result<bool> {
         if self.seals.binding.is_empty() {
             return Ok(true);
         }
@@ -99,31 +135,36 @@ impl Cover<'_> {
             let standings = self.cluster.standings(suspects.iter().map(|put| put.key)).await?;
             suspects.retain(|put| standings[&put.key].held.keyword > Some(standings[&put.key].sealed));
             for put in suspects {
-                let Some(held) = self.cluster.held(put.key).await?.filter(|held| self.covers(held)) else {
+                let Some(held) = self.cluster.held(put.key).await? else { continue };
+                let copied = copies.made.get(&put.key).filter(|copied| held.is(&copied.put));
+                let outlived = copied.map_or(&[][..], |copied| &copied.outlived);
+                if !held.is_covered_by(self.seals.binding.iter().filter(|seal| !outlived.contains(seal))) {
                     continue;
-                };
-                let is_the_backups = held.is(put);
-                match self.replacement(put.key, held.revision, is_the_backups).await? {
-                    // It was filed after the seal.
-                    Some(same) if held.is(&same) && !is_the_backups => {}
-                    Some(newer) if self.meets_lifted_rule(&newer, backup, &all_seals).await? => {
+                }
+                let is_own = copied.is_some() || held.is(put);
+                match self.replacement(put.key, held.revision, held.is_like(put)).await? {
+                    None if held.is_like(put) => deletes.push(delete(put)),
+                    None => {}
+                    Some(other) if self.meets_lifted_rule(&other, backup, &all_seals).await? => {
                         is_done = false;
                     }
-                    Some(newer) => {
-                        is_done &= held.is(&newer);
-                        self.copy(newer, held.revision).await?;
+                    // It was filed after the seal.
+                    Some(same) if held.is(&same) => {}
+                    Some(other) if is_own || other.revision > held.revision => {
+                        is_done = false;
+                        self.copy(other, &held, copies).await?;
                     }
-                    None if is_the_backups => deletes.push(delete(put)),
-                    None => {}
+                    // It may be sealed, or a correction that the old cluster lacks.
+                    Some(other) if copies.may_follow_others || held.is_like(put) => {
+                        return Err(Error::TwoContents { id: other.id, revision: other.revision });
+                    }
+                    // It is a writer's.
+                    Some(_) => {}
                 }
             }
             self.delete(deletes).await?;
         }
         Ok(is_done)
-    }
-
-    fn covers(&self, held: &Version) -> bool {
-        PastSeal::cover(self.seals.binding.iter(), std::iter::once((held.revision, &*held.fields)))[0]
     }
 
     /// What the old cluster has in a revision's place, unless it is the backup's and a delete would do no harm. Any other
@@ -162,10 +203,24 @@ impl Cover<'_> {
         Ok(!matching(lifted, &[put]).is_empty())
     }
 
-    async fn copy(&self, put: Put, replaced: Revision) -> Result<()> {
-        let (is_yielding, text_bytes) = (put.revision > replaced, tidemark_keyword::text_bytes(&put.content));
-        let submission = Submission { puts: vec![put], is_yielding, text_bytes, ..Submission::default() };
-        self.cluster.submit(Index::Keyword, submission).await.map(drop)
+    async fn copy(&self, put: Put, replaced: &Version, copies: &mut Copies) -> Result<()> {
+        let is_yielding = put.revision > replaced.revision;
+        let mut arrival = None;
+        if !is_yielding {
+            // A writer may have come while the old cluster was asked. The log looks out for one that comes later.
+            arrival = Some(Arrival::yielding_to_puts_after(self.cluster.newest().await?.keyword.commit));
+            if self.cluster.held(put.key).await?.as_ref() != Some(replaced) {
+                return Ok(());
+            }
+        }
+        let (puts, text_bytes) = (vec![put.clone()], tidemark_keyword::text_bytes(&put.content));
+        let submission = Submission { puts, is_yielding, arrival, text_bytes, ..Submission::default() };
+        self.cluster.submit(Index::Keyword, submission).await?;
+
+        let ended = self.seals.binding.iter().filter(|seal| seal.swept_before.is_some());
+        let outlived = ended.filter(|&seal| !matching(std::iter::once(seal), &[&put]).is_empty());
+        copies.made.insert(put.key, Copied { outlived: outlived.cloned().collect(), put });
+        Ok(())
     }
 
     async fn covered<'a>(&self, puts: &'a [Put]) -> Result<Vec<&'a Put>> {
@@ -182,7 +237,7 @@ impl Cover<'_> {
         suspects.retain(|put| !keys.contains(&put.key));
         for put in self.cluster.unsealed(suspects).await? {
             let held = old_cluster.held(put.key).await?;
-            if held.is_some_and(|held| held.revision >= put.revision && !held.is(put)) {
+            if held.is_some_and(|held| held.revision >= put.revision && !held.is_like(put)) {
                 covered.push(put);
             }
         }
@@ -269,8 +324,8 @@ impl Cluster {
         };
         Ok(match self.ask_about(key, read).await?.documents.pop() {
             Some(Held {
-                revision: Some(revision), content: Some(Content::Keyword { fields, .. }), ..
-            }) => Some(Version { revision, fields }),
+                revision: Some(revision), content: Some(Content::Keyword { fields, text }), ..
+            }) => Some(Version { revision, fields, text }),
             _ => None,
         })
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tidemark_core::Timestamp;
+use tidemark_core::Revision;
 use tidemark_env::state_file::StateFileError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -45,12 +45,16 @@ pub enum Error {
     #[error("the cluster already holds documents; restore into a new one")]
     NotEmpty,
     #[error(
-        "the cluster already holds documents: this backup has been restored into it in full, so nothing was done. If \
-         that command was cut short before it said so, repeat or import the seals that came after {0}. Have the \
-         writers deliver again from {0}, or from earlier if they send no watermarks and were behind then. To go back \
-         to the backup, restore into a new cluster"
+        "the cluster already holds documents: this backup has been restored into it in full, so nothing was done. To go \
+         back to the backup, restore into a new cluster"
     )]
-    AlreadyRestored(Timestamp),
+    AlreadyRestored,
+    #[error(
+        "the restore is unfinished: the two clusters differ in revision {revision} of {id:?}, and a seal by filter \
+         matches what the new one has. That may be a sealed version, or a writer's correction. Put the right one into \
+         both keyword indexes, or into the new one under a higher revision, and run the restore again"
+    )]
+    TwoContents { id: String, revision: Revision },
     #[error("the cluster holds part of backup {0}; finish that restore, or use a new cluster")]
     OtherRestore(String),
     #[error(

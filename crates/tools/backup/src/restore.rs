@@ -25,7 +25,7 @@ use crate::{
     Backup, Cluster, Follower, Seals,
     cluster::Failure,
     contents::FILES_AT_ONCE,
-    covered::Cover,
+    covered::{Copies, Cover},
     error::{Error, Result},
 };
 
@@ -90,13 +90,15 @@ impl<'a> Restore<'a> {
         self.backup.lift_rules_of(self.backup, self.cluster).await?;
         // Taking back an earlier run's puts copies from the old cluster, which is left until its last seals are known.
         let may_copy = self.old_cluster.is_some() && self.cluster.has_filings().await?;
-        let are_rules_due = may_copy || !self.backup.restore_rules(self.cluster, self.old_cluster).await?;
+        let copies = &mut Copies::new(may_copy);
+        let are_rules_due =
+            may_copy || !self.backup.restore_rules(self.cluster, self.old_cluster, copies).await?;
         let seals = self.backup.seals_by_filter(|rule| rule.swept).await?;
         let cover = &Cover { seals, cluster: self.cluster, old_cluster: self.old_cluster };
         let retired = &cover.retire_unused(self.backup).await?;
         let put = |(index, puts)| self.put(index, puts, cover, retired, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
-        let seals = self.send_last_seals(are_rules_due).await?;
+        let seals = self.send_last_seals(are_rules_due, copies).await?;
         // The old cluster may have been recovered by force meanwhile.
         let is_closed_since = seals.is_of_closed_cluster && !self.seals_missing;
         if is_closed_since {
@@ -123,7 +125,7 @@ impl<'a> Restore<'a> {
 
     /// Adds what the old cluster has sealed during the restore, and returns all the seals. They are read again after
     /// any filing has been copied, since the copy is newer than they are.
-    async fn send_last_seals(&self, mut are_rules_due: bool) -> Result<Seals> {
+    async fn send_last_seals(&self, mut are_rules_due: bool, copies: &mut Copies) -> Result<Seals> {
         let Some(old_cluster) = self.old_cluster else { return Ok(self.backup.seals.clone()) };
         let mut sent = self.backup.clone();
         loop {
@@ -135,7 +137,7 @@ impl<'a> Restore<'a> {
                 backup.lift_rules_of(&sent, self.cluster).await?;
                 are_rules_due = true;
             }
-            if !are_rules_due || backup.restore_rules(self.cluster, self.old_cluster).await? {
+            if !are_rules_due || backup.restore_rules(self.cluster, self.old_cluster, copies).await? {
                 return Ok(backup.seals);
             }
             sent = backup;
@@ -197,9 +199,7 @@ impl<'a> Restore<'a> {
         if keys.get(1).and_then(|key| key.losses.backup()) != Some(made) {
             return Err(Error::NotEmpty);
         }
-        Err(Error::AlreadyRestored(
-            self.backup.complete_through().values().copied().min().unwrap_or_default(),
-        ))
+        Err(Error::AlreadyRestored)
     }
 
     /// Waits for the shards that take the puts, which keeps the restore to their pace and their disks' room.

@@ -21,7 +21,7 @@ use tidemark_wire::{
 use crate::{
     Backup, Cluster,
     cluster::Failure,
-    covered::{Cover, SealsByFilter},
+    covered::{Copies, Cover, SealsByFilter},
     error::Result,
 };
 
@@ -114,6 +114,7 @@ impl Backup {
         &self,
         cluster: &Cluster,
         old_cluster: Option<&Cluster>,
+        copies: &mut Copies,
     ) -> Result<bool> {
         let Rules { standing: rules, past, imported } = self.rules().await?;
         if cluster.has_filings().await? {
@@ -121,7 +122,7 @@ impl Backup {
             let seals =
                 self.seals_by_filter(|rule| !book.rules.get(&id_of(rule)).is_some_and(|own| own.swept));
             let cover = Cover { seals: seals.await?, cluster, old_cluster };
-            if !cover.take_back(self).await? {
+            if !cover.take_back(self, copies).await? {
                 return Ok(false);
             }
         }

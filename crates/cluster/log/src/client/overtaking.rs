@@ -19,6 +19,9 @@ const READING_FRESH_FOR: Duration = Duration::from_secs(5);
 /// An order that was turned away is sent again only if it can now be dated at least this much later.
 const LEAST_GAIN_US: i64 = 2000;
 
+/// Longer than any writer's request can be on its way.
+const LONG_AGO: Duration = Duration::from_secs(3600);
+
 /// Stands for a yielding put's content, since either it or the one before it is now in force. It differs from both.
 const UNKNOWN_CONTENT: u64 = 0;
 
@@ -34,6 +37,13 @@ pub struct Arrival {
 }
 
 impl Arrival {
+    /// Dates puts before every writer's request. So the log refuses them if other content has come at one of their
+    /// revisions after `checked`, and refuses no writer for their sake.
+    pub fn yielding_to_puts_after(checked: Commit) -> Self {
+        let long_ago = Instant::now() - LONG_AGO;
+        Self { first: long_ago, first_time: Timestamp(0), last: long_ago, checked }
+    }
+
     /// At most this long ago.
     fn age(&self, now: Timestamp) -> Duration {
         let whole_ms = now.millis_since(self.first_time).saturating_sub(1);

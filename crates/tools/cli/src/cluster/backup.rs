@@ -5,9 +5,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use tidemark_backup::{Archive, Backup, Cluster, Follower, Restore};
+use tidemark_backup::{Archive, Backup, Cluster, Error, Follower, Restore};
+use tidemark_core::Timestamp;
 use tidemark_wire::Address;
 
 use super::link::{CallerArgs, LinkArgs, address};
@@ -133,7 +134,13 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         backup.seals.reach()
     );
     let (cluster, progress) = (connect(&args.caller).await?, progress());
-    let restore = Restore::prepare(&cluster, &backup, &progress).await?;
+    let restore = match Restore::prepare(&cluster, &backup, &progress).await {
+        Err(error @ Error::AlreadyRestored) => bail!(
+            "{error}.\nIf that command was cut short, this may be left to do. {}",
+            next_steps(&backup, &sealing_after_earlier_run(&backup), cluster.is_closed().await?, true)
+        ),
+        restore => restore?,
+    };
     let seals_missing = match &old_cluster {
         Some(old_cluster) => args.accept_missing_seals || old_cluster.is_closed().await?,
         None => true,
@@ -141,24 +148,49 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let restore = restore.with_seals_missing(seals_missing).with_seals_from(old_cluster.as_ref());
     let seals = restore.run(&progress).await?;
     drop(progress);
-    let opening = match cluster.is_closed().await? {
-        true => " The cluster is closed to searches until you have done that and run `tidemark open`.",
-        false => "",
-    };
     let sealing = match seals.is_of_closed_cluster {
         true => "The old cluster was closed, so the seals that it had lost are missing here too. Seal again from the \
                  time of that loss."
             .into(),
         false => format!("Any filing that was sealed after {} must be sealed again.", seals.reach()),
     };
-    let repeating = if seals_missing { format!(" {WHOLE_AUDIT_LOG}") } else { String::new() };
-    let puts_reach = backup.complete_through().values().copied().min().unwrap_or_default();
-    print(format_args!(
-        "Restored. {sealing}{opening}{repeating}\nHave the writers deliver again from {puts_reach}, or from earlier if they send no \
+    let is_closed = cluster.is_closed().await?;
+    print(format_args!("Restored. {}", next_steps(&backup, &sealing, is_closed, seals_missing)))
+}
+
+/// The backup may have been followed since that run, so its seals don't say how far those reached that were restored.
+fn sealing_after_earlier_run(backup: &Backup) -> String {
+    let if_closed = "If the old cluster was closed before that restore ended, the seals that it had lost are missing \
+                     here too.";
+    match backup.seals.is_of_closed_cluster {
+        true => {
+            format!("{if_closed} Seal again from the time of that loss, or of the backup if that is earlier.")
+        }
+        false => format!(
+            "Any filing that was sealed after {} must be sealed again. {if_closed} Then go back to the time of that loss.",
+            puts_reach(backup)
+        ),
+    }
+}
+
+/// What a restore leaves to the operator.
+fn next_steps(backup: &Backup, sealing: &str, is_closed: bool, may_lack_seals: bool) -> String {
+    let opening = match is_closed {
+        true => " The cluster is closed to searches until you have done that and run `tidemark open`.",
+        false => "",
+    };
+    let repeating = if may_lack_seals { format!(" {WHOLE_AUDIT_LOG}") } else { String::new() };
+    format!(
+        "{sealing}{opening}{repeating}\nHave the writers deliver again from {}, or from earlier if they send no \
          watermarks and were behind then. Searches count as no fresher than that until they have done so and sent \
          watermarks, or you run `tidemark staleness accept-backup`. Run that once all have caught up, so that the seal \
-         rules seal for ever again."
-    ))
+         rules seal for ever again.",
+        puts_reach(backup)
+    )
+}
+
+fn puts_reach(backup: &Backup) -> Timestamp {
+    backup.complete_through().values().copied().min().unwrap_or_default()
 }
 
 impl RestoreArgs {

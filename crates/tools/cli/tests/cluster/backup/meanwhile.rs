@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::process::Child;
 
-use super::{bucket::Bucket, corrections, replays::force_recovery, settled};
+use super::{bucket::Bucket, corrections, refusals::refused, replays::force_recovery, settled};
 use crate::{
     analyst::Desk,
     harness::*,
@@ -86,6 +86,30 @@ impl Move {
     async fn assert_shows_the_first_three_as_open(&self) {
         let in_docket = json!({"filter": {"docket": "open"}, "session": settled(&self.target).await});
         assert_eq!(ids(&self.target.search(in_docket).await), names(0..3));
+    }
+
+    /// Makes a rule on the old cluster and lifts it, which leaves a past seal.
+    async fn seal_and_lift(&self, docket: &str) {
+        let desk = Desk::new();
+        let sealed = desk.json(&self.source, &format!("seal --where docket={docket} --forever")).await;
+        desk.run(&self.source, &format!("seals lift {}", sealed["rule"]["id"].as_str().unwrap()))
+            .await
+            .unwrap();
+    }
+
+    /// The first filing's text and docket in the new cluster.
+    async fn first_filing(&self) -> [Value; 2] {
+        let read = json!({"ids": names([0]), "session": settled(&self.target).await});
+        let filing = &self.target.read("keyword", read).await["documents"][0];
+        [filing["text"].clone(), filing["fields"]["docket"].clone()]
+    }
+
+    /// Runs a restore that stops at the first filing.
+    async fn assert_cannot_choose(&self, revision: u64) {
+        self.bucket.open_gate();
+        let words = format!("restore --seals-from={}", self.source.local.layout.seeds());
+        let outcome = self.bucket.place.run(&words, Some(&self.target)).await;
+        refused(outcome, &format!("differ in revision {revision} of {:?}", names([0])[0]));
     }
 
     async fn finish(&self, mut restore: Child) {
@@ -249,6 +273,68 @@ async fn a_copy_that_is_sealed_before_the_restore_ends_is_replaced_in_its_turn()
     tokio::join!(case(("--through 2", false)), case(("--forever", true)));
 }
 
+fn reworded(revision: u64, docket: &str) -> [Filing; 1] {
+    [Filing { text: "immunity reworded".into(), ..in_docket(0, revision, docket) }]
+}
+
+#[tokio::test]
+async fn a_writers_correction_that_a_past_seal_matches_is_not_replaced() {
+    let case = async |(revision, is_killed)| {
+        let job = Move::prepare().await;
+        let mut restore = job.restore_until("dense/0/puts-000000").await;
+        job.commit_with_old_docket().await;
+        job.refile(revision, "second").await;
+        job.seal_and_lift("old").await;
+        job.target.load(&reworded(revision, "old")).await;
+        if is_killed {
+            restore.kill().await.unwrap();
+            job.assert_cannot_choose(revision).await;
+            job.source.load(&reworded(revision, "old")).await;
+            restore = job.restore();
+        }
+        job.finish(restore).await;
+        assert_eq!(job.first_filing().await, ["immunity reworded", "old"]);
+    };
+    tokio::join!(case((2, false)), case((2, true)), case((1, true)));
+}
+
+#[tokio::test]
+async fn a_copy_that_is_sealed_and_reworded_under_its_revision_is_replaced_or_stops_the_restore() {
+    let case = async |is_killed| {
+        let job = Move::prepare().await;
+        let mut restore = job.restore_a_covered_put().await;
+        job.bucket.close_gate(Method::GET, "/manifest", 1);
+        job.bucket.wait_at_gate().await;
+        job.refile(2, "open").await;
+        job.seal_and_lift("second").await;
+        job.source.load(&reworded(2, "second")).await;
+        if is_killed {
+            restore.kill().await.unwrap();
+            job.assert_cannot_choose(2).await;
+            job.target.load(&reworded(2, "second")).await;
+            restore = job.restore();
+        }
+        job.finish(restore).await;
+        assert_eq!(job.first_filing().await, ["immunity reworded", "second"]);
+    };
+    tokio::join!(case(false), case(true));
+}
+
+#[tokio::test]
+async fn a_restore_does_not_chase_a_filing_that_is_edited_after_its_rule_was_lifted() {
+    let job = Move::prepare().await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    job.commit_with_old_docket().await;
+    job.refile(2, "second").await;
+    job.seal_and_lift("old").await;
+    job.source.load_into(&["keyword"], &[in_docket(0, 3, "old")]).await;
+    job.bucket.close_gate(Method::GET, "/manifest", 1);
+    job.bucket.wait_at_gate().await;
+    job.source.load(&reworded(4, "old")).await;
+    job.finish(restore).await;
+    assert_eq!(job.first_filing().await, ["immunity", "old"]);
+}
+
 #[tokio::test]
 async fn a_forced_recovery_of_the_old_cluster_meanwhile_leaves_the_new_one_closed() {
     let mut job = Move::prepare().await;
@@ -337,4 +423,24 @@ async fn a_seal_by_filter_that_the_old_cluster_imports_meanwhile_binds_the_resto
         .search(json!({"filter": {"docket": "old"}, "session": settled(&job.target).await}))
         .await);
     assert_eq!(old, names([]), "the restored cluster shows the revision that the imported seal covers");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restored cluster shows the sealed copy")]
+async fn a_second_run_finds_a_copy_whose_rule_was_lifted_before_its_sweep() {
+    let job = Move::prepare().await;
+    let mut restore = job.restore_until("dense/0/puts-000000").await;
+    job.commit_with_old_docket().await;
+    job.refile(2, "second").await;
+    let unswept = json!({"filter": {"docket": "old"}, "sweep": "none"});
+    let rule = job.source.post("/v1/seal-rules", unswept).await.unwrap()["rule"].take();
+    assert_eq!(rule["swept"], false);
+    job.bucket.close_gate(Method::GET, "/manifest", 1);
+    job.bucket.wait_at_gate().await;
+    restore.kill().await.unwrap();
+    Desk::new().run(&job.source, &format!("seals lift {}", rule["id"].as_str().unwrap())).await.unwrap();
+    job.seal_the_second_docket("--through 2").await;
+    job.bucket.open_gate();
+    job.finish(job.restore()).await;
+    assert_ne!(job.first_filing().await[1], "second", "the restored cluster shows the sealed copy");
 }

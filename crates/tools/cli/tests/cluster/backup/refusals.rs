@@ -82,6 +82,23 @@ async fn a_backup_that_has_been_restored_is_refused_with_the_time_to_go_on_from(
 }
 
 #[tokio::test]
+async fn a_restored_backup_of_a_closed_cluster_is_refused_with_no_time_for_the_seals() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [first, place] = folders.each_ref().map(|folder| Place::folder(folder.path()));
+    let start = || Cluster::start_with(SMALL, |_| {});
+    let (_source, closed, target) = tokio::join!(backed_up(&first), start(), start());
+    assert!(first.command(RESTORE, Some(&closed)).output().await.unwrap().status.success());
+    place.run("backup create", Some(&closed)).await.unwrap();
+    assert!(place.command(RESTORE, Some(&target)).output().await.unwrap().status.success());
+
+    let again = place.run(RESTORE, Some(&target)).await;
+    for advice in ["from the time of that loss", "`tidemark open`", "accept-backup"] {
+        refused(again.clone(), advice);
+    }
+    assert!(!again.unwrap_err().contains("sealed after"));
+}
+
+#[tokio::test]
 async fn a_restore_needs_confirmed_seals_and_an_empty_cluster_of_the_same_shape() {
     let folder = tempfile::tempdir().unwrap();
     let place = Place::folder(folder.path());
