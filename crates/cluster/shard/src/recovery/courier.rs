@@ -7,7 +7,7 @@
 use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, PerIndex, ReadTerms, Revision, SlotRange, Timestamp, View,
+    Commit, CommitStamp, DocKey, Index, PerIndex, ReadTerms, Revision, SlotRange, View,
     limits::MAX_REVISION,
     record::{Delete, GivenBack, Put},
 };
@@ -30,8 +30,6 @@ use crate::{replica::Replica, shard::Shard};
 /// A shard indexes each batch all at once.
 const FULL_TEXT_BYTES: usize = 32 << 20;
 const CALL_TIME: Duration = Duration::from_secs(10);
-/// Longer than any writer's request can be on its way.
-const LONG_AGO: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Obstacle {
@@ -157,7 +155,7 @@ impl<'a> Courier<'a> {
     ) -> Result<usize, Obstacle> {
         let present = self.look_up(partition, puts.iter().map(|lost| lost.put.key).collect()).await?;
         // A writer or another replica may put one of these meanwhile, and they must then be compared again.
-        let arrival = Some(yielding_to_puts_after(present.view.at[index]));
+        let arrival = Some(Arrival::yielding_to_puts_after(present.view.at[index]));
         let (mut submission, mut done) = (Submission { arrival, ..Submission::default() }, 0);
         let mut last_born = Commit::ZERO;
         for (LostPut { put, born }, now) in puts.iter().zip(&present.standings) {
@@ -239,13 +237,6 @@ impl<'a> Courier<'a> {
             shard.rpc.call(peer, &request, deadline).await?.answers.pop().ok_or_else(malformed)?;
         Ok(calls::decode(&reply?).ok_or_else(malformed)?)
     }
-}
-
-/// Dates puts before every writer's request. So the log refuses them if other content has come at one of their revisions
-/// after `checked`, and refuses no writer for their sake.
-fn yielding_to_puts_after(checked: Commit) -> Arrival {
-    let long_ago = Instant::now() - LONG_AGO;
-    Arrival { first: long_ago, first_time: Timestamp(0), last: long_ago, checked }
 }
 
 /// Whether the seal may have swept after `last`, a lost commit. A recovery raises commit numbers above the lost ones, but
