@@ -11,7 +11,7 @@
 | Repeated, though it survived | Effect |
 | --- | --- |
 | A delete, at its own revision | None. A later revision stays public |
-| A `withhold from receipts` text | It is joined to the seal that is there, and keeps its own commit and time |
+| A `withhold from receipts` text | It is joined to the seal that is there, and keeps its own commit |
 | A lifted rule's filter, sent to `withhold` as the runbook had it | **Harmful:** it is dated now, so it binds receipts from after the lifting |
 
 So a lifting now logs its past seal as a `withhold from receipts` text, and that step is only for the logs of earlier versions.
@@ -20,6 +20,12 @@ So a lifting now logs its past seal as a `withhold from receipts` text, and that
 Without the lifting's event, a receipt shows a hit that it should withhold.
 
 **Cost.** There is more to repeat, so the cluster stays closed for longer. An old delete that failed and was never sent again takes effect, unless the operator finds its revision public in the source.
-A repeated text also binds the receipts up to its time, as any imported one does. That can withhold more only among another cluster's receipts, or where two clusters' clocks disagree.
+
+**What failed.** Repeating a text that had survived was not harmless at first, as an independent test of the fix showed in two ways.
+
+- It brought the old cluster's time of the sweep into a restored one. If that clock was ahead, restores of the new cluster's backups left out public filings. A text from before the restore is now inherited, as the backup's own are.
+- It bound receipts by its time as well as its commit, which widened the lifting of a restored rule. A text with a commit now goes by that alone.
+
+The unit tests in `seal_transfer.rs` cover both.
 
 **Rejected.** Printing commits in place of times. A recovery knows only times, so it would need a new message. Liftings and deletes with no outcome have no commit either.

@@ -71,8 +71,21 @@ fn imported(text: &str) -> Option<PastSeal> {
     let bytes = BASE64.decode(text).ok()?;
     let ((id, filter, through, ended), rest) = postcard::take_from_bytes(&bytes).ok()?;
     let swept_before = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
-    let reach = Reach::through_time(ended).with_commit(commit);
+    let reach = commit.map_or(Reach::through_time(ended), Reach::through_commit);
     Some(PastSeal { id, filter, through, ended, swept_before, reach })
+}
+
+/// The seal as it holds in a cluster whose newest keyword commit clients see as `newest` plus `offset`.
+fn placed(seal: PastSeal, newest: Commit, offset: u64) -> PastSeal {
+    match seal.reach.commit() {
+        // It is from before this cluster's restore, so its times are another clock's.
+        Some(commit) if commit.0 <= offset => seal.inherited(),
+        // A higher commit is some other cluster's, and must not bind the receipts that are yet to come.
+        Some(commit) => {
+            PastSeal { reach: Reach::through_commit(commit.min(Commit(newest.0 + offset))), ..seal }
+        }
+        None => seal,
+    }
 }
 
 /// An erasure leaves the audit log alone, so it gets the seals as an export has them, with the filters' values hashed.
@@ -127,7 +140,7 @@ impl Gateway {
         let Services { ingest, log, views, .. } = self.services()?;
         check_at_most("`seals`", request.seals.len(), MAX_BATCH_OPS, "entries")?;
         let past_seals: Option<Vec<_>> = request.past_seals.iter().map(|text| imported(text)).collect();
-        let mut past_seals = past_seals.ok_or_else(|| {
+        let past_seals = past_seals.ok_or_else(|| {
             ApiError::invalid("`past_seals` are not as GET /v1/seals gives them; nothing was saved")
         })?;
         let mut parts = PerIndex::<(Vec<_>, DeleteList)>::default();
@@ -149,12 +162,9 @@ impl Gateway {
             if past_seals.is_empty() {
                 return Ok(());
             }
-            // A higher commit is some other cluster's, and must not bind the receipts that are yet to come.
             let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
-            let newest = Commit(seen.commits().keyword.0 + seen.terms.commit_offset);
-            for PastSeal { reach, .. } in &mut past_seals {
-                *reach = reach.with_commit(reach.commit().min(Some(newest)));
-            }
+            let (newest, offset) = (seen.commits().keyword, seen.terms.commit_offset);
+            let past_seals = Vec::from_iter(past_seals.into_iter().map(|seal| placed(seal, newest, offset)));
             let audit = audit_of(&past_seals);
             let adds = stream::iter(past_seals).map(|seal| add_past_seal(log, seal));
             audit.around(adds.buffer_unordered(PAST_SEALS_AT_ONCE).try_collect(), |()| "done".into()).await
@@ -187,6 +197,20 @@ mod tests {
             let repeated = imported(&audited(&seal)).unwrap();
             let bound = [9, 10].map(|commit| repeated.reach.includes(Commit(commit), Timestamp(600_000)));
             assert_eq!((bound, repeated.swept_before), ([true, false], swept_before));
+            assert!(!repeated.reach.includes(Commit(10), Timestamp(400)), "it reaches further than it did");
+        }
+    }
+
+    #[test]
+    fn a_seal_from_before_a_restore_binds_no_later_backup_and_none_binds_receipts_to_come() {
+        let (id, filter) = (RuleId::of(&Filter::default()), Arc::new(HashedFilter::of(&Filter::default())));
+        let (through, ended) = (Revision(1), Timestamp(500));
+        for (commit, reached, swept_before) in [(9, 9, 0), (1005, 1005, 500), (7000, 1020, 500)] {
+            let (filter, reach) = (filter.clone(), Reach::through_commit(Commit(commit)));
+            let seal = PastSeal { id, filter, through, ended, swept_before: Some(ended), reach };
+            let seal = placed(seal, Commit(20), 1000);
+            assert_eq!(seal.reach, Reach::through_commit(Commit(reached)));
+            assert_eq!(seal.swept_before, Some(Timestamp(swept_before)));
         }
     }
 }
