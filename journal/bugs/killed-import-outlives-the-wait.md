@@ -21,4 +21,5 @@ An import writes each larger figure into its mark before any request carries it.
 After an unfinished import that met stalls, the next may wait for up to 6,400 commits, about two minutes.
 
 ## What failed
-Nothing else was tried.
+An import whose key may write only vectors skipped the wait for texts, rightly, and then removed the mark. An independent test showed the next correction undone.
+A mark now lists the indexes that have been waited out, and stays until all three are. The test is `an_import_that_may_write_only_vectors_spares_no_later_one_the_wait_for_texts`.

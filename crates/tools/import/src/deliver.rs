@@ -13,7 +13,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
     Client, Loaded, Loader,
-    api::{ErrorCode, MadeBy, Op, OpKind, Session, Wait, WriteRequest},
+    api::{MadeBy, Op, OpKind, Session, Wait, WriteRequest},
 };
 use tidemark_core::{DocKey, Index, PerIndex};
 use tokio::sync::{SetOnce, mpsc};
@@ -78,6 +78,26 @@ struct Saved {
     parts: Vec<(Index, u64, Loaded)>,
 }
 
+/// Returns once no request of those imports can land in the index, if this key may write there.
+async fn outwait_abandoned(
+    loader: &Loader,
+    marks: &[Mark],
+    index: Index,
+) -> Result<(), tidemark_client::Error> {
+    let unsettled = Vec::from_iter(marks.iter().filter(|mark| !mark.is_settled(index)));
+    if unsettled.is_empty() {
+        return Ok(());
+    }
+    let widened = unsettled.iter().filter_map(|mark| mark.land_within()).max();
+    match loader.outwait_earlier_loads(index, widened).await {
+        Ok(()) => unsettled.iter().for_each(|mark| mark.note_settled(index)),
+        // This import can then put nothing there for a late request to undo.
+        Err(error) if error.status() == Some(403) => {}
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
+
 impl Import {
     /// Returns once every filing is readable.
     pub async fn run(self) -> Result<Outcome, Error> {
@@ -88,16 +108,9 @@ impl Import {
             .map(|all| all.join(blake3::hash(self.cluster.as_bytes()).to_hex().as_str()));
         let marks = history.as_ref().map(|history| history.join("unfinished"));
         let abandoned = marks.as_deref().map(Mark::abandoned).unwrap_or_default();
-        if !abandoned.is_empty() {
-            let widened = abandoned.iter().filter_map(Mark::land_within).max();
-            let outwait = async |index| match loader.outwait_earlier_loads(index, widened).await {
-                // This import can then put nothing there for a late request to undo.
-                Err(error) if error.code() == Some(ErrorCode::Forbidden) => Ok(()),
-                outcome => outcome,
-            };
-            try_join_all(Index::ALL.map(outwait)).await?;
-            abandoned.iter().for_each(Mark::remove);
-        }
+        try_join_all(Index::ALL.map(|index| outwait_abandoned(&loader, &abandoned, index))).await?;
+        let is_settled = |mark: &&Mark| Index::ALL.into_iter().all(|index| mark.is_settled(index));
+        abandoned.iter().filter(is_settled).for_each(Mark::remove);
         let (history, marks) = (history.as_deref(), marks.as_deref());
         if !self.input.redact && self.survey.whole_files == 0 {
             let uncovered = SetOnce::new_with(Some(HashSet::new()));

@@ -6,8 +6,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use tidemark_core::Index;
+
 /// A file in a cluster's own folder, which is locked for as long as its import runs. It stays unless it is removed.
-/// It has a line for each `land_within` that the import's requests have grown to.
+/// It has a line for each `land_within` that the import's requests have grown to, and for each index in which a later
+/// import has waited those out.
 pub struct Mark {
     path: PathBuf,
     file: File,
@@ -25,7 +28,7 @@ impl Mark {
     /// The marks of imports that failed or were killed.
     pub fn abandoned(folder: &Path) -> Vec<Self> {
         let take = |path: PathBuf| {
-            let file = File::open(&path).ok()?;
+            let file = File::options().read(true).append(true).open(&path).ok()?;
             file.try_lock_shared().ok().map(|()| Self { path, file })
         };
         fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|entry| take(entry.path())).collect()
@@ -37,6 +40,14 @@ impl Mark {
 
     pub fn land_within(&self) -> Option<u64> {
         fs::read_to_string(&self.path).ok()?.lines().filter_map(|line| line.parse().ok()).max()
+    }
+
+    pub fn note_settled(&self, index: Index) {
+        let _ = (&self.file).write_all(format!("\n{index}\n").as_bytes());
+    }
+
+    pub fn is_settled(&self, index: Index) -> bool {
+        fs::read_to_string(&self.path).is_ok_and(|notes| notes.lines().any(|line| line == index.to_string()))
     }
 
     pub fn remove(&self) {

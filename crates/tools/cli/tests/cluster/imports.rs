@@ -523,6 +523,30 @@ async fn a_request_that_was_given_longer_to_land_cannot_undo_a_correction_either
     assert_says(&format!("{late:?}"), &["`land_within`", "a newer session"]);
 }
 
+#[tokio::test]
+async fn an_import_that_may_write_only_vectors_spares_no_later_one_the_wait_for_texts() {
+    let (cluster, desk, sent) = (Cluster::start().await, Desk::new(), Arc::new(Mutex::new(Vec::new())));
+    let keeper = sent.clone();
+    let keep_draft = move |_: &str, body: &Bytes| {
+        let write = serde_json::from_slice::<Value>(body).ok()?;
+        let is_draft = write["ops"][0]["text"].as_str()? == "draft";
+        let session: tidemark_client::api::Session =
+            serde_json::from_value(write["session"].clone()).unwrap();
+        keeper.lock().unwrap().push(session.0.keyword.0);
+        is_draft.then_some(504)
+    };
+    let keeping = proxy(&cluster, keep_draft).await;
+    let no_texts = proxy(&cluster, |path, _| path.contains("keyword/write").then_some(403)).await;
+    desk.write("draft.jsonl", [json!({"id": "a", "text": "draft"})]);
+    desk.write("vectors.jsonl", [json!({"id": "a", "vector": [1, 0, 0, 0]})]);
+    desk.write("corrected.jsonl", [json!({"id": "a", "text": "corrected"})]);
+    desk.run(&keeping, "import draft.jsonl --patience 0s").await.unwrap_err();
+    desk.run(&no_texts, "import vectors.jsonl").await.unwrap();
+    desk.run(&keeping, "import corrected.jsonl").await.unwrap();
+    let sent = sent.lock().unwrap();
+    assert!(sent[sent.len() - 1] >= sent[0] + 100, "the draft could still land: {sent:?}");
+}
+
 async fn correct_after_a_kept_request(first_import: &str, succeeds: bool) {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     let kept = Arc::new(Mutex::new(None));
