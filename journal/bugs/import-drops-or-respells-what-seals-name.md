@@ -42,10 +42,11 @@ An independent test of the first fix found that it was wrong in all three parts:
 - It knew a list by a comma and no colon, and so missed `{24-1138}` and `{1:24-cv-01138,1:24-cv-01139}`.
 
 The second fix knew only PostgreSQL's form, and a further test found that it let `{'Van Dyke', 'Lynch'}` and `{{a,b},{c,d}}` through again. The third missed names with an apostrophe.
-The fourth let `[pro se, sealed]` pass for a remark such as `[Name withheld]`, even under the type `list`. A comma now rules that out.
+The fourth let `[pro se, sealed]` pass for a remark such as `[Name withheld]`, even under the type `list`. A comma or a semicolon now rules that out.
 
 The first reading of folders took only names of letters, digits, dashes and spaces, so it dropped `Docket No.=24-1138` and every column above it. It also passed over
-the files that DuckDB appends, which are named by a UUID. An independent test found both. A file of any other name, or one behind a link, still gets no folder's column.
+the files that DuckDB appends, which are named by a UUID. An independent test found both. The next found six more forms of name, so any name with a digit now counts.
+A CSV or JSON file with none, or one behind a link, still gets no folder's column.
 
 `{{Arden}}` and `{breach of contract, tort}` still pass for text, with a test that is expected to fail. The second has the form of `{see the note, below}`.
 The rest of the column can't decide either: a column of such remarks is all in braces too.

@@ -63,7 +63,8 @@ impl<'a> Bracketed<'a> {
 
     fn says_withheld(&self) -> bool {
         let last = self.inside.rsplit(' ').next().unwrap_or_default();
-        !self.inside.contains(',') && WITHHOLDING_WORDS.iter().any(|word| word.eq_ignore_ascii_case(last))
+        !self.inside.contains([',', ';'])
+            && WITHHOLDING_WORDS.iter().any(|word| word.eq_ignore_ascii_case(last))
     }
 }
 
@@ -82,13 +83,9 @@ fn is_capitalised(item: &str) -> bool {
     [words.next(), words.next_back()].into_iter().flatten().all(|word| word.contains(char::is_uppercase))
 }
 
-pub fn is_uuid(text: &str) -> bool {
-    text.split('-').map(str::len).eq([8, 4, 4, 4, 12])
-}
-
 /// Windows writes a GUID in braces too, but in capitals.
 fn is_windows_guid(text: &str) -> bool {
-    is_uuid(text) && !text.contains(char::is_lowercase)
+    text.split('-').map(str::len).eq([8, 4, 4, 4, 12]) && !text.contains(char::is_lowercase)
 }
 
 /// Whether it is one or more of JSON's objects or Python's dictionaries.

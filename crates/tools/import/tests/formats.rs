@@ -763,8 +763,14 @@ fn a_list_in_any_brackets_is_refused() {
         assert_eq!(each("/fields/matter", "f.csv", matters(cell), "--type matter=text"), json!([cell]));
     }
     assert_refused("f.csv", matters(r#"[ "Stahl", "Boudin" ]"#), "", "a list in brackets");
-    for cell in ["[Lynch]", "[Van Dyke]", "[Selya; Howard]", "[breach of contract, tort]", "[pro se, sealed]"]
-    {
+    for cell in [
+        "[Lynch]",
+        "[Van Dyke]",
+        "[Selya; Howard]",
+        "[breach of contract, tort]",
+        "[pro se, sealed]",
+        "[24-1138; name withheld]",
+    ] {
         assert_refused("f.csv", matters(cell), "--type matter=list", "a list in another form");
     }
 }
@@ -860,9 +866,13 @@ fn a_partitioned_tables_folders_give_columns() {
     ] {
         assert_eq!(fields_at(&format!("{folders}/part-0.csv"), row, options), Ok(fields), "{folders}");
     }
-    let appended = "court=ca1/0b9e7c1a-52f4-4d0e-9c3b-7a61e2f80d45.csv";
-    assert_eq!(fields_at(appended, row, &[]), Ok(json!({"court": "ca1"})));
-    assert_eq!(fields_at("court=ca1/2019-04-02.csv", row, &[]), Ok(json!({})));
+    for name in ["fb9e7c1a-52f4-4d0e-9c3b-7a61e2f80d45", "data_fb9e7c1a", "000000_0", "part.0"] {
+        assert_eq!(
+            fields_at(&format!("court=ca1/{name}.csv"), row, &[]),
+            Ok(json!({"court": "ca1"})),
+            "{name}"
+        );
+    }
     assert!(fields_at("filed=20190402/part-0.csv", row, &[]).unwrap_err().contains("--type filed=%Y%m%d"));
     #[cfg(feature = "parquet")]
     assert_eq!(fields_at("bench=a/f.parquet", include_bytes!("filings.parquet"), &[]).unwrap()["bench"], "a");

@@ -9,7 +9,7 @@ use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
 use super::{lower_case_name, parse_fields};
-use crate::{BadInput, Format, Input, Place, filing::Row, lists::is_uuid, options::column_name, value};
+use crate::{BadInput, Format, Input, Place, filing::Row, options::column_name, value};
 
 /// The folder of the rows that have no value.
 const NO_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -48,14 +48,11 @@ impl FolderColumns {
     }
 }
 
-/// Whether it is Parquet, or has a name such as `part-0.csv`, `data_0.json` or a UUID, which Spark, pyarrow and DuckDB give.
+/// Whether it is Parquet, or has a digit in its name. A table's writer numbers its files, or names them at random.
 fn is_part(file: &Path, format: Option<Format>) -> bool {
-    let name = lower_case_name(file);
-    let number = name.strip_prefix("part-").or(name.strip_prefix("data_"));
-    let is_numbered = number.is_some_and(|it| it.starts_with(char::is_numeric));
     match format {
         Some(Format::Parquet) => true,
-        Some(Format::Csv | Format::Jsonl) => is_numbered || name.split('.').next().is_some_and(is_uuid),
+        Some(Format::Csv | Format::Jsonl) => lower_case_name(file).contains(char::is_numeric),
         Some(Format::Text) | None => false,
     }
 }
