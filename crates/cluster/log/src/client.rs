@@ -55,7 +55,7 @@ pub enum LogError {
     #[error("the batch takes {bytes} bytes when encoded, which is too many; split it")]
     TooLarge { bytes: usize },
     /// If `in_doubt`, an earlier attempt may have landed, though only before that request.
-    #[error("a later request has put other content at the same revision")]
+    #[error("a request that may have come later has put other content at the same revision")]
     Overtaken { in_doubt: bool },
     #[error("the log did not save it: {0}")]
     NotSaved(Refusal),

@@ -1,0 +1,30 @@
+"""A correction that is sent to another gateway just after its draft's 200 gets 503 "a later request has put other content" if the log's leader dies then.
+--control: the leader lives."""
+
+import sys
+import time
+
+import nodes
+
+PATH, refused = "/v1/indexes/keyword/write", 0
+try:
+    c = nodes.Cluster(logs=3, gateways=2)
+except Exception as error:
+    print(repr(error))
+    sys.exit(2)
+for n in range(6):
+    for g in 0, 1:
+        c.must("POST", PATH, {"ops": []}, g)
+    address = c.must("GET", "/v1/status")["indexes"]["keyword"]["leader"]
+    leader = next(it for it in c.logs if it.address == address)
+    time.sleep(0.3)
+    c.write("keyword", [c.put("keyword", f"a{n}", text="draft")])
+    if "--control" not in sys.argv:
+        leader.kill()
+    code, answer = c.call("POST", PATH, {"ops": [c.put("keyword", f"a{n}", text="corrected")]}, 1)
+    print(code, answer)
+    refused += "other content" in str(answer)
+    if "--control" not in sys.argv:
+        leader.start()
+    c.ready(20)
+sys.exit(int(refused > 0))
