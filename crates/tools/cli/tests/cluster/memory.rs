@@ -83,6 +83,7 @@ async fn a_rush_of_listings_of_holds_does_not_fill_the_log_nodes() {
     }
     let list = async || cluster.get("/v1/holds").await.map(|list| list["holds"].as_array().unwrap().len());
     let answers = join_all((0..LISTERS).map(|_| list())).await;
+    assert!(answers.iter().any(Result::is_ok), "every listing was refused");
     for answer in answers {
         match answer {
             Ok(holds) => assert_eq!(holds, HOLDS),
