@@ -39,4 +39,10 @@ The tests are `a_seal_by_filter_just_after_â€¦` and the two `a_seal_that_waits_â
 It costs such a seal up to the retention, during which searches with `at` can still show that revision. It lasts for the cluster's life, since nothing records when a replay ended.
 The source time of the replacing commit would nearly say so, but not for writers without watermarks, nor for an import. Waiting in every cluster would slow the seals of those that never had a replay.
 
+An independent test of that wait found two faults in it:
+
+- A filing that came back to the docket during the wait was sealed through `--through`, which lost its public revisions. The command had kept only the ids that it waited for.
+  It now keeps their revisions, and seals no further: `a_seal_that_waits_for_a_corrected_revision_goes_no_further_than_that`. It can't spare the filing, since a list gives only the last match, and a hold may keep the earlier one.
+- The question left out the filings that would be waited for, and so could say "0 filings" before sealing one. It now names them: `the_question_states_what_its_table_does_not`.
+
 No wait helps an import that comes before the correction, since the matching revision is then the current one: see [the related cases](rule-seals-what-a-correction-uses.md#related-cases).

@@ -16,6 +16,9 @@ the keyword index has deleted it already. That also covers a page whose answer w
 
 A `--through` seal that matches nothing said "nothing was sealed", though it had bound the receipts for good. It now says so.
 
+A further test found that the first list still decided two messages. `--through` exited with 0 if every match had gone, and `--forever` could both seal a filing and say that none matched.
+Both now go by the last list, and the question says that later matches are sealed too.
+
 ## Test
 `seal_meanwhile`, where a proxy holds up the command's next request in place of the question.
 

@@ -79,7 +79,7 @@ struct Report {
     documents: Vec<Document>,
     /// The filings whose matching revision is left to expire, since sealing it would hide their correction.
     #[serde(skip)]
-    expiring: BTreeSet<String>,
+    expiring: BTreeMap<String, Revision>,
     rule: Option<SealRule>,
     #[serde(skip)]
     leaves_rule: bool,
@@ -135,20 +135,10 @@ pub async fn run(args: Args) -> Result<()> {
         let named = |id| Document { id, revision: None, through, still_shown: None, is_cut_short: false };
         report.documents = args.ids.into_iter().map(named).collect();
     }
-    let (advice, only_withholds) = (args.filter.advice(), report.is_empty() && !report.leaves_rule);
-    if report.is_empty() && report.leaves_rule {
-        report.warnings.push(format!("no unsealed filing matches at present. Check the filter.{advice}"));
-    }
+    let advice = args.filter.advice();
     if !args.dry_run {
         if by_filter && !args.yes {
-            let warning = match only_withholds {
-                // A receipt may cite a matching revision that has expired.
-                true => {
-                    "No unsealed filing matches. Receipts would withhold their hits that do, for good.".into()
-                }
-                false => format!("{}\nA seal cannot be undone.", report.describe()),
-            };
-            ensure!(super::output::confirm(warning)?, "nothing was sealed");
+            ensure!(super::output::confirm(report.question(&advice))?, "nothing was sealed");
         }
         if let Some(corrected) = report.name_expiring() {
             eprintln!("Sealing the other matches, and then waiting for up to the retention: {corrected}");
@@ -162,7 +152,9 @@ pub async fn run(args: Args) -> Result<()> {
             report.seal_keys(&client).await?;
         }
     }
-    if only_withholds && report.is_empty() {
+    if report.is_empty() && report.leaves_rule {
+        report.warnings.push(no_match(&advice));
+    } else if report.is_empty() {
         let outcome = match args.dry_run {
             true => "nothing was sealed",
             false => "the receipts so far now withhold their hits that match, but no filing was sealed",
@@ -183,6 +175,17 @@ pub async fn run(args: Args) -> Result<()> {
     report.sealed &= doubts.is_ok();
     args.format.print(&report, Report::describe)?;
     doubts
+}
+
+fn no_match(advice: &str) -> String {
+    format!("no unsealed filing matches at present. Check the filter.{advice}")
+}
+
+fn extent(through: Revision) -> String {
+    match through {
+        FOREVER => "for ever".into(),
+        revision => format!("through revision {revision}"),
+    }
 }
 
 async fn withhold(
@@ -345,7 +348,7 @@ impl Report {
     /// Replaces the entries that have the same ids, and sorts by id.
     fn add(&mut self, listed: Vec<ListedDocument>) {
         let (expiring, listed): (Vec<_>, Vec<_>) = listed.into_iter().partition(|listed| listed.expiring);
-        self.expiring.extend(expiring.into_iter().map(|listed| listed.id));
+        self.expiring.extend(expiring.into_iter().map(|listed| (listed.id, listed.revision)));
         for listed in &listed {
             self.expiring.remove(&listed.id);
         }
@@ -392,12 +395,17 @@ impl Report {
         for _ in 0..LISTING_ATTEMPTS {
             tokio::time::sleep(EXPIRY_PAUSE).await;
             let mut left = list(client, filter.filter(), false).await?;
-            left.retain(|listed| self.expiring.contains(&listed.id));
+            left.retain(|listed| self.expiring.contains_key(&listed.id));
             if left.is_empty() {
                 return Ok(());
             }
             if left.iter().all(|listed| !listed.expiring) {
-                self.add(left);
+                // A put that came during the wait is not covered. It hides whether the awaited one can still be read.
+                let as_awaited = |listed: ListedDocument| {
+                    let revision = listed.revision.min(self.expiring[&listed.id]);
+                    ListedDocument { revision, replaced: true, may_be_replaced: false, ..listed }
+                };
+                self.add(left.into_iter().map(as_awaited).collect());
                 return self.seal(client).await;
             }
         }
@@ -405,12 +413,13 @@ impl Report {
     }
 
     fn name_expiring(&self) -> Option<String> {
-        let ids = Vec::from_iter(self.expiring.iter().take(SHOWN_FILINGS).map(|id| inert(id)));
+        let ids = Vec::from_iter(self.expiring.keys().take(SHOWN_FILINGS).map(|id| inert(id)));
         let more = if self.expiring.len() > ids.len() { " and others" } else { "" };
         (!ids.is_empty()).then(|| {
             format!(
                 "{} matched only before a recent correction, which a seal would hide too: {}{more}. Such a revision \
-                 is left to expire, unless a hold keeps it. To hide both at once, seal by id.",
+                 is left to expire. If a hold keeps it, or the filing matches again meanwhile, it is sealed, which \
+                 hides the correction. To hide both at once, seal by id.",
                 count(self.expiring.len() as u64, "filing"),
                 ids.join(", ")
             )
@@ -488,11 +497,23 @@ impl Report {
         }
     }
 
+    /// All that a yes will do.
+    fn question(&self, advice: &str) -> String {
+        let mut lines = vec![self.describe()];
+        if self.is_empty() {
+            lines.push(format!("Warning: {}", no_match(advice)));
+        }
+        lines.extend(self.name_expiring());
+        // A receipt may cite a matching revision that has expired.
+        lines.push(format!(
+            "Any other filing that matches once you answer would be sealed {}, and receipts would withhold their \
+             hits that match.\nA seal cannot be undone.",
+            extent(self.through)
+        ));
+        lines.join("\n")
+    }
+
     fn describe(&self) -> String {
-        let extent = |through| match through {
-            FOREVER => "for ever".into(),
-            revision => format!("through revision {revision}"),
-        };
         let row = |it: &Document| [it.id.clone(), or_dash(it.revision), extent(it.through)];
         let mut lines =
             vec![table(["id", "revision", "seal"], self.documents.iter().take(SHOWN_FILINGS).map(row))];
@@ -519,5 +540,19 @@ impl Report {
         }
         lines.extend(self.warnings.iter().map(|warning| format!("Warning: {warning}")));
         lines.join("\n")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_question_states_what_its_table_does_not() {
+        let mut report = Report { through: Revision(5), ..Report::default() };
+        assert!(report.question("").contains("matches once you answer would be sealed through revision 5"));
+        report.expiring.insert("moved".into(), Revision(1));
+        let question = report.question("");
+        assert!(question.contains(": moved.") && question.contains("If a hold keeps it"), "{question}");
     }
 }

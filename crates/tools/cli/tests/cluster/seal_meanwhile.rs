@@ -35,12 +35,16 @@ async fn relay(client: TcpStream, gateway: String, call: &str, held: mpsc::Sende
 }
 
 /// Runs a command, and `meanwhile` before each request of it that begins with `call`.
-pub async fn run_held_up(
+pub async fn run_held_up(cluster: &Cluster, line: &str, call: &'static str, meanwhile: impl AsyncFnMut()) {
+    try_held_up(cluster, line, call, meanwhile).await.unwrap();
+}
+
+async fn try_held_up(
     cluster: &Cluster,
     line: &str,
     call: &'static str,
     mut meanwhile: impl AsyncFnMut(),
-) {
+) -> Result<String, String> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy = Gateway::new(format!("http://{}", listener.local_addr().unwrap()));
     let (desk, (hold, mut held)) = (Desk::new(), mpsc::channel(1));
@@ -54,7 +58,7 @@ pub async fn run_held_up(
             }
         }
     };
-    tokio::select! { said = desk.run(&proxy, line) => drop(said.unwrap()), () = serve => {} }
+    tokio::select! { said = desk.run(&proxy, line) => said, () = serve => unreachable!() }
 }
 
 #[tokio::test]
@@ -84,6 +88,25 @@ async fn a_seal_that_matches_nothing_says_whether_receipts_now_withhold() {
         &desk.run(&cluster, line).await.unwrap_err(),
         &["now withhold", "no unsealed filing matches"],
     );
+}
+
+#[tokio::test]
+async fn a_seal_fails_if_its_last_match_goes_after_the_first_list() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    let redact = async || drop(cluster.write("keyword", deletes([0], 1)).await);
+    let said =
+        try_held_up(&cluster, "seal --where docket=sealed --through 5", "POST /v1/receipts/withhold", redact);
+    assert_says(&said.await.unwrap_err(), &["no unsealed filing matches"]);
+}
+
+#[tokio::test]
+async fn a_rule_that_seals_a_late_arrival_does_not_say_that_nothing_matches() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let arrive = async || drop(cluster.load(&[in_docket(0, 1, "sealed")]).await);
+    let said = try_held_up(&cluster, "seal --where docket=sealed --forever", "POST /v1/seal-rules", arrive);
+    let said = said.await.unwrap();
+    assert!(said.contains("Sealed 1 filing") && !said.contains("no unsealed filing"), "{said}");
 }
 
 #[tokio::test]

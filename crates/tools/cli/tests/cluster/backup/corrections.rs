@@ -165,6 +165,20 @@ async fn a_seal_that_waits_for_a_corrected_revision_seals_the_other_matches_firs
 }
 
 #[tokio::test]
+async fn a_seal_that_waits_for_a_corrected_revision_goes_no_further_than_that() {
+    let (cluster, desk) = (restored_before_the_corrections(600_000).await, Desk::new());
+    cluster.load_into(&["keyword"], &[in_docket(1, 2, "open")]).await;
+    let come_back = async {
+        let are_sealed = async || (shown(&cluster).await == names([1])).then_some(());
+        eventually("the other matches are sealed", are_sealed).await;
+        cluster.load(&[in_docket(1, 3, "old")]).await;
+    };
+    let (report, ()) = tokio::join!(desk.json(&cluster, "seal --where docket=old --through 5"), come_back);
+    assert_eq!(report["documents"][1]["through"], 1);
+    assert_eq!(shown(&cluster).await, names([1]));
+}
+
+#[tokio::test]
 async fn an_import_just_after_the_replay_seals_no_correction() {
     let (source, target) = tokio::join!(
         Cluster::start_with(BRIEF, |_| {}),
