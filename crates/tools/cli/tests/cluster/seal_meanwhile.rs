@@ -103,7 +103,9 @@ async fn a_seal_fails_if_its_last_match_goes_after_the_first_list() {
 #[tokio::test]
 async fn a_rule_that_seals_a_late_arrival_does_not_say_that_nothing_matches() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
-    let arrive = async || drop(cluster.load(&[in_docket(0, 1, "sealed")]).await);
+    // Once only, or the rule would seal it before the sweep.
+    let mut arrivals = vec![in_docket(0, 1, "sealed")];
+    let arrive = async || drop(cluster.load(&std::mem::take(&mut arrivals)).await);
     let said = try_held_up(&cluster, "seal --where docket=sealed --forever", "POST /v1/seal-rules", arrive);
     let said = said.await.unwrap();
     assert!(said.contains("Sealed 1 filing") && !said.contains("no unsealed filing"), "{said}");
