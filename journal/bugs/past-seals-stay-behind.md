@@ -39,6 +39,10 @@ An independent test of the operator's tools found both. A restore showed the cov
 The tests are `a_seal_binds_backups_though_…` and `an_imported_seal_binds_the_backups_…`. The second fix costs a restore two passes over the keyword files, with a call for each unsealed match.
 Exporting `swept_before` was weighed for it. That would leave out filings that only the second cluster had and still shows, which no writer would deliver again.
 
+A test of the second fix found that an import bound no backup if the cluster had an earlier seal of the same filter and revision. The two share one record, which kept the earlier sweep.
+Such a record now counts as unswept if its reach by time, which an import sets, includes the backup: `an_imported_seal_binds_a_backup_that_followed_…`.
+Going by `ended` alone would let an inherited seal, from a clock that was ahead, leave out public revisions.
+
 ## Still open
 A record that the old cluster imports while a restore runs does not take back a put. That step deletes, and such a record is too weak a ground for it. Its test is in `backup::meanwhile`.
 Each of these has one in `backup::known_issues`:

@@ -169,7 +169,10 @@ impl Backup {
         let (Rules { standing, past, .. }, made) = (self.rules().await?, self.manifest.at.keyword.time);
         let (mut binding, mut unswept): (Vec<_>, Vec<_>) =
             past.into_iter().partition(|seal| Some(made) < seal.swept_before);
-        unswept.retain(|seal| seal.swept_before.is_none() && made < seal.ended);
+        // An import shares the record of an earlier seal with its filter, and shows there as a reach by time. `ended` would
+        // not do, since an inherited seal has it by another cluster's clock.
+        let is_imported_since = |seal: &PastSeal| seal.reach.with_commit(None).includes(Commit::ZERO, made);
+        unswept.retain(|seal| made < seal.ended && (seal.swept_before.is_none() || is_imported_since(seal)));
         binding.extend(standing.iter().filter(|rule| is_chosen(rule)).map(|rule| {
             let ((id, through), filter) = (lift_of(rule), Arc::new(HashedFilter::of(&rule.filter)));
             let (ended, reach) = (rule.created, Reach::through_time(rule.created));

@@ -95,6 +95,23 @@ async fn an_imported_seal_binds_the_backups_revisions_that_have_been_replaced_si
 }
 
 #[tokio::test]
+async fn an_imported_seal_binds_a_backup_that_followed_an_earlier_seal_of_its_filter() {
+    let start = || Cluster::start_with(SMALL, |_| {});
+    let ((first, source), folder) = (tokio::join!(start(), start()), tempfile::tempdir().unwrap());
+    let (place, desk) = (Place::folder(folder.path()), Desk::new());
+    seal_and_lift(&desk, &source, "twice").await;
+    source.load(&[in_docket(0, 1, "twice"), in_docket(1, 1, "twice")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    move_out(&source, &[0]).await;
+    seal_and_lift(&desk, &first, "twice").await;
+    desk.run(&first, "seals export seals.jsonl").await.unwrap();
+    desk.run(&source, "seals import seals.jsonl").await.unwrap();
+
+    let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([1]));
+}
+
+#[tokio::test]
 async fn an_export_carries_what_receipts_withhold() {
     let (source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let folder = tempfile::tempdir().unwrap();
