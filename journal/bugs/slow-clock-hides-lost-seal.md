@@ -11,7 +11,7 @@
 | Repeated, though it survived | Effect |
 | --- | --- |
 | A delete, at its own revision | None. A later revision stays public |
-| A `withhold from receipts` text | It is joined to the seal that is there, and keeps its own commit |
+| A `withhold from receipts` text | None. It is left out |
 | A lifted rule's filter, sent to `withhold` as the runbook had it | **Harmful:** it is dated now, so it binds receipts from after the lifting |
 
 So a lifting now logs its past seal as a `withhold from receipts` text, and that step is only for the logs of earlier versions.
@@ -23,9 +23,12 @@ Without the lifting's event, a receipt shows a hit that it should withhold.
 
 **What failed.** Repeating a text that had survived was not harmless at first, as an independent test of the fix showed in two ways.
 
-- It brought the old cluster's time of the sweep into a restored one. If that clock was ahead, restores of the new cluster's backups left out public filings. A text from before the restore is now inherited, as the backup's own are.
-- It bound receipts by its time as well as its commit, which widened the lifting of a restored rule. A text with a commit now goes by that alone.
+- It brought the old cluster's time of the sweep into a restored one. If that clock was ahead, restores of the new cluster's backups left out public filings.
+- It bound receipts by its time as well as its commit, which widened the lifting of a restored rule.
 
-The unit tests in `seal_transfer.rs` cover both.
+The first answer was to go by the commit alone, and to take a text from before the restore's numbers as inherited. That showed sealed content, which the next test found: every commit of the old cluster is
+below those numbers, also that of a seal made after the restore, which must bind the new cluster's earlier receipts and backups.
+
+So a text is now left out if the cluster has all that it records. Any other binds by time as before, but its sweep counts as no later than the newest commit. The unit tests in `seal_transfer.rs` cover both rules.
 
 **Rejected.** Printing commits in place of times. A recovery knows only times, so it would need a new message. Liftings and deletes with no outcome have no commit either.

@@ -1,10 +1,12 @@
 //! Carrying seals from one cluster to another. They are named by key, so any number of partitions can take them.
 
+use std::collections::BTreeMap;
+
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
-use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, limits::MAX_BATCH_OPS};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Timestamp, limits::MAX_BATCH_OPS};
 use tidemark_log::Submission;
 use tidemark_wire::{
     seals::{PastSeal, Reach},
@@ -71,21 +73,21 @@ fn imported(text: &str) -> Option<PastSeal> {
     let bytes = BASE64.decode(text).ok()?;
     let ((id, filter, through, ended), rest) = postcard::take_from_bytes(&bytes).ok()?;
     let swept_before = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
-    let reach = commit.map_or(Reach::through_time(ended), Reach::through_commit);
+    let reach = Reach::through_time(ended).with_commit(commit);
     Some(PastSeal { id, filter, through, ended, swept_before, reach })
 }
 
-/// The seal as it holds in a cluster whose newest keyword commit clients see as `newest` plus `offset`.
-fn placed(seal: PastSeal, newest: Commit, offset: u64) -> PastSeal {
-    match seal.reach.commit() {
-        // It is from before this cluster's restore, so its times are another clock's.
-        Some(commit) if commit.0 <= offset => seal.inherited(),
-        // A higher commit is some other cluster's, and must not bind the receipts that are yet to come.
-        Some(commit) => {
-            PastSeal { reach: Reach::through_commit(commit.min(Commit(newest.0 + offset))), ..seal }
-        }
-        None => seal,
-    }
+/// Whether `kept` has all that a text of the audit log records. Adding that would only bring in another clock's times.
+fn has_survived(repeated: &PastSeal, kept: &PastSeal) -> bool {
+    repeated.reach.commit().is_some_and(|commit| Some(commit) <= kept.reach.commit())
+        && repeated.ended <= kept.ended
+        && (repeated.swept_before.is_none() || kept.swept_before.is_some())
+}
+
+/// A later commit or sweep is some other history's, and must not bind the receipts and backups that are yet to come.
+fn no_later_than(seal: PastSeal, commit: Commit, time: Timestamp) -> PastSeal {
+    let reach = seal.reach.with_commit(seal.reach.commit().min(Some(commit)));
+    PastSeal { reach, swept_before: seal.swept_before.min(Some(time)), ..seal }
 }
 
 /// An erasure leaves the audit log alone, so it gets the seals as an export has them, with the filters' values hashed.
@@ -140,7 +142,7 @@ impl Gateway {
         let Services { ingest, log, views, .. } = self.services()?;
         check_at_most("`seals`", request.seals.len(), MAX_BATCH_OPS, "entries")?;
         let past_seals: Option<Vec<_>> = request.past_seals.iter().map(|text| imported(text)).collect();
-        let past_seals = past_seals.ok_or_else(|| {
+        let mut past_seals = past_seals.ok_or_else(|| {
             ApiError::invalid("`past_seals` are not as GET /v1/seals gives them; nothing was saved")
         })?;
         let mut parts = PerIndex::<(Vec<_>, DeleteList)>::default();
@@ -163,8 +165,15 @@ impl Gateway {
                 return Ok(());
             }
             let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
-            let (newest, offset) = (seen.commits().keyword, seen.terms.commit_offset);
-            let past_seals = Vec::from_iter(past_seals.into_iter().map(|seal| placed(seal, newest, offset)));
+            let newest = seen.newest.keyword;
+            let commit = Commit(newest.commit.0 + seen.terms.commit_offset);
+            let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
+            let kept =
+                BTreeMap::from_iter(book.past_seals.iter().map(|seal| ((seal.id, seal.through), seal)));
+            past_seals
+                .retain(|seal| !kept.get(&(seal.id, seal.through)).is_some_and(|it| has_survived(seal, it)));
+            let past_seals =
+                Vec::from_iter(past_seals.into_iter().map(|seal| no_later_than(seal, commit, newest.time)));
             let audit = audit_of(&past_seals);
             let adds = stream::iter(past_seals).map(|seal| add_past_seal(log, seal));
             audit.around(adds.buffer_unordered(PAST_SEALS_AT_ONCE).try_collect(), |()| "done".into()).await
@@ -182,7 +191,7 @@ impl Gateway {
 mod tests {
     use std::sync::Arc;
 
-    use tidemark_core::{Filter, HashedFilter, Revision, Timestamp};
+    use tidemark_core::{Filter, HashedFilter, Revision};
     use tidemark_wire::seals::RuleId;
 
     use super::*;
@@ -197,20 +206,36 @@ mod tests {
             let repeated = imported(&audited(&seal)).unwrap();
             let bound = [9, 10].map(|commit| repeated.reach.includes(Commit(commit), Timestamp(600_000)));
             assert_eq!((bound, repeated.swept_before), ([true, false], swept_before));
-            assert!(!repeated.reach.includes(Commit(10), Timestamp(400)), "it reaches further than it did");
+            assert!(
+                repeated.reach.includes(Commit(1_000_000), Timestamp(400)),
+                "a restored cluster's is free"
+            );
         }
     }
 
-    #[test]
-    fn a_seal_from_before_a_restore_binds_no_later_backup_and_none_binds_receipts_to_come() {
+    fn swept_at(commit: u64, time: i64) -> PastSeal {
         let (id, filter) = (RuleId::of(&Filter::default()), Arc::new(HashedFilter::of(&Filter::default())));
-        let (through, ended) = (Revision(1), Timestamp(500));
-        for (commit, reached, swept_before) in [(9, 9, 0), (1005, 1005, 500), (7000, 1020, 500)] {
-            let (filter, reach) = (filter.clone(), Reach::through_commit(Commit(commit)));
-            let seal = PastSeal { id, filter, through, ended, swept_before: Some(ended), reach };
-            let seal = placed(seal, Commit(20), 1000);
-            assert_eq!(seal.reach, Reach::through_commit(Commit(reached)));
-            assert_eq!(seal.swept_before, Some(Timestamp(swept_before)));
+        let (ended, reach) = (Timestamp(time), Reach::through_commit(Commit(commit)));
+        PastSeal { id, filter, through: Revision(1), ended, swept_before: Some(ended), reach }
+    }
+
+    #[test]
+    fn a_repeated_seal_is_left_out_only_if_the_cluster_has_all_of_it() {
+        let repeated = imported(&audited(&swept_at(9, 500))).unwrap();
+        for kept in [swept_at(9, 500), swept_at(9, 500).inherited(), swept_at(12, 600)] {
+            assert!(has_survived(&repeated, &kept));
         }
+        let unswept = PastSeal { swept_before: None, ..swept_at(9, 500) };
+        for kept in [swept_at(8, 600), swept_at(1_000_000, 400), unswept] {
+            assert!(!has_survived(&repeated, &kept));
+        }
+        assert!(!has_survived(&imported(&exported(&swept_at(9, 500))).unwrap(), &swept_at(12, 600)));
+    }
+
+    #[test]
+    fn a_repeated_seal_binds_no_receipt_or_backup_that_is_yet_to_come() {
+        let capped = |seal| no_later_than(seal, Commit(20), Timestamp(700));
+        assert_eq!(capped(swept_at(9, 500)), swept_at(9, 500));
+        assert_eq!(capped(swept_at(90, 5000)), PastSeal { ended: Timestamp(5000), ..swept_at(20, 700) });
     }
 }
