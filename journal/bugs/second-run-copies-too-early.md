@@ -46,7 +46,8 @@ An independent test of the fix found two new faults and two holes.
 | A killed run's copy escapes a later `--through` seal, if the rule that caused it was lifted before its sweep ended | Copies are looked for only where a seal matches the backup's put | Open | `a_second_run_finds_a_copy_whose_rule_was_lifted_before_its_sweep`, expected to fail |
 
 A second run can't tell the first run's copy from a writer's put. Where that would decide, it stops and names the filing. So does any run that finds other text under the backup's revision and fields,
-which the old cluster may have had and sealed. A copy of the same revision also has the log's guard against overtaking, so a writer that comes between the look and the copy stops the restore. No test forces that moment.
+which the old cluster may have had and sealed. A copy of the same revision also has the log's guard against overtaking, so a writer that comes between the look and the copy wins.
+That refusal at first ended the restore, as an independent test showed. It now looks again. `a_writer_that_comes_just_before_a_copy_does_not_stop_the_restore` races for that moment, and failed 2 of 3 runs without the fix.
 
 This costs the memory of a run's copies, and a step by hand in those cases.
 

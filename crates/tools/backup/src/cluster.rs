@@ -80,7 +80,6 @@ impl From<LogError> for Failure {
         let is_final = matches!(
             error,
             LogError::TooLarge { .. }
-                | LogError::Overtaken { .. }
                 | LogError::Rejected(
                     Rejection::TooManyFollowers { .. }
                         | Rejection::TooManyRules { .. }

@@ -15,7 +15,7 @@ use tidemark_core::{
     record::{Delete, Put},
     sealing::may_be_in_use,
 };
-use tidemark_log::{Arrival, Submission};
+use tidemark_log::{Arrival, LogError, Submission};
 use tidemark_wire::{
     seals::PastSeal,
     shard::{Content, ExportPuts, GetStandings, Held, Read, ShardCall, Standing},
@@ -215,7 +215,9 @@ impl Cover<'_> {
         }
         let (puts, text_bytes) = (vec![put.clone()], tidemark_keyword::text_bytes(&put.content));
         let submission = Submission { puts, is_yielding, arrival, text_bytes, ..Submission::default() };
-        self.cluster.submit(Index::Keyword, submission).await?;
+        if self.cluster.submit_unless_overtaken(Index::Keyword, submission).await?.is_none() {
+            return Ok(());
+        }
 
         let ended = self.seals.binding.iter().filter(|seal| seal.swept_before.is_some());
         let outlived = ended.filter(|&seal| !matching(std::iter::once(seal), &[&put]).is_empty());
@@ -273,14 +275,23 @@ fn delete(put: &Put) -> Delete {
 impl Cluster {
     /// Saves a restore's submission. A keyword put that matches one of this cluster's rules becomes a delete.
     pub(crate) async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
+        let commit = self.submit_unless_overtaken(index, submission).await?;
+        Ok(commit.expect("only a submission with an arrival is overtaken"))
+    }
+
+    async fn submit_unless_overtaken(&self, index: Index, submission: Submission) -> Result<Option<Commit>> {
         let submit = async |_| {
             let mut submission = submission.clone();
             if index == Index::Keyword && !submission.puts.is_empty() {
                 self.screen(&mut submission).await.map_err(Failure::passing)?;
             }
-            Ok(self.window.carry(async |deadline| self.log.submit(index, submission, deadline).await).await?)
+            match self.window.carry(async |deadline| self.log.submit(index, submission, deadline).await).await
+            {
+                Err(LogError::Overtaken { .. }) => Ok(None),
+                stamp => Ok(Some(stamp?.commit)),
+            }
         };
-        Ok(self.retry("write to the log", submit).await?.commit)
+        self.retry("write to the log", submit).await
     }
 
     async fn screen(&self, submission: &mut Submission) -> Result<()> {

@@ -298,6 +298,37 @@ async fn a_writers_correction_that_a_past_seal_matches_is_not_replaced() {
     tokio::join!(case((2, false)), case((2, true)), case((1, true)));
 }
 
+/// The writer aims at the filing that is being copied, and hits the moment between the look and the copy in most runs.
+#[tokio::test]
+async fn a_writer_that_comes_just_before_a_copy_does_not_stop_the_restore() {
+    let all_in = |docket| Vec::from_iter((0..120).map(|rank| in_docket(rank, 1, docket)));
+    let job = Move::of(&all_in("old")).await;
+    let mut restore = job.restore_until("dense/0/puts-000000").await;
+    job.commit_with_old_docket().await;
+    job.source.load(&all_in("second")).await;
+    job.refile(1, "second").await;
+    job.seal_and_lift("old").await;
+    job.bucket.open_gate();
+    let mut corrected = Vec::new();
+    while restore.try_wait().unwrap().is_none() {
+        let left = job.target.post("/v1/indexes/keyword/list", json!({"filter": {"docket": "old"}})).await;
+        tokio::time::sleep(std::time::Duration::from_millis(7 * (corrected.len() as u64 % 9))).await;
+        let Some(id) = left.ok().and_then(|left| left["documents"].get(1).map(|it| it["id"].clone())) else {
+            continue;
+        };
+        let put = json!({"op": "put", "id": id, "revision": 1, "text": "corrected"});
+        if job.target.try_write("keyword", json!({"ops": [put]})).await.is_ok() {
+            corrected.push(id);
+        }
+    }
+    assert!(restore.wait().await.unwrap().success());
+    let session = settled(&job.target).await;
+    for id in corrected {
+        let read = job.target.read("keyword", json!({"ids": [id], "session": session})).await;
+        assert_eq!(read["documents"][0]["text"], "corrected");
+    }
+}
+
 #[tokio::test]
 async fn a_copy_that_is_sealed_and_reworded_under_its_revision_is_replaced_or_stops_the_restore() {
     let case = async |is_killed| {
