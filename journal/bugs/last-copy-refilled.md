@@ -61,7 +61,10 @@ contents until then. The read of the log that tells moves from puts now serves a
 An independent test of that fix started both witnesses at once, and up to 8,000 of 15,000 new filings kept the draft. Both had found that the peer lacked the revision, and the second batch yielded to the first.
 Every batch of a handover is now guarded as corrections were, so the log refuses the second, and its sender compares again. The test is `of_two_witnesses_that_return_at_once_the_later_wins`.
 Guarding batches that still yielded changed nothing, since the log counts all yielding puts as one content.
-The test passed without the fix until its story had only the new filing: one correction in a batch had guarded it all. The cost is a second's pause whenever a writer delivers other content for one of a batch's filings in the same moment.
+The test passed without the fix until its story had only the new filing: one correction in a batch had guarded it all.
+
+That guard starved a handover, as the next independent test showed: over a link of 1 MB/s, four corrections a second failed every batch for as long as they went on. The fear had been written down here, and was waved away.
+A batch that is overtaken is now halved and sent again at once. The test is `a_handover_over_a_thin_link_goes_on_while_a_writer_corrects_its_filings`.
 
 The directive has version 2. Older logs have none, and their handovers count as writers' puts, as before. A replica that finds one of its lost puts repeated reads its partition's part
 of that index's log, from the basis to the repetition. That delays its handover, and no search or write.

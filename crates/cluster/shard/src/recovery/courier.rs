@@ -130,9 +130,16 @@ impl<'a> Courier<'a> {
         match &parcel.contents {
             Contents::Deletes(deletes) => self.send_deletes(parcel.index, deletes.clone()).await,
             Contents::Puts(puts) => {
-                let mut rest = &puts[..];
+                let (mut rest, mut at_once) = (&puts[..], puts.len());
                 while !rest.is_empty() {
-                    rest = &rest[self.send_puts(parcel, rest, covered).await?..];
+                    let next = &rest[..at_once.min(rest.len())];
+                    match self.send_puts(parcel, next, covered).await {
+                        // One put that a writer overtakes fails its batch, so a slow one might never land.
+                        Err(Obstacle::Log(LogError::Overtaken { .. })) if next.len() > 1 => {
+                            at_once = next.len() / 2
+                        }
+                        done => rest = &rest[done?..],
+                    }
                 }
                 Ok(())
             }

@@ -485,6 +485,30 @@ async fn of_two_witnesses_with_different_lost_corrections_the_later_wins_unless_
     }
 }
 
+/// All the lost filings take longer to upload than the writer leaves between two corrections.
+#[tokio::test(start_paused = true)]
+async fn a_handover_over_a_thin_link_goes_on_while_a_writer_corrects_its_filings() {
+    let story = Story::after_recovery(Shape { partitions: 1, ..Shape::default() }, async |client| {
+        for number in 100..300 {
+            let word = |place: u64| {
+                format!("{:x} ", (number * 1000 + place).wrapping_pow(7).wrapping_mul(u64::MAX / 7))
+            };
+            put_text(client, number, &String::from_iter((0..150).map(word)), "public").await;
+        }
+    })
+    .await;
+    story.cluster.boot(&story.witness);
+    story.cluster.bed.network.set_bandwidth(&story.witness, Some(2_000_000));
+    for number in 100..200 {
+        put_text(&story.client, number, "corrected", "public").await;
+        sleep(seconds(1) / 2).await;
+    }
+    assert_eq!(story.revisions(Index::Keyword, 200..300).await, [Some(1); 100]);
+    for number in 100..200 {
+        assert_eq!(story.text(number).await, "corrected");
+    }
+}
+
 /// Both find that the partition lacks filing 100, and the later one's batch is slower to reach the log.
 #[tokio::test(start_paused = true)]
 async fn of_two_witnesses_that_return_at_once_the_later_wins() {
