@@ -65,3 +65,19 @@ of replays after many seals. It was not timed alone, nor on 20 million documents
 
 The checks of the answers passed in all six runs. 0.2.0 itself was slower than in the runs above, so the smaller figures for searches show no gain. The whole run's cost is the same 15%.
 The rise for writes was not traced; 0.2.0's own figure varies by as much.
+
+## At the end
+
+| Median (range) | 0.2.0 | 0bfcbbc | Change |
+| --- | --- | --- | --- |
+| CPU a search, µs | 3,670 (3,589-3,972) | 5,066 (5,017-5,209) | +38% |
+| Of that, dense | 1,540 (1,535-1,654) | 2,460 (2,436-2,467) | +60% |
+| CPU a write, µs | 171 (168-201) | 191 (179-211) | +12%, with overlap |
+| p50, ms | 10.3 (10.2-11.5) | 13.0 (12.6-13.8) | +26% |
+| p99, ms | 22.3 (22.0-24.1) | 29.3 (27.4-31.6) | +31% |
+| The host's CPU for the whole run, s | 716 (710-808) | 857 (857-910) | +20% |
+| Memory that can't be paged out, bytes a document | 3,286 (3,286-3,584) | 3,590 (3,541-3,675) | +9% |
+| Dense recall@100, with no filter | 0.980-0.982 | 0.992-0.995 | |
+
+The checks of the answers passed in all six runs. The new code's own figures are within 3% of c3449db's for a search, so the last three ratios, +32%, +26% and +38%, differ mostly by the machine's day.
+Two thirds of the rise for a search is the deeper dense search. The commits after 0bfcbbc touch seals, restores and handovers, and not searches or writes. Each import also waits 2 s at its end, which this benchmark does not see.
