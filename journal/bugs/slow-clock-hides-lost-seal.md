@@ -31,4 +31,7 @@ below those numbers, also that of a seal made after the restore, which must bind
 
 So a text is now left out if the cluster has all that it records. Any other binds by time as before, but its sweep counts as no later than the newest commit. The unit tests in `seal_transfer.rs` cover both rules.
 
+A third test broke that rule twice. Any sweep in the kept record had passed for the text's, so a lost, later sweep was dropped and a restore showed a covered revision. And a text whose commit had been capped
+was added again when it was sent twice, with a further reach. Sweeps are now compared, a text with the record's own end time is that record, and an earlier one need only lie within its reach.
+
 **Rejected.** Printing commits in place of times. A recovery knows only times, so it would need a new message. Liftings and deletes with no outcome have no commit either.

@@ -79,9 +79,14 @@ fn imported(text: &str) -> Option<PastSeal> {
 
 /// Whether `kept` has all that a text of the audit log records. Adding that would only bring in another clock's times.
 fn has_survived(repeated: &PastSeal, kept: &PastSeal) -> bool {
-    repeated.reach.commit().is_some_and(|commit| Some(commit) <= kept.reach.commit())
-        && repeated.ended <= kept.ended
-        && (repeated.swept_before.is_none() || kept.swept_before.is_some())
+    let (Some(commit), Some(_)) = (repeated.reach.commit(), kept.reach.commit()) else { return false };
+    if repeated.ended == kept.ended {
+        // It is the same seal, whose commit and sweep a restore or an earlier repeat may have lowered.
+        return repeated.swept_before.is_none() || kept.swept_before.is_some();
+    }
+    repeated.ended < kept.ended
+        && kept.reach.includes(commit, repeated.ended)
+        && repeated.swept_before <= kept.swept_before
 }
 
 /// A later commit or sweep is some other history's, and must not bind the receipts and backups that are yet to come.
@@ -222,11 +227,14 @@ mod tests {
     #[test]
     fn a_repeated_seal_is_left_out_only_if_the_cluster_has_all_of_it() {
         let repeated = imported(&audited(&swept_at(9, 500))).unwrap();
-        for kept in [swept_at(9, 500), swept_at(9, 500).inherited(), swept_at(12, 600)] {
+        for kept in [swept_at(9, 500), swept_at(9, 500).inherited(), swept_at(3, 500), swept_at(12, 600)] {
             assert!(has_survived(&repeated, &kept));
         }
+        let later_and_capped = imported(&audited(&swept_at(3, 600))).unwrap();
+        assert!(has_survived(&repeated, &later_and_capped));
         let unswept = PastSeal { swept_before: None, ..swept_at(9, 500) };
-        for kept in [swept_at(8, 600), swept_at(1_000_000, 400), unswept] {
+        let swept_earlier = PastSeal { swept_before: Some(Timestamp(400)), ..swept_at(12, 600) };
+        for kept in [swept_at(8, 600), swept_at(1_000_000, 400), unswept, swept_earlier] {
             assert!(!has_survived(&repeated, &kept));
         }
         assert!(!has_survived(&imported(&exported(&swept_at(9, 500))).unwrap(), &swept_at(12, 600)));
