@@ -42,6 +42,7 @@ Exporting `swept_before` was weighed for it. That would leave out filings that o
 A test of the second fix found that an import bound no backup if the cluster had an earlier seal of the same filter and revision. The two share one record, which kept the earlier sweep.
 Such a record now counts as unswept if its reach by time, which an import sets, includes the backup: `an_imported_seal_binds_a_backup_that_followed_…`.
 Going by `ended` alone would let an inherited seal, from a clock that was ahead, leave out public revisions.
+The same hole was left for a bare `withhold`, or a `--through` seal that is cut short, which the next test showed. Those count by their commit: `an_unfinished_seal_binds_a_backup_that_followed_…`.
 
 ## Still open
 A record that the old cluster imports while a restore runs does not take back a put. That step deletes, and such a record is too weak a ground for it. Its test is in `backup::meanwhile`.

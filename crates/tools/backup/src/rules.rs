@@ -169,10 +169,15 @@ impl Backup {
         let (Rules { standing, past, .. }, made) = (self.rules().await?, self.manifest.at.keyword.time);
         let (mut binding, mut unswept): (Vec<_>, Vec<_>) =
             past.into_iter().partition(|seal| Some(made) < seal.swept_before);
-        // An import shares the record of an earlier seal with its filter, and shows there as a reach by time. `ended` would
-        // not do, since an inherited seal has it by another cluster's clock.
-        let is_imported_since = |seal: &PastSeal| seal.reach.with_commit(None).includes(Commit::ZERO, made);
-        unswept.retain(|seal| made < seal.ended && (seal.swept_before.is_none() || is_imported_since(seal)));
+        // Seals of one filter share a record, whose sweep may be an earlier one's. Its reach then shows the later seal.
+        // `ended` would not do, since an inherited seal has it by another cluster's clock.
+        let commit = self.seals.as_clients_saw(&self.manifest.at).keyword;
+        let is_used_since = |seal: &PastSeal| match seal.through == Revision(MAX_REVISION) {
+            // A lifting that is repeated after a recovery has a later commit than the rule stood for.
+            true => seal.reach.with_commit(None).includes(commit, made),
+            false => seal.reach.includes(commit, made),
+        };
+        unswept.retain(|seal| made < seal.ended && (seal.swept_before.is_none() || is_used_since(seal)));
         binding.extend(standing.iter().filter(|rule| is_chosen(rule)).map(|rule| {
             let ((id, through), filter) = (lift_of(rule), Arc::new(HashedFilter::of(&rule.filter)));
             let (ended, reach) = (rule.created, Reach::through_time(rule.created));

@@ -95,6 +95,21 @@ async fn an_imported_seal_binds_the_backups_revisions_that_have_been_replaced_si
 }
 
 #[tokio::test]
+async fn an_unfinished_seal_binds_a_backup_that_followed_an_earlier_seal_of_its_filter() {
+    let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    source.load(&[in_docket(2, 1, "twice")]).await;
+    Desk::new().run(&source, "seal --where docket=twice --through 1").await.unwrap();
+    source.load(&[in_docket(0, 1, "twice"), in_docket(1, 1, "twice")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    move_out(&source, &[0]).await;
+    source.post("/v1/receipts/withhold", json!({"filter": {"docket": "twice"}, "through": 1})).await.unwrap();
+
+    let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([1]));
+}
+
+#[tokio::test]
 async fn an_imported_seal_binds_a_backup_that_followed_an_earlier_seal_of_its_filter() {
     let start = || Cluster::start_with(SMALL, |_| {});
     let ((first, source), folder) = (tokio::join!(start(), start()), tempfile::tempdir().unwrap());
