@@ -71,6 +71,18 @@ The testers of later fixes read the tests that those changed:
 | Python's receipt with two conditions, `paused_gateway`, import's `formats` | Bugs were fixed | Stricter |
 | `late_calls`' proxy, `limits`, the connection's and the values' unit tests | Their helpers were shared with new tests | As strict |
 
+The testers of the last fixes did the same:
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| The map's `pairs_that_are_up_in_turn` | A new leader now waits 30 s beside a silent replica | Weaker at first, since it lost quick changes of leader. Both kinds run now, which a second reading called stricter |
+| The map's `a_new_leader_starts_no_lower` | The same | The same assertions, 30 s later in the silent case |
+| `memory`'s rush of listings | By mistake, beside another change | It passed if all were refused. The check is back |
+| The benchmark's `reading` | Connectors pass over every page's footnotes | It changed with the product, so it is no independent check of that rule. The property of symmetry is |
+| Import's `formats`, text's `open_bugs`, `known_issues`, `last_copies`, `old_disks` | Bugs were fixed | As strict or stricter. Which files take a folder's column changed on purpose |
+| Three scripts on the gateway's dating | Fixed, and replaced by a unit, a log and a simulation test | Quicker and deterministic, but narrower: none has the real accept loop, a full gateway or a bulk load |
+| Three scripts on restores | Fixed, and replaced by cluster tests | Nearly as strict, and one is broader. They have no wrong clocks, and no comparison once writers have delivered |
+
 ## The recorded searches
 
 The old releases can say what the new hits must be: a sealed document gives up its place just as a blank one now does. `correct_for_blank_tokens` starts
