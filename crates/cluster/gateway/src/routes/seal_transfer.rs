@@ -78,15 +78,15 @@ fn imported(text: &str) -> Option<PastSeal> {
 }
 
 /// Whether `kept` has all that a text of the audit log records. Adding that would only bring in another clock's times.
-fn has_survived(repeated: &PastSeal, kept: &PastSeal) -> bool {
-    let (Some(commit), Some(_)) = (repeated.reach.commit(), kept.reach.commit()) else { return false };
-    if repeated.ended == kept.ended {
-        // It is the same seal, whose commit and sweep a restore or an earlier repeat may have lowered.
-        return repeated.swept_before.is_none() || kept.swept_before.is_some();
-    }
-    repeated.ended < kept.ended
-        && kept.reach.includes(commit, repeated.ended)
-        && repeated.swept_before <= kept.swept_before
+fn has_survived(repeated: &PastSeal, kept: &PastSeal, commit_offset: u64) -> bool {
+    let (Some(commit), Some(kept_commit)) = (repeated.reach.commit(), kept.reach.commit()) else {
+        return false;
+    };
+    // A restore drops the time of a sweep. A record that nothing has joined since has the sweeps of all its commits.
+    let is_as_inherited = kept_commit.0 <= commit_offset && kept.reach == Reach::through_commit(kept_commit);
+    let has_sweep =
+        repeated.swept_before <= kept.swept_before || (is_as_inherited && kept.swept_before.is_some());
+    has_sweep && repeated.ended <= kept.ended && kept.reach.includes(commit, repeated.ended)
 }
 
 /// A later commit or sweep is some other history's, and must not bind the receipts and backups that are yet to come.
@@ -170,13 +170,14 @@ impl Gateway {
                 return Ok(());
             }
             let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
-            let newest = seen.newest.keyword;
-            let commit = Commit(newest.commit.0 + seen.terms.commit_offset);
+            let (newest, offset) = (seen.newest.keyword, seen.terms.commit_offset);
+            let commit = Commit(newest.commit.0 + offset);
             let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
             let kept =
                 BTreeMap::from_iter(book.past_seals.iter().map(|seal| ((seal.id, seal.through), seal)));
-            past_seals
-                .retain(|seal| !kept.get(&(seal.id, seal.through)).is_some_and(|it| has_survived(seal, it)));
+            past_seals.retain(|seal| {
+                !kept.get(&(seal.id, seal.through)).is_some_and(|it| has_survived(seal, it, offset))
+            });
             let past_seals =
                 Vec::from_iter(past_seals.into_iter().map(|seal| no_later_than(seal, commit, newest.time)));
             let audit = audit_of(&past_seals);
@@ -226,18 +227,36 @@ mod tests {
 
     #[test]
     fn a_repeated_seal_is_left_out_only_if_the_cluster_has_all_of_it() {
-        let repeated = imported(&audited(&swept_at(9, 500))).unwrap();
-        for kept in [swept_at(9, 500), swept_at(9, 500).inherited(), swept_at(3, 500), swept_at(12, 600)] {
-            assert!(has_survived(&repeated, &kept));
+        let from_audit_log = |seal| imported(&audited(&seal)).unwrap();
+        let from_export = |seal| imported(&exported(&seal)).unwrap();
+        let joined = |mut first: PastSeal, second| {
+            first.join(&second);
+            first
+        };
+        let unswept = |commit, time| PastSeal { swept_before: None, ..swept_at(commit, time) };
+        let repeated = from_audit_log(swept_at(9, 500));
+        for kept in [
+            swept_at(9, 500),
+            swept_at(12, 600),
+            swept_at(9, 500).inherited(),
+            swept_at(12, 600).inherited(),
+            from_audit_log(swept_at(3, 500)),
+            from_audit_log(swept_at(3, 600)),
+        ] {
+            assert!(has_survived(&repeated, &kept, 1000), "{kept:?}");
         }
-        let later_and_capped = imported(&audited(&swept_at(3, 600))).unwrap();
-        assert!(has_survived(&repeated, &later_and_capped));
-        let unswept = PastSeal { swept_before: None, ..swept_at(9, 500) };
-        let swept_earlier = PastSeal { swept_before: Some(Timestamp(400)), ..swept_at(12, 600) };
-        for kept in [swept_at(8, 600), swept_at(1_000_000, 400), unswept, swept_earlier] {
-            assert!(!has_survived(&repeated, &kept));
+        for kept in [
+            swept_at(8, 600),
+            swept_at(1_000_000, 400),
+            unswept(9, 500),
+            joined(swept_at(5, 400), unswept(1012, 600)),
+            joined(swept_at(5, 400).inherited(), unswept(1012, 600)),
+            joined(swept_at(5, 400).inherited(), from_audit_log(unswept(12, 600))),
+            joined(swept_at(5, 400).inherited(), from_export(swept_at(9, 500))),
+        ] {
+            assert!(!has_survived(&repeated, &kept, 1000), "{kept:?}");
         }
-        assert!(!has_survived(&imported(&exported(&swept_at(9, 500))).unwrap(), &swept_at(12, 600)));
+        assert!(!has_survived(&from_export(swept_at(9, 500)), &swept_at(12, 600), 1000));
     }
 
     #[test]
