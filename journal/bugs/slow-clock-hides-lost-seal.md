@@ -34,4 +34,15 @@ So a text is now left out if the cluster has all that it records. Any other bind
 A third test broke that rule twice. Any sweep in the kept record had passed for the text's, so a lost, later sweep was dropped and a restore showed a covered revision. And a text whose commit had been capped
 was added again when it was sent twice, with a further reach. Sweeps are now compared, a text with the record's own end time is that record, and an earlier one need only lie within its reach.
 
+A fourth test broke those too: an import of the same seal also has that end time, and an inherited record has no time of its sweep. The rule now asks for the sweep itself, unless the record is just as a restore left it.
+It had its finders' scripts and a unit test, but no further tester.
+
+**Still open,** each with a script that is expected to fail. All three are older than these fixes. One record stands for every use of a filter, so it can't say which uses it has; that needs a record for each use, in a new format.
+
+| Script | How it shows |
+| --- | --- |
+| `texts_sent_again_after_restore` | A refilled cluster gets the texts, is restored, and gets them again. A receipt then withholds a public hit |
+| `withhold_after_lifting_unbinds_backup` | A bare `withhold` for ever follows a lifting of the same filter, and binds no backup between them. It looks like a lifting that is repeated after a recovery, which must bind none |
+| `lost_ahead_seal_drops_edited_filing` | A lost seal's end time is ahead, and is not capped, since it also says which rule a lifting ends. `restore --seals-from` leaves out a later filing that has been edited since the backup |
+
 **Rejected.** Printing commits in place of times. A recovery knows only times, so it would need a new message. Liftings and deletes with no outcome have no commit either.

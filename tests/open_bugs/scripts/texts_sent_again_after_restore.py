@@ -1,0 +1,80 @@
+"""A filter is sealed twice. The cluster is lost, and a refilled one gets its texts. That one is restored, and all texts are sent again. A receipt withholds a public hit.
+--control: sealed once. --lifted: both seals are lifted rules."""
+
+import json
+import re
+import subprocess
+import sys
+import time
+import traceback
+
+from nodes import BIN, Cluster
+
+
+def has(flag):
+    return flag in sys.argv
+
+
+def run(*a):
+    done = subprocess.run([BIN, *a], capture_output=True, text=True, stdin=subprocess.DEVNULL)
+    assert done.returncode == 0, (a, done.stderr)
+    return done.stdout
+
+
+def url(c):
+    return ("--url", "http://" + c.gateways[0].http)
+
+
+def doc(id, docket, revision=1):
+    return dict(id=id, revision=revision, fields={"docket": docket})
+
+
+def cited(c, receipt):
+    return [h["id"] for h in c.must("POST", "/v1/receipts/open", {"receipt": receipt})["hits"]]
+
+
+def seal(c):
+    if has("--lifted"):
+        run(
+            "seals",
+            "lift",
+            json.loads(run("seal", "--where", "docket=D", "--forever", "--yes", "--json", *url(c)))["rule"][
+                "id"
+            ],
+            *url(c),
+        )
+    else:
+        run("seal", "--where", "docket=D", "--through", "1", "--yes", *url(c))
+
+
+def texts(c, source):
+    for text in re.findall(r" part 1/1 (\S+)", open(source.gateways[0].log).read()):
+        c.must("POST", "/v1/seals", {"seals": [], "past_seals": [text]})
+
+
+def main():
+    old, new, third = Cluster(), Cluster(), Cluster()
+    for n in range(200):
+        old.write("keyword", [old.put("keyword", f"pad{n}", text="pad")])
+    for n in range(1 if has("--control") else 2):
+        old.load([doc(f"secret{n}", "D")])
+        seal(old)
+    texts(new, old)
+    time.sleep(0.5)
+    new.load([doc("public", "D")])
+    receipt = new.must("POST", "/v1/search", dict(text="filing", receipt=True))["receipt"]
+    new.load([doc("public", "D", 2)])
+    run("backup", "create", new.folder + "/b", "--join", new.join)
+    run("restore", new.folder + "/b", "--join", third.join, "--seals-from", new.join)
+    assert cited(third, receipt)
+    texts(third, old)
+    print("the receipt shows", after := cited(third, receipt))
+    return int(not after)
+
+
+try:
+    code = main()
+except Exception:
+    traceback.print_exc()
+    code = 2
+sys.exit(code)
