@@ -78,3 +78,42 @@ A client pays for a gateway that goes silent. Given several, the Rust client and
 nothing for 50 ms, and go elsewhere after 50 ms more; writes wait five times as long. Give other clients short
 timeouts. Before any fault, just after
 the bulk load, 6 searches were refused as `overloaded`.
+
+# Fault runs of 0.2.0
+
+The [outside check](../tests/outside/README.md) loaded 3 log nodes, 6 shards and 2 gateways for 11 to 12 minutes, with one erasure after another, and then judged every
+answer against its own model. The build was 255d95b.
+
+- **On one machine,** with data in memory, it killed, paused and cut off nodes, and emptied, rolled back, damaged, swapped and cloned their disks. The first run had 8 quiet cores, and the second 32 busy ones.
+- **On eleven virtual machines** of 1 or 2 cores, there were 9 power losses that dropped unsynced writes, 4 of them of every machine at once. There were also
+  6 old and 5 empty disks, 5 pauses, 4 kills and 2 cuts, one of them one-way.
+
+```sh
+python3 tests/outside/faults.py target/release/tidemark /dev/shm/a --seconds 720 --seed 46 --erase-after 20
+python3 tests/outside/faults.py target/release/tidemark /dev/shm/b --seconds 660 --seed 47 --erase-after 20 \
+  --documents 20000 --changes 300 --faketime libfaketimeMT.so.1
+python3 tests/outside/drive.py run.jsonl.gz --url … --seconds 720 --erase-after 25 --wrong-clocks
+```
+
+| | One machine, right clocks | One machine, wrong clocks | Eleven machines, wrong clocks |
+| --- | --- | --- | --- |
+| Documents at the start; changes a second | 60,000; 1,000 | 20,000; 300 | 60,000; 1,000 |
+| Faults; changes of the clocks, by up to a minute | 52; 0 | 45; 23 | 31; 6 |
+| Replacements of the cluster key | 1 | 2 | 2 |
+| Acknowledged batches (promise 1) | 13,484 | 14,672 | 13,495 |
+| Searches and pages answered (2 to 8) | 18,939 | 19,080 | 18,758 |
+| Of those, with `total` and `facets`; with `sort` | 3,924; 1,846 | 4,067; 1,972 | 3,725; 1,924 |
+| Receipts reopened (9) | 4,282 | 4,059 | 4,346 |
+| Erasures begun and finished (10) | 5 | 6 | 5 |
+| Ids, words and field values then found in files; of those, due to be erased | 28 million; 0 | 10 million; 0 | 20 million; 0 |
+| Mean recall@100, without a filter | 0.990 | 0.995 | 0.989 |
+| Stages overstated by a second or more | 0 of 21,121 | Not judged | Not judged |
+| Other checks | 7.6 million | 5.4 million | 7.5 million |
+| Violations of any promise | 0 | 0 | 0 |
+
+Many of the faults go past the tables above, so searches went unanswered for up to about 30 s, and an erasure took up to about 200 s. These runs did not check:
+
+- slow or full disks, or lost packets, which the [simulation](../docs/testing.md#the-simulation) does;
+- vectors and compressed texts in files after an erasure, other than by their rows' ids, or the erasures that a cluster begins unasked;
+- sentence and paragraph connectors, lists of sections and running headers, or counts on later pages;
+- backups, restores and upgrades.

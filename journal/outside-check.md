@@ -108,3 +108,16 @@ The longest run took half an hour, with three replicas and up to 72,000 document
 No run lost an acknowledged write or showed sealed content. Three found that a restore withheld a public hit from a receipt.
 
 In the long run, half the answers were not checked for scores, order or counts, since the model could not tell which of two puts of one revision had won. Upgrades, models, S3, real text and old disks on most voters were left out.
+
+## The last record
+
+A record of d32b918, with 36 runs and about 900 faults, found three bugs: [a slow gateway's clock](bugs/slow-clock-hides-lost-seal.md), [a proxy's copy](bugs/proxy-copy-undoes-import.md) and [a restore's last wait](bugs/restore-killed-in-last-step.md).
+[promises.md](../docs/promises.md#measured-under-faults) has the runs after the last fixes. For eight minutes of those on c051459, other work took the machine's load to about 900. On e73baff, one run of the runbooks had 8 flags that the checker labelled as known issues. These were all the flags on c051459:
+
+| Flag | Verdict |
+| --- | --- |
+| `/readyz` gave 200 for 14 s while searches got 503, "the commits' age was still in doubt" | **Open, with no test.** It came with wrong clocks, a shard's move and the overload, and not in a second run, which drew no move. `/readyz` seems not to ask whether the clocks have settled |
+| Two shards exited with status 0, and a third fell silent during an erasure | Very probably a stray signal. Other work was stopped in that second by a list of process ids, some of which may have been reused. Neither recurred |
+| A drain had not ended after 107 s | Probably the overload. The same fault passed in the second run |
+| 210 receipts withheld an edited hit after a loss | The checker lacked [the new rule](bugs/loss-misjudges-inherited-receipt.md) for inherited receipts. That is the fix's cost, and the checker's only loosening |
+| 15 public revisions were sealed or withheld in the runbooks | Two of the README's known issues. Seven were not read, and have only the checker's label |
