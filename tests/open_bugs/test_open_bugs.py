@@ -1,4 +1,4 @@
-"""The README's known issues that take real processes to show. Each test is expected to fail.
+"""The known issues that take real processes to show. Each test is expected to fail.
 
 A script exits 1 if its bug shows, 0 if the product behaves, and 2 if its set-up failed. With `--control` it
 leaves the trigger out.
