@@ -11,6 +11,7 @@ mod records;
 mod recovery;
 mod screen;
 mod seal_rules;
+mod storing;
 mod submit;
 mod window;
 

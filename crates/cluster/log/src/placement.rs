@@ -1,6 +1,7 @@
 //! Which log nodes should hold a batch.
 
 use tidemark_core::record::BatchRef;
+use tidemark_map::{Redundancy, voters_outlive_a_zone};
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Member, NodeState, Role},
@@ -13,6 +14,13 @@ pub const COPIES: usize = 3;
 /// cluster has a single voter and so cannot.
 pub fn copies_needed(voters: usize) -> usize {
     voters.clamp(1, COPIES - 1)
+}
+
+/// The copies of a batch that must be synced before it is ordered. If the voters can outlive a zone, so must the batch.
+/// That stops no write which could otherwise be saved, since a majority of such voters spans two zones too.
+pub fn needed_to_order(map: &ClusterMap) -> Redundancy {
+    let voters = || log_nodes(map).filter(|node| node.voter);
+    Redundancy::new(copies_needed(voters().count()), voters_outlive_a_zone(voters()))
 }
 
 pub fn log_nodes(map: &ClusterMap) -> impl Iterator<Item = &Member> {
@@ -45,21 +53,29 @@ pub fn rank(salt: &[u8], address: &str) -> [u8; 32] {
     blake3::Hasher::new().update(salt).update(address.as_bytes()).finalize().into()
 }
 
-/// Moves candidates to `chosen` until it has [`COPIES`], each time the first from a least used zone.
+/// Moves candidates to `chosen` until it has [`COPIES`], each time the first from a least used zone. If those are all
+/// in one zone, it adds one more from another.
 pub fn spread<'a>(chosen: &mut Vec<&'a Member>, candidates: &mut Vec<&'a Member>) {
-    while chosen.len() < COPIES {
+    while !is_spread(chosen) {
         let crowding = |member: &Member| chosen.iter().filter(|other| other.zone == member.zone).count();
         let Some(best) = (0..candidates.len()).min_by_key(|&place| crowding(candidates[place])) else {
             return;
         };
+        if chosen.len() >= COPIES && crowding(candidates[best]) > 0 {
+            return;
+        }
         chosen.push(candidates.remove(best));
     }
+}
+
+fn is_spread(nodes: &[&Member]) -> bool {
+    nodes.len() >= COPIES && nodes.iter().any(|node| node.zone != nodes[0].zone)
 }
 
 /// The nodes that should have `batch` now: its surviving holders, and stand-ins for the others. Every node
 /// with the same map works out the same answer, so repair needs no coordinator.
 pub fn keepers<'a>(batch: &BatchRef, nodes: &'a [Member]) -> impl Iterator<Item = &'a Address> + use<'a> {
-    let mut chosen = Vec::new();
+    let mut chosen: Vec<&Member> = Vec::new();
     // A draining voter keeps what it was given, but the nodes that stay make up their number without it.
     for draining in [false, true] {
         let (holders, mut others): (Vec<_>, Vec<_>) = nodes
@@ -67,7 +83,10 @@ pub fn keepers<'a>(batch: &BatchRef, nodes: &'a [Member]) -> impl Iterator<Item 
             .filter(|node| node.state != NodeState::Down && keeps_copies(node) && node.draining == draining)
             .partition(|node| batch.holders.contains(&node.address));
         chosen.extend(holders);
-        if chosen.len() < COPIES {
+        if chosen.len() >= COPIES {
+            others.retain(|node| node.zone != chosen[0].zone);
+        }
+        if !is_spread(&chosen) {
             others.sort_by_cached_key(|node| rank(&batch.id.0, &node.address));
             spread(&mut chosen, &mut others);
         }
@@ -118,6 +137,15 @@ mod tests {
         assert_eq!(keepers(&two_copies, &nodes).count(), 3);
         nodes[0].voter = false;
         assert_eq!(keepers(&batch(0), &nodes).count(), 2);
+    }
+
+    #[test]
+    fn a_batch_whose_holders_share_a_zone_gains_a_keeper_in_another() {
+        let crowded = BatchRef { holders: vec!["a0".into(), "a1".into(), "a2".into()], ..batch(0) };
+        let nodes = nodes();
+        let all = Vec::from_iter(keepers(&crowded, &nodes));
+        assert!(all.len() == 4 && !all[3].starts_with('a'), "{all:?}");
+        assert_eq!(keepers(&crowded, &nodes[..3]).count(), 3);
     }
 
     #[test]

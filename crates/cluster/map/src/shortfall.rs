@@ -1,8 +1,8 @@
 //! Where a map has copies or voters in fewer zones than it could.
 
-use std::collections::BTreeSet;
-
 use tidemark_wire::map::{ClusterMap, Member, NodeState, Role};
+
+use crate::redundancy::count_zones;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ZoneShortfall {
@@ -36,8 +36,4 @@ pub fn zone_shortfalls(map: &ClusterMap) -> Vec<ZoneShortfall> {
         }
     });
     [of_voters].into_iter().chain(of_partitions).filter(|it| it.wanted > it.zones.max(1)).collect()
-}
-
-fn count_zones<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
-    members.map(|member| &member.zone).collect::<BTreeSet<_>>().len()
 }

@@ -1,43 +1,29 @@
 //! Saving writes: store the batch, then order it.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
 use tidemark_core::{
     Commit, CommitStamp, Index, Timestamp,
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tidemark_env::warn_if_slow;
 use tidemark_wire::{
-    Address, Refusal,
+    Refusal,
     batch::{self, BatchError},
     log::{Action, Leads, Order, StoreBatch, Submit, Write},
     overtaking::Marks,
     seals::RulesVersion,
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::Instant;
 
 use super::{
     LogClient, LogError,
     overtaking::{self, Arrival},
-    peers::{RETRY_PAUSE, patience},
 };
-use crate::placement;
-
-/// How much longer the last copy may take once enough are synced. This bounds the memory that a slow node
-/// ties up; past it, that node fetches the batch itself.
-const LAST_COPY_GRACE: Duration = Duration::from_secs(1);
 
 /// A batch that took all its time to cross a thin link still gets this long to be ordered.
 const LEAST_TIME_TO_ORDER: Duration = Duration::from_secs(1);
-
-/// The nodes that may be working on one batch. When all disks are slow, asking more would only slow them further.
-const MAX_ASKED: usize = placement::COPIES + 2;
 
 /// Writes that land together in one commit, or not at all.
 #[derive(Clone, Debug, Default)]
@@ -134,89 +120,5 @@ impl LogClient {
             }
         };
         warn_if_slow("order a write", index, ordering).await.inspect(|_| finished("order"))
-    }
-
-    /// Returns the nodes that have synced the batch, and those that are still at it.
-    async fn store(
-        &self,
-        request: StoreBatch,
-        id: BatchId,
-        deadline: Instant,
-    ) -> Result<(Vec<Address>, BTreeSet<Address>), LogError> {
-        let (index, patience) = (request.index, patience(request.batch.len()));
-        let (mut queue, first) = self.targets(index, id);
-        let needed = placement::copies_needed(placement::voters(&self.map()).len());
-        let can_spare = queue.len().saturating_sub(needed);
-        let (mut calls, mut pending, mut synced) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
-        let (mut to_start, mut full) = (first.max(needed), 0);
-        let mut failed = Vec::new();
-        let mut cause = Refusal::NotReady(format!("fewer than {needed} log nodes stored the batch in time"));
-        let mut due = Instant::now() + patience;
-        while synced.len() < needed {
-            for node in queue.drain(..to_start.min(queue.len())) {
-                pending.insert(node.clone());
-                let (client, request) = (self.clone(), request.clone());
-                calls.push(async move { (client.transfer(&node, &request, deadline).await, node) });
-            }
-            to_start = 0;
-            // Past the deadline, only calls whose bytes are still moving go on.
-            let is_late = Instant::now() >= deadline;
-            if full > can_spare || (is_late && synced.len() + pending.len() < needed) {
-                return Err(if full > 0 { LogError::DiskFull } else { LogError::NotSaved(cause) });
-            }
-            tokio::select! {
-                biased;
-                Some((reply, node)) = calls.next() => {
-                    pending.remove(&node);
-                    let Err(refusal) = reply else {
-                        synced.push(node);
-                        continue;
-                    };
-                    self.indexes[index].slow_for_batches.add(&node);
-                    match refusal {
-                        Refusal::DiskFull => full += 1,
-                        Refusal::DeadlinePassed => {}
-                        refusal => {
-                            cause = refusal;
-                            failed.push(node);
-                        }
-                    }
-                    to_start = 1;
-                    if queue.is_empty() {
-                        due = due.min(Instant::now() + RETRY_PAUSE);
-                    }
-                }
-                () = sleep_until(due.min(deadline)), if !is_late => {
-                    queue.extend(failed.drain(..));
-                    to_start = MAX_ASKED.saturating_sub(pending.len() + synced.len()).min(needed - synced.len());
-                    due = Instant::now() + patience;
-                }
-            }
-        }
-
-        let (client, mut unfinished) = (self.clone(), pending.clone());
-        self.env.spawn(async move {
-            let finish = async {
-                while let Some((reply, node)) = calls.next().await {
-                    if reply.is_ok() {
-                        unfinished.remove(&node);
-                    }
-                }
-            };
-            let _ = timeout(LAST_COPY_GRACE + patience, finish).await;
-            unfinished.iter().for_each(|node| client.indexes[index].slow_for_batches.add(node));
-        });
-        Ok((synced, pending))
-    }
-
-    /// The log nodes in the order to try it, and how many of them to start with.
-    fn targets(&self, index: Index, id: BatchId) -> (VecDeque<Address>, usize) {
-        let map = self.map();
-        let (mut trusted, mut others) = self.indexes[index].slow_for_batches.sort(&map, &id.0);
-        others.retain(|node| placement::keeps_copies(node));
-        let mut chosen = Vec::new();
-        placement::spread(&mut chosen, &mut trusted);
-        let first = chosen.len();
-        (chosen.into_iter().chain(trusted).chain(others).map(|node| node.address.clone()).collect(), first)
     }
 }

@@ -5,6 +5,7 @@
 //! So a report counts only if it was sent after each other reporting replica had started: all that count were then
 //! running at one moment. The version of the map in a heartbeat shows when it was sent, however late it arrives.
 
+use tidemark_core::Commits;
 use tidemark_wire::{
     Address,
     map::{Claim, Heartbeat, Member, NodeState, Report},
@@ -18,6 +19,12 @@ pub(crate) fn started_by(heartbeat: &Heartbeat, roster: &Roster, version: u64) -
     let is_recorded =
         roster.nodes.get(&heartbeat.identity.address).is_some_and(|it| it.start == heartbeat.start);
     if is_recorded { version } else { version + 1 }
+}
+
+/// What one copy has saved, and where.
+pub(super) struct Checkpoint<'a> {
+    pub commits: Commits,
+    pub zone: &'a Option<String>,
 }
 
 /// For each partition, the live replicas that have it open on a working disk of their own.
@@ -46,6 +53,15 @@ impl<'a> Copies<'a> {
     /// The reports of each partition's copies.
     pub fn by_partition(&self) -> impl Iterator<Item = impl Iterator<Item = &'a Report>> {
         self.0.iter().map(|copies| copies.iter().map(|copy| &copy.heartbeat.report))
+    }
+
+    /// The checkpoints of each partition's copies.
+    pub fn checkpoints(&self) -> impl Iterator<Item = Vec<Checkpoint<'a>>> {
+        let of_copy = |copy: &&'a Heard| {
+            let Heartbeat { identity, report, .. } = &copy.heartbeat;
+            Some(Checkpoint { commits: report.checkpointed?, zone: &identity.zone })
+        };
+        self.0.iter().map(move |copies| copies.iter().filter_map(of_copy).collect())
     }
 
     /// The member's report, if it counts as a copy.

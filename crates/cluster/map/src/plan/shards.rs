@@ -18,7 +18,10 @@ use super::{
     Observations,
     copies::{self, Copies},
 };
-use crate::roster::Roster;
+use crate::{
+    redundancy::{Redundancy, voters_outlive_a_zone},
+    roster::Roster,
+};
 
 #[derive(Clone)]
 pub(super) struct Replica {
@@ -57,6 +60,8 @@ pub(super) struct Partition {
     has_losses: bool,
     /// Whether a new replica would have a peer to copy from, or the whole log.
     has_source: bool,
+    /// Whether the voters can outlive a zone, so that its settled replicas should too.
+    counts_zones: bool,
     /// The size of its smallest ready replica.
     bytes: Option<u64>,
 }
@@ -78,10 +83,12 @@ impl Partition {
 
     /// Whether it has all the copies that it should, not counting `leaver`.
     pub fn is_covered(&self, settings: &Settings, leaver: Option<&Replica>) -> bool {
-        let others =
-            |test: &dyn Fn(&Replica) -> bool| self.count(test) - usize::from(leaver.is_some_and(test));
-        others(&|replica| replica.is_ready) >= settings.replicas.into()
-            && others(&|replica| replica.is_settled) >= settings.copies_needed()
+        let stays = |replica: &&Replica| leaver.is_none_or(|leaver| leaver.address != replica.address);
+        let ready = || self.staying.iter().filter(stays).filter(|replica| replica.is_ready);
+        let ready_zones = BTreeSet::from_iter(ready().map(|replica| &replica.zone));
+        let needed = Redundancy::new(settings.copies_needed(), self.counts_zones && ready_zones.len() > 1);
+        ready().count() >= settings.replicas.into()
+            && needed.is_met_by(ready().filter(|replica| replica.is_settled).map(|replica| &replica.zone))
     }
 }
 
@@ -126,8 +133,9 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
 fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
     let copies = Copies::count(roster, seen);
     let log_is_whole = seen.recent().any(|heartbeat| heartbeat.report.log_is_whole);
+    let counts_zones = voters_outlive_a_zone(roster.members());
     let mut partitions = vec![
-        Partition { has_source: log_is_whole, ..Partition::default() };
+        Partition { has_source: log_is_whole, counts_zones, ..Partition::default() };
         roster.settings.partitions.into()
     ];
     for member in roster.members() {

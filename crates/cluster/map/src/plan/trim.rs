@@ -3,15 +3,22 @@
 //! A replica can go on only if it reaches the log in all three indexes. Each index is trimmed by itself and for good, so
 //! the log comes to start at the highest that *any* point has allowed in each. Two points that different replicas
 //! have reached could thus leave none able to go on. So a partition's points form a chain: each reaches all the earlier
-//! ones, and is allowed only once enough copies have reached it in every index.
+//! ones, and is allowed only once enough copies, in enough zones, have reached it in every index.
 
 use std::time::Duration;
 
 use tidemark_core::{Commit, Commits};
 use tidemark_wire::map::{Member, Report, Role, TrimPoint};
 
-use super::{Observations, REPLACE_AFTER, copies::Copies, served::served};
-use crate::roster::Roster;
+use super::{
+    Observations, REPLACE_AFTER,
+    copies::{Checkpoint, Copies},
+    served::served,
+};
+use crate::{
+    redundancy::{Redundancy, count_zones, voters_outlive_a_zone},
+    roster::Roster,
+};
 
 /// The log is archived for a replica that is away for up to this long, if the log nodes' disks have the room.
 const AWAITED_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -34,9 +41,9 @@ impl Chain {
         }
     }
 
-    fn advance(&mut self, checkpoints: &[Commits], needed: usize) {
-        while let Some(next) = self.next.filter(|next| count_reaching(checkpoints, next) >= needed) {
-            let later = next.merge(reached_by(checkpoints, needed));
+    fn advance(&mut self, checkpoints: &[Checkpoint], needed: Redundancy) {
+        while let Some(next) = self.next.filter(|next| is_saved(next, checkpoints, needed)) {
+            let later = next.merge(reached_by(&commits_of(checkpoints), needed.copies));
             (self.allowed, self.next) = (Some(next), Some(later));
             if later == next {
                 return;
@@ -59,23 +66,24 @@ pub(crate) fn follow_checkpoints(roster: &Roster, seen: &mut Observations) {
     let trimmed = logs.map(|it| it.report.trimmed).reduce(Commits::merge);
     // By then the log has done all the trimming that earlier leaders allowed.
     let log_has_settled = seen.listened() >= REPLACE_AFTER;
-    for (number, checkpoints) in checkpoints(&copies).enumerate() {
+    let redundancies = needed_to_trim(roster, seen);
+    for (number, checkpoints) in copies.checkpoints().enumerate() {
         // Those that reached an earlier leader's point may be among the silent ones, and one may have been wiped since.
         // That matters only if others can make a point without the survivor, and until the log nodes' word covers it.
         let may_hide_wipe = !log_has_settled && needed > 1 && replicas[number] > needed;
         let unknown = replicas[number] - checkpoints.len() + usize::from(may_hide_wipe);
         let earlier = if unknown < needed {
-            Some(reached_by(&checkpoints, needed - unknown))
+            Some(reached_by(&commits_of(&checkpoints), needed - unknown))
         } else if log_has_settled && copies.has_ready(number as u16) {
             // The silent ones may never return.
-            Some(reached_by(&checkpoints, 1))
+            Some(reached_by(&commits_of(&checkpoints), 1))
         } else {
             None
         };
         if let Some((earlier, trimmed)) = earlier.zip(trimmed) {
             chains[number].start_from(earlier, trimmed);
         }
-        chains[number].advance(&checkpoints, needed);
+        chains[number].advance(&checkpoints, redundancies[number]);
     }
     seen.chains = chains;
 }
@@ -87,10 +95,10 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     let awaited =
         awaited.map(|it| seen.last_report(&it.address).map(|report| usable(it, report)).unwrap_or_default());
     let copies = Copies::count(roster, seen);
+    let needed = needed_to_trim(roster, seen);
     // Nothing more is trimmed while a partition's point has too few copies.
-    let points = checkpoints(&copies).enumerate().map(|(partition, checkpoints)| {
-        let is_safe =
-            |point: &Commits| count_reaching(&checkpoints, point) >= roster.settings.copies_needed();
+    let points = copies.checkpoints().enumerate().map(|(partition, checkpoints)| {
+        let is_safe = |point: &Commits| is_saved(point, &checkpoints, needed[partition]);
         seen.allowed_point(partition).filter(is_safe).unwrap_or_default()
     });
     let following =
@@ -103,17 +111,37 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     }
 }
 
-/// Those of each partition's copies.
-fn checkpoints(copies: &Copies) -> impl Iterator<Item = Vec<Commits>> {
-    copies.by_partition().map(|reports| reports.filter_map(|it| it.checkpointed).collect())
+/// For each partition, the copies that must have saved a commit before the log gives it up.
+///
+/// They must be in two zones if the voters can outlive a zone, and the partition has replicas in two that are not dead.
+/// A partition that was in three zones waits for a second even if that is dead: one lost zone would have left it two.
+fn needed_to_trim(roster: &Roster, seen: &Observations) -> Vec<Redundancy> {
+    let mut partitions = vec![Vec::new(); roster.settings.partitions.into()];
+    for member in roster.members().filter(|member| seen.silence(&member.address) < AWAITED_FOR) {
+        if let Some(partition) = member.partition.filter(|_| !member.draining) {
+            partitions[usize::from(partition)].push(member);
+        }
+    }
+    let counts_zones = voters_outlive_a_zone(roster.members());
+    let lives = |member: &&Member| !seen.is_dead(&member.address) && !seen.has_lost_its_disk(&member.address);
+    let needed = |replicas: &Vec<&Member>| {
+        let all = || replicas.iter().copied();
+        let is_spread = count_zones(all().filter(lives)) >= 2 || count_zones(all()) >= 3;
+        Redundancy::new(roster.settings.copies_needed(), counts_zones && is_spread)
+    };
+    partitions.iter().map(needed).collect()
 }
 
 fn usable(member: &Member, report: &Report) -> Commits {
     report.checkpointed.filter(|_| report.partition == member.partition).unwrap_or_default()
 }
 
-fn count_reaching(checkpoints: &[Commits], point: &Commits) -> usize {
-    checkpoints.iter().filter(|checkpoint| checkpoint.reaches(point)).count()
+fn is_saved(point: &Commits, checkpoints: &[Checkpoint], needed: Redundancy) -> bool {
+    needed.is_met_by(checkpoints.iter().filter(|it| it.commits.reaches(point)).map(|it| it.zone))
+}
+
+fn commits_of(checkpoints: &[Checkpoint]) -> Vec<Commits> {
+    checkpoints.iter().map(|checkpoint| checkpoint.commits).collect()
 }
 
 fn least(points: &[Commits]) -> Commits {
