@@ -20,3 +20,7 @@ Filings that were stored so must be put again.
 
 ## What failed
 Nothing.
+
+## The missing date of pandas
+`pandas.NaT` is a `datetime`, so it was sent as the text `NaT`, and as a bound it found nothing. It is now refused. Dropping it was rejected, since
+a range that loses a bound finds too much. The test is `test_a_data_frames_missing_date_is_refused`.

@@ -1,12 +1,14 @@
 import base64
 import json
+from datetime import datetime
 from typing import Any
 
 import numpy as np
 import pytest
 
 from tidemark import Put
-from tidemark._requests import encode_op
+from tidemark._calls import Calls
+from tidemark._requests import encode, encode_op
 
 
 def sent(tokens: list[list[float]]) -> Any:
@@ -42,3 +44,25 @@ def test_a_numpy_value_is_sent_as_it_prints(value, expected):
 def test_a_numpy_duration_is_refused():
     with pytest.raises(TypeError, match="timedelta64"):
         encode_op(Put("a", 1, fields={"term": np.timedelta64(5, "ns")}))
+
+
+class NaT(datetime):
+    """Behaves as the missing date of pandas does."""
+
+    def __ne__(self, other):
+        return True
+
+    def isoformat(self):
+        return "NaT"
+
+
+def test_a_data_frames_missing_date_is_refused():
+    with pytest.raises(ValueError, match="a date is missing"):
+        encode_op(Put("a", 1, fields={"heard": [NaT(1, 1, 1)]}))
+    with pytest.raises(ValueError, match="a date is missing"):
+        encode({"filter": {"filed": {"lte": NaT(1, 1, 1)}}})
+
+
+def test_a_lone_id_is_not_read_letter_by_letter():
+    with pytest.raises(TypeError, match=r"as in \['ca1-7'\]"):
+        next(Calls(None, None).read("keyword", "ca1-7"))

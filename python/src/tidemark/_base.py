@@ -24,16 +24,18 @@ class BaseClient(Generic[Http]):
         key: str | None = None,
         ca: str | os.PathLike[str] | None = None,
         models: Mapping[Index, str] | None = None,
+        proxy: str | None = None,
     ) -> None:
         """`urls` names one gateway or several, and a call that one can't answer goes to the next.
 
         The arguments default to TIDEMARK_URL, TIDEMARK_KEY and TIDEMARK_CA. `models` names what made the
-        vectors that it sends, for a cluster that records its models.
+        vectors that it sends, for a cluster that records its models. `proxy` is the URL of a proxy for every
+        call. Without it, calls go straight to the gateways, whatever variables such as HTTP_PROXY say.
         """
         ca = ca or os.environ.get("TIDEMARK_CA")
         self._calls = Calls(urls, key, models)
         tls = ssl.create_default_context(cafile=ca) if ca else httpx.create_ssl_context()
-        self._http: Http = self._http_class(tls)
+        self._http: Http = self._http_class(tls, httpx.Proxy(proxy) if proxy else None)
 
     @property
     def session(self) -> Commits:

@@ -18,7 +18,7 @@ import httpx
 from ._connections import Outcome
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable
 from ._landing import Landing
-from ._requests import Op, Put, Query, encode, encode_op, encode_write
+from ._requests import Op, Put, Query, encode, encode_op, encode_write, several
 from ._results import Document, Held, Hold, Json, OpenedReceipt, Page, Saved
 from ._session import Commits, Index
 
@@ -49,12 +49,14 @@ class Calls:
     def __init__(
         self, urls: str | Sequence[str] | None, key: str | None, models: Mapping[Index, str] | None = None
     ) -> None:
-        urls = urls or os.environ.get("TIDEMARK_URL") or "http://127.0.0.1:7400"
+        # An empty argument gets no default, which could send the key to another cluster.
+        if urls is None:
+            urls = os.environ.get("TIDEMARK_URL") or "http://127.0.0.1:7400"
         self._urls = [url.strip().rstrip("/") for url in (urls.split(",") if isinstance(urls, str) else urls)]
-        if not all(url.startswith(("http://", "https://")) for url in self._urls):
+        if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
             raise ValueError(f"a gateway's URL starts with http:// or https://, unlike in {urls!r}")
         random.shuffle(self._urls)
-        key = (key or os.environ.get("TIDEMARK_KEY") or "").strip()
+        key = (os.environ.get("TIDEMARK_KEY", "") if key is None else key).strip()
         # The error for a bad header would show it.
         if not (key.isascii() and key.isprintable()):
             raise ValueError("the key has a line break or another character that no API key has")
@@ -261,7 +263,8 @@ class Calls:
                     raise
 
     def read(self, index: Index, ids: Iterable[str], *, at: int | None = None) -> Call[list[Held]]:
-        body = encode({"ids": list(ids), "at": at, "session": str(self.session) if at is None else None})
+        session = str(self.session) if at is None else None
+        body = encode({"ids": several("ids", ids), "at": at, "session": session})
         answer = yield from self.send("POST", f"/v1/indexes/{index}/read", body, reads=True)
         return [Held.from_json(held) for held in answer["documents"]]
 

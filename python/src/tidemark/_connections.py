@@ -1,6 +1,9 @@
 """The connections to the gateways.
 
 A process that was forked must not use those that it inherited, or it would read the answers of others.
+
+A request carries the key, so it goes only where the caller said. The environment's proxy variables are not
+read, and redirects are not followed.
 """
 
 import asyncio
@@ -20,13 +23,14 @@ Outcome = httpx.Response | httpx.TransportError | None
 class Connections:
     """For threads. Each has its own connection, so those that wait on a silent gateway hold up no others."""
 
-    def __init__(self, tls: ssl.SSLContext) -> None:
+    def __init__(self, tls: ssl.SSLContext, proxy: httpx.Proxy | None = None) -> None:
         self._tls = tls
+        self._proxy = proxy
         self._http, self._process = self._new_pool(), os.getpid()
 
     def _new_pool(self) -> httpx.Client:
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-        return httpx.Client(verify=self._tls, limits=limits)
+        return httpx.Client(verify=self._tls, proxy=self._proxy, trust_env=False, limits=limits)
 
     def _own_pool(self) -> httpx.Client:
         if self._process != os.getpid():
@@ -60,11 +64,15 @@ class AsyncConnections:
     answer.
     """
 
-    def __init__(self, tls: ssl.SSLContext) -> None:
+    def __init__(self, tls: ssl.SSLContext, proxy: httpx.Proxy | None = None) -> None:
         self._tls = tls
+        self._proxy = proxy
         self._gateways: defaultdict[bytes, _Gateway] = defaultdict(_Gateway)
         self._owner: tuple[int, asyncio.AbstractEventLoop] | None = None
         self._is_closed = False
+
+    def _new_pool(self) -> httpx.AsyncClient:
+        return httpx.AsyncClient(verify=self._tls, proxy=self._proxy, trust_env=False)
 
     def _own_gateways(self) -> defaultdict[bytes, _Gateway]:
         owner = (os.getpid(), asyncio.get_running_loop())
@@ -82,7 +90,7 @@ class AsyncConnections:
             return await self._send_now(gateway, request)
 
     async def _send_now(self, gateway: _Gateway, request: httpx.Request) -> Outcome:
-        http = gateway.idle.pop() if gateway.idle else httpx.AsyncClient(verify=self._tls)
+        http = gateway.idle.pop() if gateway.idle else self._new_pool()
         sent, response = time.monotonic(), None
         try:
             response = await http.send(request)

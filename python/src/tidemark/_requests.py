@@ -2,7 +2,7 @@
 
 import base64
 import json
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from copy import deepcopy
 from dataclasses import KW_ONLY, dataclass, replace
 from datetime import date, datetime
@@ -84,6 +84,13 @@ def _copy(value: Any) -> Any:
         return value
 
 
+def several(name: str, texts: Iterable[str]) -> list[str]:
+    """Refuses a lone string, which would otherwise be read letter by letter."""
+    if isinstance(texts, str | bytes):
+        raise TypeError(f"{name} must be a list, as in [{texts!r}]")
+    return list(texts)
+
+
 def encode(body: Mapping[str, Any]) -> bytes:
     """JSON, less the keys that are `None`, with vectors as base64."""
     present = {key: value for key, value in body.items() if value is not None}
@@ -150,6 +157,9 @@ def _plain(value: object) -> object:
     if isinstance(value, np.generic) and not isinstance(value, np.timedelta64):
         return value.item()
     if isinstance(value, date | datetime):
+        # Pandas' NaT is a datetime, and the only one that differs from itself.
+        if value != value:
+            raise ValueError("a date is missing (NaT); leave out the field or the bound")
         return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
