@@ -11,11 +11,7 @@ use std::{
 };
 
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
-    path::Path,
-    prefix::PrefixStore,
+    ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_env::state_file::{self, StateFileError};
@@ -28,23 +24,12 @@ use crate::{
     contents::{FILES_AT_ONCE, MANIFEST},
     error::{Error, Result},
     folder::{self, Folder},
+    s3,
 };
 
 /// Also covers the encoding of the puts' contents.
 const FORMAT_VERSION: u32 = 4;
 
-/// With none of these, the S3 client would spend minutes asking a metadata address that may not exist.
-const CREDENTIAL_SOURCES: [AmazonS3ConfigKey; 5] = [
-    AmazonS3ConfigKey::AccessKeyId,
-    AmazonS3ConfigKey::WebIdentityTokenFile,
-    AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
-    AmazonS3ConfigKey::ContainerCredentialsFullUri,
-    AmazonS3ConfigKey::MetadataEndpoint,
-];
-
-/// The S3 client's own retries end within seconds, and never renew a request's credentials. So it gets few, and
-/// an outage is sat out here.
-const CLIENT_RETRIES: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// For a request, apart from its bytes.
@@ -61,6 +46,10 @@ pub struct Archive {
     patience: Duration,
     /// Until then, a failure more likely means a wrong setting than an outage, and is reported at once.
     has_answered: Arc<AtomicBool>,
+    /// Whether S3 has taken a conditional write.
+    has_conditions: Arc<AtomicBool>,
+    /// Some stores make a bucket at its first write, so a new backup's bucket need not exist when it is read.
+    is_new: bool,
 }
 
 impl Archive {
@@ -72,22 +61,23 @@ impl Archive {
             None => Arc::new(LocalFileSystem::new_with_prefix(location)?),
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                let prefix = Path::parse(prefix).ok().filter(|_| !bucket.is_empty());
+                let is_name = bucket.chars().all(|it| it.is_ascii_alphanumeric() || ".-_:".contains(it));
+                let prefix = Path::parse(prefix).ok().filter(|_| is_name && !bucket.is_empty());
                 let prefix = prefix.ok_or_else(|| Error::Location(location.into()))?;
-                let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-                // The client has one time limit for all requests, whatever their size. `transfer_time` takes its place.
-                let builder =
-                    builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
-                if CREDENTIAL_SOURCES.iter().all(|source| builder.get_config_value(source).is_none()) {
-                    return Err(Error::NoCredentials);
-                }
-                let retries = RetryConfig { max_retries: CLIENT_RETRIES, ..RetryConfig::default() };
-                Arc::new(PrefixStore::new(builder.with_retry(retries).build()?, prefix))
+                Arc::new(PrefixStore::new(s3::client(bucket)?, prefix))
             }
             Some(_) => return Err(Error::Location(location.into())),
         };
         let location = location.trim_end_matches('/').into();
-        Ok(Self { location, store, folder: None, patience, has_answered: Arc::default() })
+        Ok(Self {
+            location,
+            store,
+            folder: None,
+            patience,
+            has_answered: Arc::default(),
+            has_conditions: Arc::default(),
+            is_new: false,
+        })
     }
 
     /// Like [`Self::open`], but makes a missing folder, which only its owner can read.
@@ -96,7 +86,7 @@ impl Archive {
             folder::make_root(FolderPath::new(location))
                 .map_err(|error| Error::Folder(location.into(), error))?;
         }
-        Self::open(location, patience)
+        Ok(Self { is_new: true, ..Self::open(location, patience)? })
     }
 
     /// Precedes the writes of a new backup.
@@ -137,20 +127,9 @@ impl Archive {
         if self.is_folder() {
             return self.write(name, value).await;
         }
-        let (path, bytes) =
-            (name.into(), PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value))));
-        let if_unchanged = async || {
-            let found = self.store.get(&path).await?;
-            let mode = PutMode::Update(UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None });
-            // Read to its end, the connection serves the next request.
-            found.bytes().await?;
-            self.store.put_opts(&path, bytes.clone(), mode.into()).await
-        };
-        // The file may be new, another follower may have come between, or the store may have no conditional writes.
-        let put = async || match if_unchanged().await {
-            Err(_) => self.store.put(&path, bytes.clone()).await,
-            saved => saved,
-        };
+        let path = name.into();
+        let bytes = PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value)));
+        let put = || s3::replace(&*self.store, &self.has_conditions, &path, &bytes);
         let time = transfer_time(2 * bytes.content_length() as u64);
         self.patiently(async || within(time, put()).await).await?;
         Ok(())
@@ -222,6 +201,7 @@ impl Archive {
             within(transfer_time(found.meta.size), found.bytes()).await
         };
         match self.patiently(get).await {
+            Err(error) if s3::lacks_bucket(&error) && !self.is_new => Err(error.into()),
             Err(object_store::Error::NotFound { .. }) => Err(Error::Missing(format!("{self}/{name}"))),
             found => Ok(found?.into()),
         }
@@ -286,6 +266,8 @@ mod tests {
             store: Arc::new(ThrottledStore::new(InMemory::new(), config)),
             patience: Duration::from_secs(60),
             has_answered: Arc::new(true.into()),
+            has_conditions: Arc::default(),
+            is_new: false,
         };
         let large = "x".repeat(4 << 20);
         archive.write("large", &large).await.unwrap();

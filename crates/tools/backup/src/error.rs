@@ -22,6 +22,10 @@ pub enum Error {
          use the machine's role"
     )]
     NoCredentials,
+    #[error("{name} {fault}")]
+    Variable { name: String, fault: &'static str },
+    #[error("{advice}. The backup's store failed: {cause}")]
+    Setting { advice: &'static str, cause: object_store::Error },
     #[error("the backup's store failed: {0}")]
     Store(object_store::Error),
     #[error("{0} holds no whole backup: it has no manifest, which is written last")]
@@ -68,6 +72,9 @@ pub enum Error {
 /// Not a source, because its own message already has the whole chain.
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
-        Self::Store(error)
+        match crate::s3::advice(&error) {
+            Some(advice) => Self::Setting { advice, cause: error },
+            None => Self::Store(error),
+        }
     }
 }

@@ -15,6 +15,7 @@ mod folder;
 mod follow;
 mod restore;
 mod rules;
+mod s3;
 mod window;
 
 pub use archive::Archive;

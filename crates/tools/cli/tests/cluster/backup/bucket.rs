@@ -21,6 +21,10 @@ pub struct State {
     objects: HashMap<String, Bytes>,
     /// The answers to the next writes of a file whose name ends so.
     pub refusals: Vec<(&'static str, StatusCode)>,
+    /// The answer to every request, with S3's name for it.
+    pub fault: Option<(StatusCode, &'static str)>,
+    /// Refuses conditional writes, as some stores do.
+    pub lacks_conditions: bool,
     /// Makes the manifest appear only after the next read of it.
     pub hides_manifest: bool,
     gate: Option<Gate>,
@@ -31,7 +35,8 @@ pub struct State {
 #[derive(Clone)]
 pub struct Write {
     pub path: String,
-    if_match: Option<HeaderValue>,
+    pub if_match: Option<HeaderValue>,
+    if_absent: bool,
     body: Bytes,
 }
 
@@ -58,6 +63,9 @@ impl State {
 
     pub fn answer(&mut self, method: &Method, request: Write) -> Result<Bytes, StatusCode> {
         let path = &*request.path;
+        if let Some((status, _)) = self.fault {
+            return Err(status);
+        }
         if method == Method::GET {
             let is_hidden = path.ends_with("/manifest") && std::mem::take(&mut self.hides_manifest);
             return self.objects.get(path).filter(|_| !is_hidden).cloned().ok_or(StatusCode::NOT_FOUND);
@@ -65,7 +73,11 @@ impl State {
         if let Some((_, status)) = self.refusals.pop_if(|(ending, _)| path.ends_with(*ending)) {
             return Err(status);
         }
-        if request.if_match.as_ref().is_some_and(|wanted| *wanted != self.etag(path)) {
+        if self.lacks_conditions && (request.if_absent || request.if_match.is_some()) {
+            return Err(StatusCode::NOT_IMPLEMENTED);
+        }
+        let has_changed = request.if_match.as_ref().is_some_and(|wanted| *wanted != self.etag(path));
+        if has_changed || (request.if_absent && self.objects.contains_key(path)) {
             return Err(StatusCode::PRECONDITION_FAILED);
         }
         self.objects.insert(path.into(), request.body.clone());
@@ -88,10 +100,17 @@ impl Bucket {
                 while served.lock().unwrap().must_wait(&method, uri.path()) {
                     sleep(Duration::from_millis(10)).await;
                 }
-                let request =
-                    Write { path: uri.path().into(), if_match: headers.get("if-match").cloned(), body };
+                let request = Write {
+                    path: uri.path().into(),
+                    if_match: headers.get("if-match").cloned(),
+                    if_absent: headers.contains_key("if-none-match"),
+                    body,
+                };
                 let mut state = served.lock().unwrap();
-                let answer = state.answer(&method, request);
+                let answer = state.answer(&method, request).map_err(|status| {
+                    let code = state.fault.map_or(status.canonical_reason().unwrap(), |(_, code)| code);
+                    (status, format!("<Error><Code>{}</Code></Error>", code.replace(' ', "")))
+                });
                 ([("etag", state.etag(uri.path()))], answer)
             });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -33,10 +33,47 @@ async fn a_backup_sits_out_an_outage_and_never_replaces_another() {
 async fn a_follower_sits_out_every_kind_of_refusal() {
     let bucket = Bucket::start().await;
     let source = backed_up(&bucket.place).await;
+    bucket.state().writes.clear();
     bucket.state().refusals =
         [409, 409, 403, 403, 401, 401].map(|code| ("/seals", code.try_into().unwrap())).into();
     bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
     assert_eq!(bucket.state().refusals, []);
+
+    // A plain write that landed late would take later seals out of the backup.
+    for (code, times) in [(503, 3), (500, 3), (403, 1), (412, 1), (400, 1)] {
+        bucket.state().refusals = vec![("/seals", code.try_into().unwrap()); times];
+        bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
+        let state = bucket.state();
+        let mut seals = state.writes.iter().filter(|write| write.path.ends_with("/seals"));
+        assert!(seals.all(|write| write.if_match.is_some()), "a plain write followed {code}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_with_no_conditional_writes_still_gets_its_seals() {
+    let bucket = Bucket::start().await;
+    bucket.state().lacks_conditions = true;
+    let source = backed_up(&bucket.place).await;
+    source.write("token", deletes([1], 1)).await;
+    bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
+    assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["2 deletes"]);
+}
+
+#[tokio::test]
+async fn a_refusal_from_s3_names_the_setting_to_check() {
+    let bucket = Bucket::start().await;
+    for (status, code, setting) in [
+        (404, "NoSuchBucket", "the bucket does not exist"),
+        (403, "InvalidAccessKeyId", "AWS_ACCESS_KEY_ID"),
+        (403, "SignatureDoesNotMatch", "AWS_SECRET_ACCESS_KEY"),
+        (403, "AccessDenied", "s3:ListBucket"),
+        (400, "ExpiredToken", "AWS_SESSION_TOKEN"),
+        (400, "AuthorizationHeaderMalformed", "AWS_REGION"),
+        (301, "PermanentRedirect", "AWS_REGION"),
+    ] {
+        bucket.state().fault = Some((status.try_into().unwrap(), code));
+        refused(bucket.place.run("backup verify", None).await, setting);
+    }
 }
 
 #[tokio::test]

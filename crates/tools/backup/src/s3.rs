@@ -1,0 +1,188 @@
+//! What is particular to S3: its settings, what its refusals mean, and its conditional writes.
+
+use std::{
+    env, iter,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use object_store::{
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, RetryError,
+    UpdateVersion,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key},
+    path::Path,
+};
+
+use crate::error::{Error, Result};
+
+/// With none of these, the S3 client would spend minutes asking a metadata address that may not exist.
+const CREDENTIAL_SOURCES: [Key; 5] = [
+    Key::AccessKeyId,
+    Key::WebIdentityTokenFile,
+    Key::ContainerCredentialsRelativeUri,
+    Key::ContainerCredentialsFullUri,
+    Key::MetadataEndpoint,
+];
+
+/// The S3 client's own retries end within seconds, and never renew a request's credentials. So it gets few, and
+/// the archive sits out an outage.
+const CLIENT_RETRIES: usize = 2;
+
+/// A client for the bucket, set up by the `AWS_` variables. It sends nothing yet.
+pub fn client(bucket: &str) -> Result<AmazonS3> {
+    let variables =
+        env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+    let builder = configured(variables)?
+        .with_bucket_name(bucket)
+        // The client has one time limit for all requests. The archive sets its own, by each file's size.
+        .with_config(Key::Client(ClientConfigKey::Timeout), "1day")
+        .with_retry(RetryConfig { max_retries: CLIENT_RETRIES, ..RetryConfig::default() });
+    Ok(builder.build()?)
+}
+
+/// Refuses the slips that the client would only report later, and without the variable's name.
+fn configured(variables: impl Iterator<Item = (String, String)>) -> Result<AmazonS3Builder> {
+    let settings: Vec<(Key, String, String)> = variables
+        .filter(|(name, _)| name.starts_with("AWS_"))
+        .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, name, value)))
+        .collect();
+    let builder =
+        settings.iter().fold(AmazonS3Builder::new(), |it, (key, _, value)| it.with_config(*key, value));
+    let has = |key: &Key| builder.get_config_value(key).is_some();
+    let allows_http = builder
+        .get_config_value(&Key::Client(ClientConfigKey::AllowHttp))
+        .is_some_and(|value| ["1", "true", "on", "yes", "y"].contains(&&*value.to_ascii_lowercase()));
+    // The client prefers the endpoint that is for S3 alone.
+    let endpoint = if has(&Key::S3Endpoint) { Key::S3Endpoint } else { Key::Endpoint };
+    for (key, name, value) in settings {
+        let is_one_word =
+            [Key::AccessKeyId, Key::Token, Key::Region, Key::DefaultRegion, endpoint].contains(&key);
+        let scheme = value.split_once("://").map(|(scheme, _)| scheme.to_ascii_lowercase());
+        let fault = match (key, scheme.as_deref()) {
+            _ if is_one_word && value.contains(char::is_whitespace) => "has a space or a line end; remove it",
+            (Key::SecretAccessKey, _) if value.trim() != value => {
+                "begins or ends with a space or a line end; remove it"
+            }
+            (Key::AccessKeyId | Key::SecretAccessKey, _) if value.is_empty() => "is empty",
+            (Key::AccessKeyId, _) if !has(&Key::SecretAccessKey) => "needs AWS_SECRET_ACCESS_KEY too",
+            _ if key != endpoint => continue,
+            (_, Some("http")) if !allows_http => {
+                "has no TLS; begin it with https://, or set AWS_ALLOW_HTTP=true to send the backup unencrypted"
+            }
+            (_, Some("http" | "https")) => continue,
+            _ => "must begin with https:// or http://",
+        };
+        return Err(Error::Variable { name, fault });
+    }
+    if CREDENTIAL_SOURCES.iter().any(has) { Ok(builder) } else { Err(Error::NoCredentials) }
+}
+
+/// Replaces a file, unless it changes in the meantime. S3 may carry out a request long after it was given up, and a
+/// plain write would then undo later ones.
+///
+/// So a plain write is sent only to a store that gives files no versions, or says that it has no conditional writes.
+/// It never follows another failure, since writes come late just when a store is in trouble. `has_conditions`
+/// remembers that the store has taken a conditional write.
+pub async fn replace(
+    store: &dyn ObjectStore,
+    has_conditions: &AtomicBool,
+    path: &Path,
+    bytes: &PutPayload,
+) -> object_store::Result<()> {
+    let mode = match store.get(path).await {
+        Err(object_store::Error::NotFound { .. }) => PutMode::Create,
+        found => {
+            let found = found?;
+            let e_tag = found.meta.e_tag.clone();
+            // Read to its end, the connection serves the next request.
+            found.bytes().await?;
+            match e_tag {
+                None if !has_conditions.load(Relaxed) => PutMode::Overwrite,
+                e_tag => PutMode::Update(UpdateVersion { e_tag, version: None }),
+            }
+        }
+    };
+    match store.put_opts(path, bytes.clone(), mode.into()).await {
+        Ok(_) => has_conditions.store(true, Relaxed),
+        Err(error) if is_not_implemented(&error) && !has_conditions.load(Relaxed) => {
+            store.put(path, bytes.clone()).await?;
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
+
+fn is_not_implemented(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotImplemented { .. }) || code(error) == Some("NotImplemented")
+}
+
+/// The client reports a missing bucket as it does a missing file.
+pub fn lacks_bucket(error: &object_store::Error) -> bool {
+    code(error) == Some("NoSuchBucket")
+}
+
+/// What to check, if a failure points at a setting.
+pub fn advice(error: &object_store::Error) -> Option<&'static str> {
+    let status = failed_request(error)?.status().map(|status| status.as_u16());
+    Some(match (code(error), status) {
+        (Some("NoSuchBucket"), _) => "the bucket does not exist; check its name, and AWS_ENDPOINT",
+        (Some("InvalidAccessKeyId"), _) => {
+            "S3 does not know the key; check AWS_ACCESS_KEY_ID, and AWS_ENDPOINT"
+        }
+        (Some("SignatureDoesNotMatch"), _) => "S3 refused the signature; check AWS_SECRET_ACCESS_KEY",
+        (Some("ExpiredToken" | "InvalidToken"), _) => "S3 refused the token; renew AWS_SESSION_TOKEN",
+        (Some("RequestTimeTooSkewed"), _) => "S3 refused the request's time; check this machine's clock",
+        (Some("AuthorizationHeaderMalformed" | "IllegalLocationConstraintException"), _) | (_, Some(301)) => {
+            "the bucket may be in another region; check AWS_REGION"
+        }
+        (_, Some(401 | 403)) => {
+            "access was denied; the credentials need s3:GetObject, s3:PutObject and s3:ListBucket"
+        }
+        (_, None) => "the bucket could not be reached; check AWS_ENDPOINT, AWS_REGION and the network",
+        _ => return None,
+    })
+}
+
+fn failed_request(error: &object_store::Error) -> Option<&RetryError> {
+    iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+        .find_map(|error| error.downcast_ref())
+}
+
+/// S3's own name for a refusal, such as `SlowDown`.
+fn code(error: &object_store::Error) -> Option<&str> {
+    Some(failed_request(error)?.body()?.split_once("<Code>")?.1.split_once("</Code>")?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only the settings are checked. No client is built.
+    fn fault(changes: &[(&str, &str)]) -> Option<String> {
+        let usual = [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "hush")];
+        let variables: std::collections::BTreeMap<_, _> = usual.iter().chain(changes).copied().collect();
+        let variables = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
+        configured(variables).err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_slip_names_its_variable_and_shows_no_secret() {
+        for (name, value, cause) in [
+            ("AWS_ENDPOINT", "127.0.0.1:9000", "https://"),
+            ("AWS_ENDPOINT_URL", "", "https://"),
+            ("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:9000", "AWS_ALLOW_HTTP"),
+            ("AWS_ACCESS_KEY_ID", "hush\r", "line end"),
+            ("AWS_ACCESS_KEY_ID", "", "empty"),
+            ("AWS_SECRET_ACCESS_KEY", "hush\n", "line end"),
+            ("AWS_SESSION_TOKEN", "hush\nhush", "line end"),
+            ("AWS_REGION", "US East", "space"),
+        ] {
+            let message = fault(&[(name, value)]).unwrap();
+            assert!(
+                message.starts_with(name) && message.contains(cause) && !message.contains("hush"),
+                "{message}"
+            );
+        }
+        assert_eq!(fault(&[("AWS_ENDPOINT", "http://127.0.0.1"), ("AWS_ALLOW_HTTP", "True")]), None);
+        assert_eq!(fault(&[("AWS_ENDPOINT", "unused"), ("AWS_ENDPOINT_URL_S3", "https://127.0.0.1")]), None);
+    }
+}
