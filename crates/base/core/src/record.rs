@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Commit, CommitStamp, DocKey, Revision};
+use crate::{Address, Commit, CommitStamp, DocKey, PutStamp, PutVersion, Revision};
 
 /// One commit of one index. Puts travel apart, in batches; deletes are all here.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub stamp: CommitStamp,
     pub previous_hash: u64,
-    /// In order: of two puts with one revision, the later wins.
+    /// In order: of two puts with one version, the later wins.
     pub batches: Vec<BatchRef>,
     pub deletes: Vec<Delete>,
     /// From this commit on, older ones than `floor` need not be readable unless they are held.
@@ -112,16 +112,36 @@ pub struct Put {
     pub key: DocKey,
     pub id: String,
     pub revision: Revision,
+    pub stamp: PutStamp,
     /// Encoded by the crate that owns the index's format.
     pub content: Bytes,
+}
+
+impl Put {
+    pub fn version(&self) -> PutVersion {
+        PutVersion { revision: self.revision, stamp: self.stamp }
+    }
+}
+
+/// A [`Put`] as the files of version 0.3.0 and earlier store it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnstampedPut {
+    pub key: DocKey,
+    pub id: String,
+    pub revision: Revision,
+    pub content: Bytes,
+}
+
+impl UnstampedPut {
+    pub fn stamped(self, stamp: PutStamp) -> Put {
+        Put { key: self.key, id: self.id, revision: self.revision, stamp, content: self.content }
+    }
 }
 
 /// What one commit's batches hold for one range of slots, in commit order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Changes {
     pub puts: Vec<Put>,
-    /// This many of the first puts lose to any other put of their revision, even an earlier one.
-    pub yielding: usize,
     /// Instructions that every partition gets, such as a new codebook. The log does not read them.
     pub directives: Vec<Bytes>,
 }
@@ -148,9 +168,7 @@ impl GivenBack {
 
 impl Changes {
     /// Adds the commit's next batch.
-    pub fn append(&mut self, mut next: Self) {
-        self.puts.splice(self.yielding..self.yielding, next.puts.drain(..next.yielding));
-        self.yielding += next.yielding;
+    pub fn append(&mut self, next: Self) {
         self.puts.extend(next.puts);
         self.directives.extend(next.directives);
     }

@@ -16,7 +16,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, DocKey, Revision, SLOTS, SlotRange, limits,
+    Commit, DocKey, PutStamp, Revision, SLOTS, SlotRange, limits,
     record::{BatchId, Changes, Put},
 };
 use zerocopy::{
@@ -26,8 +26,10 @@ use zerocopy::{
 
 /// What every batch starts with.
 pub const MAGIC: [u8; 4] = *b"TMBA";
-const VERSION: u32 = 1;
-/// The same layout, for puts that replace none of their own revision: see [`Changes::yielding`].
+const VERSION: u32 = 3;
+/// Its puts have no stamps. Each replaced any earlier put of its revision.
+const UNSTAMPED_VERSION: u32 = 1;
+/// Its puts have no stamps either, and replaced no put of their revision.
 const YIELDING_VERSION: u32 = 2;
 
 /// Encoding adds keys and headers to a request of the largest size, so it gets half as much again.
@@ -87,28 +89,8 @@ fn checksum(first: &[u8], second: &[u8]) -> u32 {
 
 /// Encodes a batch that may be ordered into any commit up to `expires`.
 pub fn encode(id: BatchId, expires: Commit, puts: &[Put], directives: &[Bytes]) -> Result<Bytes, BatchError> {
-    encode_as(VERSION, id, expires, puts, directives)
-}
-
-/// The same for puts that lose to any other of their revision.
-pub fn encode_yielding(
-    id: BatchId,
-    expires: Commit,
-    puts: &[Put],
-    directives: &[Bytes],
-) -> Result<Bytes, BatchError> {
-    encode_as(YIELDING_VERSION, id, expires, puts, directives)
-}
-
-fn encode_as(
-    version: u32,
-    id: BatchId,
-    expires: Commit,
-    puts: &[Put],
-    directives: &[Bytes],
-) -> Result<Bytes, BatchError> {
     let mut sorted: Vec<&Put> = puts.iter().collect();
-    // The sort is stable: of two puts with one revision, the later must still win.
+    // The sort is stable: of two puts with one version, the later must still win.
     sorted.sort_by_key(|put| put.key.slot());
 
     let mut out = Vec::with_capacity(size_bound(puts, directives));
@@ -116,7 +98,7 @@ fn encode_as(
     append(&mut out, &directives);
     let mut header = Header {
         magic: MAGIC,
-        version: version.into(),
+        version: VERSION.into(),
         checksum: 0.into(),
         head_bytes: (out.len() as u32).into(),
         id: id.0,
@@ -132,13 +114,24 @@ fn encode_as(
         append_run(&mut out, id, empty_from..slot, run);
         empty_from = slot + 1;
     }
-    append_run(&mut out, id, empty_from..SLOTS, &[]);
+    append_run::<Put>(&mut out, id, empty_from..SLOTS, &[]);
     if out.len() > MAX_BYTES { Err(BatchError::TooLarge(out.len())) } else { Ok(out.into()) }
+}
+
+/// The same, with stamp 0 for every put.
+pub fn encode_yielding(
+    id: BatchId,
+    expires: Commit,
+    puts: &[Put],
+    directives: &[Bytes],
+) -> Result<Bytes, BatchError> {
+    let puts = Vec::from_iter(puts.iter().map(|put| Put { stamp: PutStamp::ZERO, ..put.clone() }));
+    encode(id, expires, &puts, directives)
 }
 
 /// No less than the encoded size.
 pub fn size_bound(puts: &[Put], directives: &[Bytes]) -> usize {
-    const OVERHEAD: usize = 64;
+    const OVERHEAD: usize = 80;
     let puts: usize = puts.iter().map(|put| OVERHEAD + put.id.len() + put.content.len()).sum();
     let directives: usize = directives.iter().map(|directive| OVERHEAD + directive.len()).sum();
     OVERHEAD + puts + directives
@@ -148,7 +141,7 @@ fn append(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, out).expect("writing to memory cannot fail");
 }
 
-fn append_run(out: &mut Vec<u8>, id: BatchId, empty: Range<u16>, puts: &[&Put]) {
+fn append_run<P: Serialize>(out: &mut Vec<u8>, id: BatchId, empty: Range<u16>, puts: &[&P]) {
     let start = out.len();
     let body_start = start + size_of::<RunHeader>();
     out.resize(body_start, 0);
@@ -174,7 +167,7 @@ fn read_head(bytes: &[u8]) -> Result<&Header, BatchError> {
     if checksum(header.version.as_bytes(), &checked[CHECKED_FROM..]) != header.checksum.get() {
         return Err(Damaged("its head fails its checksum"));
     }
-    if ![VERSION, YIELDING_VERSION].contains(&header.version.get()) {
+    if ![VERSION, UNSTAMPED_VERSION, YIELDING_VERSION].contains(&header.version.get()) {
         return Err(BatchError::Newer(header.version.get()));
     }
     Ok(header)
@@ -280,22 +273,22 @@ impl Slice {
     }
 
     /// Verifies the slice and returns its contents, which share its memory.
-    pub fn decode(&self, id: BatchId, slots: SlotRange) -> Result<Changes, BatchError> {
+    pub fn decode(&self, id: BatchId, slots: SlotRange) -> Result<Decoded, BatchError> {
+        let version = read_head(&self.head)?.version.get();
         let mut puts = Vec::new();
         let directives = self.read(id, slots, |_, body| {
             let mut rest = &self.runs[body];
             while !rest.is_empty() {
                 // The fields of `Put`, borrowed.
-                let ((key, id, revision, content), after): ((DocKey, &str, Revision, &[u8]), _) =
-                    postcard::take_from_bytes(rest).map_err(|_| Damaged("a put is malformed"))?;
-                puts.push(Put { key, id: id.into(), revision, content: self.runs.slice_ref(content) });
-                rest = after;
+                let (key, id, revision): (DocKey, &str, Revision) = take(&mut rest)?;
+                let stamp = if version == VERSION { take(&mut rest)? } else { PutStamp::ZERO };
+                let content = self.runs.slice_ref(take(&mut rest)?);
+                puts.push(Put { key, id: id.into(), revision, stamp, content });
             }
             Ok(())
         })?;
         let directives = postcard::from_bytes(directives).map_err(|_| Damaged("a directive is malformed"))?;
-        let yielding = if read_head(&self.head)?.version.get() == YIELDING_VERSION { puts.len() } else { 0 };
-        Ok(Changes { puts, yielding, directives })
+        Ok(Decoded { changes: Changes { puts, directives }, version })
     }
 
     /// Visits the runs, and returns the encoded directives.
@@ -311,6 +304,30 @@ impl Slice {
         }
         read_runs(id, &self.runs, slots, visit)?;
         Ok(&self.head[size_of::<Header>()..header.head_bytes.get() as usize])
+    }
+}
+
+/// Reads a part of a put, and moves `rest` past it.
+fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Result<T, BatchError> {
+    let (value, after) = postcard::take_from_bytes(rest).map_err(|_| Damaged("a put is malformed"))?;
+    *rest = after;
+    Ok(value)
+}
+
+/// The contents of a [`Slice`]. The stamps of an old batch depend on its commit, which only the commit's record tells.
+#[derive(Debug)]
+pub struct Decoded {
+    changes: Changes,
+    version: u32,
+}
+
+impl Decoded {
+    /// What the batch changes if it was ordered into `commit`.
+    pub fn in_commit(mut self, commit: Commit) -> Changes {
+        if self.version == UNSTAMPED_VERSION {
+            self.changes.puts.iter_mut().for_each(|put| put.stamp = PutStamp::before(commit));
+        }
+        self.changes
     }
 }
 

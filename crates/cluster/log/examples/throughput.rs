@@ -8,7 +8,7 @@ use bytes::Bytes;
 use clap::Parser;
 use futures::future::try_join_all;
 use tidemark_core::{
-    Commit, Commits, DocKey, Index, Revision, SlotRange,
+    Commit, Commits, DocKey, Index, PutStamp, Revision, SlotRange,
     record::{Delete, Put},
 };
 use tidemark_env::Env;
@@ -153,7 +153,7 @@ fn submission(numbers: std::ops::Range<u64>, content: &Bytes) -> Submission {
         if is_delete(number) {
             submission.deletes.push(Delete { key, revision });
         } else {
-            submission.puts.push(Put { key, id, revision, content: content.clone() });
+            submission.puts.push(Put { key, id, revision, stamp: PutStamp::ZERO, content: content.clone() });
         }
     }
     submission

@@ -10,8 +10,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, PerIndex, Timestamp,
-    record::{Delete, Put},
+    Commit, CommitStamp, Commits, Index, PerIndex, PutStamp, Timestamp,
+    record::{Delete, Put, UnstampedPut},
     stored::or_default,
 };
 use tidemark_wire::{log::Awaited, map::Settings, receipts::ReceiptKey, seals::RuleId};
@@ -217,14 +217,14 @@ impl Backup {
     }
 
     pub(crate) fn puts(&self) -> impl Stream<Item = Result<(Index, Vec<Put>)>> {
-        self.read(&self.manifest.puts)
+        self.read(&self.manifest.puts).map_ok(|(index, puts)| (index, stamped(puts)))
     }
 
     pub(crate) fn keyword_puts(&self) -> impl Stream<Item = Result<Vec<Put>>> {
         let series = self.manifest.puts.iter().filter(|series| series.index == Index::Keyword);
         stream::iter(series)
             .flat_map(|series| self.read(std::slice::from_ref(series)))
-            .map_ok(|(_, puts)| puts)
+            .map_ok(|(_, puts)| stamped(puts))
     }
 
     /// Takes a file from each series in turn, so that a restore keeps all indexes and partitions busy.
@@ -239,6 +239,10 @@ impl Backup {
         };
         stream::iter(files).map(read).buffer_unordered(FILES_AT_ONCE)
     }
+}
+
+fn stamped(puts: Vec<UnstampedPut>) -> Vec<Put> {
+    puts.into_iter().map(|put| put.stamped(PutStamp::ZERO)).collect()
 }
 
 fn seals_name(manifest: &Manifest) -> String {

@@ -157,7 +157,9 @@ impl Copier<'_> {
                 let keys = rest[..rest.len().min(MAX_BATCH_OPS)].to_vec();
                 let rows =
                     self.cluster.ask(partition, at, ExportPuts { index, at: request.at, keys }).await?;
-                puts.append(self.archive, &rows).await?;
+                let unstamped =
+                    Vec::from_iter(rows.iter().map(|put| (put.key, &put.id, put.revision, &put.content)));
+                puts.append(self.archive, &unstamped).await?;
                 self.progress.inc(rows.len() as u64);
                 rest = &rest[rows.len()..];
             }

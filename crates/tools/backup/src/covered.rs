@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use tidemark_core::{
-    Commit, DocKey, Index, Revision, View,
+    Commit, DocKey, Index, PutStamp, Revision, View,
     record::{Delete, Put},
     sealing::may_be_in_use,
 };
@@ -206,14 +206,20 @@ impl Cover<'_> {
     async fn copy(&self, put: Put, replaced: &Version, copies: &mut Copies) -> Result<()> {
         let is_yielding = put.revision > replaced.revision;
         let mut arrival = None;
+        let mut stamp = PutStamp::ZERO;
         if !is_yielding {
             // A writer may have come while the old cluster was asked. The log looks out for one that comes later.
             arrival = Some(Arrival::yielding_to_puts_after(self.cluster.newest().await?.keyword.commit));
+            let passed = self.cluster.passed().await?;
+            stamp = PutStamp::after(tidemark_core::Commit(
+                passed.stamps.keyword.commit.0 + passed.terms.commit_offset,
+            ));
             if self.cluster.held(put.key).await?.as_ref() != Some(replaced) {
                 return Ok(());
             }
         }
-        let (puts, text_bytes) = (vec![put.clone()], tidemark_keyword::text_bytes(&put.content));
+        let (puts, text_bytes) =
+            (vec![Put { stamp, ..put.clone() }], tidemark_keyword::text_bytes(&put.content));
         let submission = Submission { puts, is_yielding, arrival, text_bytes, ..Submission::default() };
         if self.cluster.submit_unless_overtaken(Index::Keyword, submission).await?.is_none() {
             return Ok(());

@@ -99,7 +99,7 @@ fn decode(path: &str, bytes: &[u8]) -> Decoded {
     for start in (0..bytes.len()).filter(|&start| bytes[start..].starts_with(b"TMBA")) {
         let Ok(layout) = Layout::parse(&bytes[start..]) else { continue };
         let changes = layout.slice(&bytes.slice(start..), SlotRange::ALL).decode(layout.id, SlotRange::ALL);
-        let puts = changes.expect("the batch is sound").puts;
+        let puts = changes.expect("the batch is sound").in_commit(layout.expires).puts;
         let (contents, mut segment) = (Vec::from_iter(puts.into_iter().map(|put| put.content)), Vec::new());
         let mut out = SectionWriter::new(&mut segment);
         let built = match path.split('/').nth(1) {

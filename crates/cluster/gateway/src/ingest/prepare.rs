@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use tidemark_api::{ApiError, MadeBy, Op, OpKind, WriteRequest};
 use tidemark_core::{
-    DocKey, Index, Models, Timestamp,
+    DocKey, Index, Models, PutStamp, Timestamp,
     limits::{
         MAX_BATCH_FIELD_NAMES, MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES,
         MAX_REVISION, MAX_TEXT_BYTES,
@@ -167,6 +167,7 @@ impl Target {
                     key: DocKey::of(&op.id),
                     id: op.id,
                     revision: op.revision,
+                    stamp: PutStamp::ZERO,
                     content,
                 })
                 .collect(),

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{CommitStamp, Commits, DocKey, Index, Revision};
+use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, Revision};
 use tidemark_log::{Arrival, LogError};
 use tidemark_wire::{log::Rejection, shard::GetStandings};
 use tokio::time::Instant;
@@ -97,6 +97,9 @@ impl Gateway {
                 } else if has_waited_long(&head) {
                     checked = ingest.vouched_through(index, checked, &submission.puts).await;
                 }
+                let newest = views.pass_within(SUBMIT_TIMEOUT).await?.commits()[index];
+                let stamp = PutStamp::after(views.numbering().outer(newest));
+                submission.puts.iter_mut().for_each(|put| put.stamp = stamp);
                 submission.arrival = Some(Arrival { checked, ..head });
             }
             if index == Index::Keyword && !submission.puts.is_empty() {

@@ -93,7 +93,7 @@ impl LogClient {
         let merge = |record: &&Record| {
             let mut changes = Changes::default();
             for part in parts.by_ref().take(record.batches.len()) {
-                changes.append(part);
+                changes.append(part.in_commit(record.stamp.commit));
             }
             changes
         };

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use futures::future;
 use proptest::{collection::vec, prelude::*};
-use tidemark_core::{DocKey, Revision, record::Put};
+use tidemark_core::{DocKey, PutStamp, Revision, record::Put};
 use tidemark_env::{Disk, Testbed};
 
 use super::*;
@@ -19,7 +19,13 @@ fn id(number: u8) -> BatchId {
 fn batch(number: u8, bytes: usize) -> Bytes {
     let put = |place: u8| {
         let id = format!("{number}-{place}");
-        Put { key: DocKey::of(&id), id, revision: Revision(1), content: vec![place; bytes].into() }
+        Put {
+            key: DocKey::of(&id),
+            id,
+            revision: Revision(1),
+            stamp: PutStamp::ZERO,
+            content: vec![place; bytes].into(),
+        }
     };
     batch::encode(id(number), Commit(number.into()), &(0..10).map(put).collect::<Vec<_>>(), &[]).unwrap()
 }

@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, Revision, SlotRange,
+    Commit, CommitStamp, Commits, DocKey, Index, PutStamp, Revision, SlotRange,
     record::{BatchId, Delete, Put, Record},
 };
 use tidemark_env::{Disk, Testbed};
@@ -28,7 +28,13 @@ pub fn soon() -> Instant {
 
 pub fn put(number: u64, bytes: usize) -> Put {
     let id = format!("filing-{number}");
-    Put { key: DocKey::of(&id), id, revision: Revision(number), content: vec![number as u8; bytes].into() }
+    Put {
+        key: DocKey::of(&id),
+        id,
+        revision: Revision(number),
+        stamp: PutStamp(number),
+        content: vec![number as u8; bytes].into(),
+    }
 }
 
 pub fn puts(numbers: impl IntoIterator<Item = u64>, bytes: usize) -> Submission {

@@ -8,8 +8,8 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Index,
-    record::{Delete, Put},
+    Commit, CommitStamp, Index, PutStamp,
+    record::{Delete, Put, UnstampedPut},
 };
 use tidemark_env::{
     Disk,
@@ -17,28 +17,45 @@ use tidemark_env::{
 };
 
 const FOLDER: &str = "handover";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// Its puts have no stamps.
+const UNSTAMPED_VERSION: u32 = 1;
 
 /// About one batch of writes that only this replica has. It is never empty.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Parcel {
+pub(super) struct Parcel<P = Put> {
     pub partition: u16,
     pub index: Index,
     /// How far the replica had come, which tells the seals by filter that it has missed.
     pub last_keyword_commit: CommitStamp,
-    pub contents: Contents,
+    pub contents: Contents<P>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Contents {
+pub(super) enum Contents<P = Put> {
     Deletes(Vec<Delete>),
-    Puts(Vec<LostPut>),
+    Puts(Vec<LostPut<P>>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct LostPut {
-    pub put: Put,
+pub(super) struct LostPut<P = Put> {
+    pub put: P,
     pub born: Commit,
+}
+
+impl Parcel<UnstampedPut> {
+    fn stamped(self) -> Parcel {
+        let Self { partition, index, last_keyword_commit, contents } = self;
+        let stamped = |LostPut::<UnstampedPut> { put, born }| LostPut {
+            put: put.stamped(PutStamp::before(born)),
+            born,
+        };
+        let contents = match contents {
+            Contents::Deletes(deletes) => Contents::Deletes(deletes),
+            Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
+        };
+        Parcel { partition, index, last_keyword_commit, contents }
+    }
 }
 
 impl Parcel {
@@ -63,7 +80,12 @@ impl Parcel {
     }
 
     pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Self>, StateFileError> {
-        match state_file::load(disk, &format!("{FOLDER}/{name}"), VERSION) {
+        let path = format!("{FOLDER}/{name}");
+        let loaded = match state_file::load(disk, &path, UNSTAMPED_VERSION) {
+            Err(StateFileError::Newer { .. }) => state_file::load(disk, &path, VERSION),
+            unstamped => unstamped.map(|parcel| parcel.map(Parcel::stamped)),
+        };
+        match loaded {
             // A power cut came while it was being saved, so the handover began again.
             Err(StateFileError::Damaged { .. }) if name.ends_with(".draft") => Ok(None),
             Err(error @ StateFileError::Damaged { .. }) => {

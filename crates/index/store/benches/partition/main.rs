@@ -27,7 +27,7 @@ use rustix::{
     mm::{self, madvise},
 };
 use tidemark_core::{
-    Commit, CommitStamp, Index,
+    Commit, CommitStamp, Index, PutStamp,
     record::{Changes, Delete, Put, Record},
 };
 use tidemark_env::Env;
@@ -87,6 +87,7 @@ impl Bench {
             key: self.options.key(document),
             id: document_id(document),
             revision,
+            stamp: PutStamp::after(Commit::ZERO),
             content,
         };
         versions.iter().zip(contents).map(put).collect()

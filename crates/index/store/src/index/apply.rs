@@ -11,12 +11,11 @@
 
 use std::{
     cmp::Reverse,
-    ops::Range,
     sync::{Arc, atomic::Ordering},
 };
 
 use tidemark_core::{
-    Commit,
+    Commit, PutStamp,
     record::{Delete, Put, Record},
 };
 
@@ -34,8 +33,6 @@ use crate::{
 pub struct Step<'a> {
     pub record: &'a Record,
     pub puts: &'a [Put],
-    /// The places of those that lose to any other put of their revision.
-    pub yielding: Range<usize>,
 }
 
 /// A put that won.
@@ -132,14 +129,14 @@ impl<F: IndexFormat> IndexStore<F> {
         });
     }
 
-    fn decide_puts(&self, Step { record, puts, yielding }: &Step<'_>, outcome: &mut Outcome) {
+    fn decide_puts(&self, Step { record, puts }: &Step<'_>, outcome: &mut Outcome) {
         let is_held = |put: &Put| {
             self.documents.look_up(put.key, |document, _| {
                 document.held(F::INDEX, record.stamp.commit).is_some_and(|it| it.revision() == put.revision)
             })
         };
         let contenders =
-            puts.iter().enumerate().filter(|(place, put)| !(yielding.contains(place) && is_held(put)));
+            puts.iter().enumerate().filter(|(_, put)| !(put.stamp == PutStamp::ZERO && is_held(put)));
         // Only a commit's winning put for each document can ever be seen: the highest, and then the latest.
         let mut best: Vec<(usize, &Put)> = contenders.collect();
         best.sort_unstable_by_key(|&(place, put)| {

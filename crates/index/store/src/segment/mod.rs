@@ -22,7 +22,7 @@ pub use catalog::{Catalog, Span};
 use fixedbitset::FixedBitSet;
 use locator::Locator;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, record::Put};
+use tidemark_core::{Commit, PutStamp, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
 pub use write::{Blanks, Merge, NewRow, build};
 
@@ -167,7 +167,13 @@ impl<F: IndexFormat> Segment<F> {
     pub fn put(&self, row: u32, table: &Table, commit: Commit) -> Option<Put> {
         let revision = table.lock(self.ordinal(row)).held(F::INDEX, commit)?.revision();
         let (key, id) = (self.catalog.key(row), self.catalog.id(row).into());
-        Some(Put { key, id, revision, content: self.format.encode(row) })
+        Some(Put {
+            key,
+            id,
+            revision,
+            stamp: PutStamp::before(self.born(row)),
+            content: self.format.encode(row),
+        })
     }
 }
 
@@ -373,7 +379,13 @@ mod tests {
         let version =
             Document::default().put(Index::Token, &stamp, Revision(1), &Default::default()).unwrap().version;
         let content = tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap();
-        let put = &Put { key: DocKey::of("a"), id: "a".into(), revision: Revision(1), content };
+        let put = &Put {
+            key: DocKey::of("a"),
+            id: "a".into(),
+            revision: Revision(1),
+            stamp: PutStamp::ZERO,
+            content,
+        };
         for later in [1, u64::from(u32::MAX) - 2, u64::from(u32::MAX) - 1, u32::MAX.into(), 1 << 40] {
             let rows = [NewRow { ordinal: Ordinal(0), version: &version, put }];
             let span = Span { first: Commit(7), last: Commit(7) };

@@ -74,10 +74,7 @@ impl Store {
                 puts
             })
             .collect();
-        let steps = run.iter().zip(&puts).map(|((record, changes), puts)| {
-            let first_new = puts.len() - changes.puts.len();
-            Step { record, puts, yielding: first_new..first_new + changes.yielding }
-        });
+        let steps = run.iter().zip(&puts).map(|((record, _), puts)| Step { record, puts });
         let steps: Vec<_> = steps.collect();
         self.dense.apply(&steps, Some(assignments));
     }
@@ -96,10 +93,7 @@ impl Store {
 }
 
 fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
-    commits
-        .iter()
-        .map(|(record, changes)| Step { record, puts: &changes.puts, yielding: 0..changes.yielding })
-        .collect()
+    commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts }).collect()
 }
 
 /// A row moves by being put again. That comes before its commit's own puts and loses to its deletes.

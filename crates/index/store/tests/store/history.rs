@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, SlotRange, Timestamp, View,
+    Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, Revision, SlotRange, Timestamp, View,
     record::{Changes, Delete, HeldChange, Put, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -134,6 +134,7 @@ impl History {
                     key: key(document),
                     id: id(document),
                     revision: Revision(revision),
+                    stamp: PutStamp::before(stamp.commit),
                     content: filing.content(index),
                 }),
                 Op::Delete(document, revision) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 use tidemark_check::Gateway;
 use tidemark_core::{
-    Commit, DocKey, Index, Revision, SlotRange,
+    Commit, DocKey, Index, PutStamp, Revision, SlotRange,
     record::{BatchId, Put},
 };
 use tidemark_env::Testbed;
@@ -90,7 +90,13 @@ async fn frames() {
 fn batches() {
     let put = |number| {
         let id = filings::id(number);
-        Put { key: DocKey::of(&id), id, revision: Revision(1), content: vec![7; number as usize].into() }
+        Put {
+            key: DocKey::of(&id),
+            id,
+            revision: Revision(1),
+            stamp: PutStamp::at(Commit(3)),
+            content: vec![7; number as usize].into(),
+        }
     };
     let (id, puts) = (BatchId([1; 16]), Vec::from_iter((0..12).map(put)));
     let sound = batch::encode(id, Commit(9), &puts, &[Bytes::from("directive")]).unwrap();
@@ -101,7 +107,7 @@ fn batches() {
         let _case = guard.watch(case, &input);
         let slots = SlotRange::of_partition(random.random_range(0..3), 3);
         let decoded = |bytes: &Bytes, layout: Layout| {
-            layout.slice(bytes, slots).decode(id, slots).ok().map(|changes| changes.puts)
+            layout.slice(bytes, slots).decode(id, slots).ok().map(|it| it.in_commit(Commit(5)).puts)
         };
         let right = decoded(&sound, Layout::parse(&sound).unwrap());
         // A log node that damaged a batch after checking it still slices it by the sound layout.
