@@ -3,9 +3,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tidemark_core::Numbering;
 use utoipa::ToSchema;
 
-use crate::{ByIndex, Stage, Stages};
+use crate::{ByIndex, CommitFault, Stage, Stages};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -64,11 +65,26 @@ pub struct ApiError {
     /// The session names a commit that this cluster has lost or never had, so the client must start a new one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unknown_session: bool,
+    /// What `message` says of commits, while it still counts them as the log does.
+    #[serde(skip)]
+    pub fault: Option<Box<CommitFault>>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), stages: None, unknown_session: false }
+        Self { code, message: message.into(), stages: None, unknown_session: false, fault: None }
+    }
+
+    /// An error whose message is the fault, and then `advice`.
+    pub fn about(code: ErrorCode, fault: CommitFault, advice: &str) -> Self {
+        Self { fault: Some(Box::new(fault)), ..Self::new(code, format!("{fault}. {advice}")) }
+    }
+
+    /// Gives the commits in the message the numbers that clients see.
+    pub fn renumber_message(&mut self, numbering: &Numbering) {
+        if let Some(fault) = self.fault.take() {
+            self.message = self.message.replacen(&fault.to_string(), &fault.outer(numbering).to_string(), 1);
+        }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {

@@ -4,6 +4,7 @@
 //! gain keys, so that an old client works with a newer cluster.
 
 mod closure;
+mod commit_fault;
 mod erasure;
 mod error;
 mod filter;
@@ -22,6 +23,7 @@ mod waiver;
 mod write;
 
 pub use closure::{Closed, OpenRequest};
+pub use commit_fault::{CommitFault, CommitFaultKind};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState, HoldsToErase};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use filter::SearchFilter;

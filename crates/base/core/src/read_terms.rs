@@ -4,12 +4,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, PerIndex, Timestamp};
+use crate::{Commit, Commits, Index, Numbering, PerIndex, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
-    /// What clients see added to every commit number: 0 unless the cluster was restored.
-    pub commit_offset: u64,
+    pub numbering: Numbering,
     pub fence: Fence,
     /// Rises with every forced recovery. The barrier adds up the indexes' counts of them.
     pub era: u64,
@@ -63,7 +62,7 @@ impl ReadTerms {
     /// Joins what the three sequencers report.
     pub fn of_all(each: PerIndex<&Self>, era: u64) -> Self {
         Self {
-            commit_offset: each.keyword.commit_offset,
+            numbering: each.keyword.numbering.clone(),
             fence: each.keyword.fence,
             era,
             lost: each.values().flat_map(|terms| terms.lost.clone()).collect(),

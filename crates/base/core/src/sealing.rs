@@ -50,7 +50,7 @@ pub struct Replay {
 impl Replay {
     pub fn of(terms: &ReadTerms, source_time: Option<Timestamp>) -> Self {
         // Earlier releases noted no time for a restore.
-        let began = terms.refilled_since.or((terms.commit_offset > 0).then_some(Timestamp(0)));
+        let began = terms.refilled_since.or((terms.numbering.offsets.keyword > 0).then_some(Timestamp(0)));
         Self {
             began,
             source_time,

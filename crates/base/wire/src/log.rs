@@ -1,11 +1,11 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, SlotRange, Timestamp, Waiver,
+    Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, Timestamp, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 
@@ -97,7 +97,7 @@ pub enum Action {
     },
     /// Replaces or lifts the index's waiver.
     Waive(Option<Waiver>),
-    /// Makes the index count as complete only through a backup's time, until `awaited` ends that.
+    /// A part of what [`Self::BeginRestore`] does. Only the logs of 0.3.0 and earlier have it.
     MarkRestored {
         through: Timestamp,
         awaited: Awaited,
@@ -108,7 +108,7 @@ pub enum Action {
         copied: Option<Commit>,
     },
     ChangeRules(RuleChange),
-    /// Sets what gateways add to the commit numbers of a restored cluster, unless that is set already.
+    /// A part of what [`Self::BeginRestore`] does. Only the logs of 0.3.0 and earlier have it.
     OffsetCommits(u64),
     /// See [`tidemark_core::Fence`].
     PlaceFence,
@@ -139,19 +139,55 @@ pub enum Action {
     Skip(Commit),
     /// A node has seen this commit of that index, and the log lacks it. The next forced recovery answers for the loss.
     NoteLoss(Index, CommitStamp),
+    /// Closes the index until the restore's [`StandIn`] is removed.
+    BeginRestore(Box<RestoreTerms>),
 }
 
-/// The writer that stands for the backup which an index was restored from. Only an admin may remove it.
+/// What an index must know of the backup that it is restored from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestoreTerms {
+    pub backup: String,
+    /// See [`tidemark_core::Numbering`]. Only the first that a cluster gets count.
+    pub offsets: PerIndex<u64>,
+    /// The index counts as complete only through this time, until `awaited` ends that.
+    pub complete_through: Timestamp,
+    pub awaited: Awaited,
+}
+
+/// A cause, other than a writer, for which an index counts as older than its commits. The API lists it among the writers
+/// under a reserved name, and only an admin may remove it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StandIn {
+    /// The unfinished restore of the backup with this id.
+    Restore(String),
+    /// The backup that the index was restored from.
+    Backup,
+    /// What a forced recovery may have lost.
+    Loss,
+}
+
 pub const RESTORED_BACKUP: &str = "restored-backup";
-
-/// The writer that stands for what a forced recovery may have lost. Only an admin may remove it.
 pub const LOST_WRITES: &str = "forced-recovery";
+const RESTORE_PREFIX: &str = "restore-";
 
-/// While a restore runs, it is a writer of each index, with this before its name and a watermark of 0.
-pub const RESTORE_PREFIX: &str = "restore-";
+impl StandIn {
+    pub fn named(name: &str) -> Option<Self> {
+        match name {
+            RESTORED_BACKUP => Some(Self::Backup),
+            LOST_WRITES => Some(Self::Loss),
+            _ => name.strip_prefix(RESTORE_PREFIX).map(|id| Self::Restore(id.into())),
+        }
+    }
+}
 
-pub fn is_restores_mark(writer: &str, watermark: Timestamp) -> bool {
-    writer.starts_with(RESTORE_PREFIX) && watermark == Timestamp(0)
+impl fmt::Display for StandIn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Restore(id) => write!(f, "{RESTORE_PREFIX}{id}"),
+            Self::Backup => f.write_str(RESTORED_BACKUP),
+            Self::Loss => f.write_str(LOST_WRITES),
+        }
+    }
 }
 
 /// What must happen before a restored index counts as fresher than its backup.
@@ -306,6 +342,7 @@ pub struct SequencerStatus {
     /// On the leader.
     pub kept: Kept,
     pub writers: Vec<(String, Timestamp)>,
+    pub stand_ins: Vec<(StandIn, Timestamp)>,
     /// The writers of a restored index that have not sent a watermark since.
     pub awaited: BTreeSet<String>,
     pub followers: Vec<(String, Commit)>,

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use tidemark_api::{ApiError, ErrorCode};
+use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode};
 use tidemark_core::{Commit, Index};
 use tidemark_log::LogError;
 use tidemark_rpc::CallError;
@@ -20,38 +20,41 @@ pub fn not_found(message: impl Into<String>) -> ApiError {
     ApiError::new(ErrorCode::NotFound, message)
 }
 
-pub fn no_such_commit(index: Index, wanted: Commit, newest: Commit) -> ApiError {
-    ApiError::invalid(format!(
-        "{index} commit {wanted} does not exist yet; the newest is {newest}. Use commits and sessions that \
-         this cluster returned"
-    ))
+pub fn no_such_commit(index: Index, commit: Commit, newest: Commit) -> ApiError {
+    let fault = CommitFault { index, commit, kind: CommitFaultKind::Ahead { newest } };
+    ApiError::about(ErrorCode::InvalidRequest, fault, "Use commits and sessions that this cluster returned")
+}
+
+pub fn unapplied(index: Index, commit: Commit, applied: Commit) -> ApiError {
+    let fault = CommitFault { index, commit, kind: CommitFaultKind::Unapplied { applied } };
+    ApiError::about(ErrorCode::Unavailable, fault, "Try again, or raise `timeout_ms`")
 }
 
 pub fn lost_view(index: Index, commit: Commit) -> ApiError {
-    let message = format!(
-        "{index} commit {commit} was lost in a forced recovery or with old disks. Ask again without `at` or `cursor`, or open the \
-         answer's receipt"
-    );
-    ApiError::new(ErrorCode::ViewExpired, message)
+    let fault = CommitFault { index, commit, kind: CommitFaultKind::Lost };
+    ApiError::about(
+        ErrorCode::ViewExpired,
+        fault,
+        "Ask again without `at` or `cursor`, or open the answer's receipt",
+    )
 }
 
 pub fn lost_session(index: Index, commit: Commit) -> ApiError {
-    unknown_session(ApiError::invalid(format!(
-        "the session names {index} commit {commit} which was lost in a forced recovery or with old disks, so its last writes may be \
-         gone. Send those again, and start a new session"
-    )))
+    let fault = CommitFault { index, commit, kind: CommitFaultKind::Lost };
+    let advice =
+        "The session names it, so its last writes may be gone. Send those again, and start a new session";
+    unknown_session(ApiError::about(ErrorCode::InvalidRequest, fault, advice))
 }
 
 pub fn unknown_session(error: ApiError) -> ApiError {
     ApiError { unknown_session: true, ..error }
 }
 
-fn expired(cause: impl Display) -> ApiError {
-    let message = format!(
-        "{cause}. Ask again without `at` or `cursor`; a hold keeps commits for longer, unless an erasure of \
-         sealed content has ended it"
-    );
-    ApiError::new(ErrorCode::ViewExpired, message)
+fn expired(index: Index, commit: Commit, oldest: Commit) -> ApiError {
+    let fault = CommitFault { index, commit, kind: CommitFaultKind::Expired { oldest } };
+    let advice = "Ask again without `at` or `cursor`; a hold keeps commits for longer, unless an erasure of sealed \
+                  content has ended it";
+    ApiError::about(ErrorCode::ViewExpired, fault, advice)
 }
 
 pub fn disks_full() -> ApiError {
@@ -71,7 +74,7 @@ pub fn check_at_most(name: &str, value: usize, limit: usize, unit: &str) -> Resu
 /// No replica of a partition served a call; `error` is the most telling of their answers.
 pub fn from_shard(partition: u16, error: CallError) -> ApiError {
     match error {
-        CallError::Refused(refusal @ Refusal::Expired { .. }) => expired(refusal),
+        CallError::Refused(Refusal::Expired { index, wanted, oldest }) => expired(index, wanted, oldest),
         CallError::Refused(Refusal::Invalid(message)) => ApiError::invalid(message),
         CallError::Refused(Refusal::Overloaded) => {
             overloaded(format_args!("partition {partition} has more searches than it can answer in time"))
@@ -79,10 +82,25 @@ pub fn from_shard(partition: u16, error: CallError) -> ApiError {
         CallError::Timeout | CallError::Refused(Refusal::DeadlinePassed) => unavailable(format!(
             "partition {partition} did not answer before the deadline; try again, or raise `timeout_ms`"
         )),
-        error => unavailable(format!(
-            "no replica of partition {partition} can answer ({error}); try again, and see /v1/status"
-        )),
+        CallError::Refused(Refusal::Behind { index, wanted, reached }) => no_replica_for(
+            partition,
+            CommitFault { index, commit: wanted, kind: CommitFaultKind::Unapplied { applied: reached } },
+        ),
+        CallError::Refused(Refusal::Diverged { index, commit }) => {
+            no_replica_for(partition, CommitFault { index, commit, kind: CommitFaultKind::Changed })
+        }
+        error => no_replica(partition, error),
     }
+}
+
+fn no_replica(partition: u16, cause: impl Display) -> ApiError {
+    unavailable(format!(
+        "no replica of partition {partition} can answer ({cause}); try again, and see /v1/status"
+    ))
+}
+
+fn no_replica_for(partition: u16, fault: CommitFault) -> ApiError {
+    ApiError { fault: Some(Box::new(fault)), ..no_replica(partition, fault) }
 }
 
 /// Only what is certainly unsaved becomes a 4xx.
@@ -91,7 +109,9 @@ pub fn from_log(error: LogError) -> ApiError {
         LogError::Rejected(Rejection::CommitAhead { index, wanted, newest }) => {
             no_such_commit(index, wanted, newest)
         }
-        LogError::Rejected(rejection @ Rejection::CommitExpired { .. }) => expired(rejection),
+        LogError::Rejected(Rejection::CommitExpired { index, wanted, oldest }) => {
+            expired(index, wanted, oldest)
+        }
         LogError::Rejected(rejection @ Rejection::TooManyHolds { .. }) => {
             ApiError::new(ErrorCode::HoldBudget, rejection.to_string())
         }

@@ -58,13 +58,12 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    /// Formats 3 and 5 only add kinds of orders, and fields at the state's end. Format 4 only adds a form of past seals.
-    const FORMAT: u8 = 5;
+    const FORMAT: u8 = 6;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
             1 => Ok(format1::tick(bytes)?),
-            2..=4 => Ok(postcard::from_bytes(bytes)?),
+            2..=5 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -72,7 +71,7 @@ impl StateMachine for State {
     fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
         match format {
             1 => Ok(format1::state(bytes)?),
-            2..=4 => Ok(postcard::from_bytes(bytes)?),
+            2..=5 => Ok(state::format5::state(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }

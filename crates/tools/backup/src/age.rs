@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use tidemark_core::{CommitStamp, Index, PerIndex, Timestamp};
 use tidemark_wire::{
-    log::{Awaited, LOST_WRITES, RESTORED_BACKUP, is_restores_mark},
+    log::{Awaited, RestoreTerms, StandIn},
     shard::{GapsWanted, Prepare},
 };
 
@@ -30,11 +30,6 @@ impl Age {
     }
 }
 
-/// Not one that stands for a loss or a restore.
-fn is_real_writer(name: &str, watermark: Timestamp) -> bool {
-    ![LOST_WRITES, RESTORED_BACKUP].contains(&name) && !is_restores_mark(name, watermark)
-}
-
 impl Cluster {
     /// Whom a cluster that is restored from this one must hear from.
     pub(crate) async fn writers(&self) -> Result<PerIndex<Awaited>> {
@@ -44,10 +39,13 @@ impl Cluster {
             let mut names = status.awaited;
             let awaits_nobody = names.is_empty();
             names.extend(status.writers.into_iter().map(|(name, _)| name));
-            // This cluster may itself be a restored one that still waits for an admin.
-            let awaits_admin = names.remove(RESTORED_BACKUP) && awaits_nobody;
-            // After a recovery, its writers' watermarks may be past what it lost.
-            if !awaits_admin && !names.contains(LOST_WRITES) {
+            let awaits_admin = status.stand_ins.iter().any(|(stand_in, _)| match stand_in {
+                // This cluster may itself be a restored one that still waits for an admin.
+                StandIn::Backup => awaits_nobody,
+                // The writers' watermarks may be past what is lost, or not yet restored.
+                StandIn::Loss | StandIn::Restore(_) => true,
+            });
+            if !awaits_admin {
                 all[index] = Awaited::Writers(names);
             }
         }
@@ -98,25 +96,24 @@ impl Backup {
         for index in Index::ALL {
             if let Awaited::Writers(names) = &mut awaited[index] {
                 let writers = cluster.sequencer(index).await?.writers;
-                names.extend(
-                    writers.into_iter().filter(|(name, at)| is_real_writer(name, *at)).map(|it| it.0),
-                );
+                names.extend(writers.into_iter().map(|(name, _)| name));
             }
         }
         Ok(())
     }
 
-    /// Makes each index of `cluster` count as no fresher than this backup, until its writers are back.
-    pub(crate) async fn mark_restored(&self, cluster: &Cluster) -> Result<()> {
+    /// Closes `cluster`, and makes each index count as no fresher than this backup until its writers are back.
+    pub(crate) async fn begin_restore(&self, cluster: &Cluster, offsets: PerIndex<u64>) -> Result<()> {
         let at = self.manifest.at;
         let awaited = self.seals.writers.clone().unwrap_or_else(|| {
             at.map(|stamp| stamp.source_time.map_or(Awaited::Writers(BTreeSet::new()), |_| Awaited::Admin))
         });
-        for (index, &through) in self.complete_through().iter() {
-            let mark = async |deadline| {
-                Ok(cluster.log.mark_restored(index, through, awaited[index].clone(), deadline).await?)
-            };
-            cluster.retry("note the backup's age", mark).await?;
+        for (index, &complete_through) in self.complete_through().iter() {
+            let backup = self.manifest.id.clone();
+            let terms = RestoreTerms { backup, offsets, complete_through, awaited: awaited[index].clone() };
+            let begin =
+                async |deadline| Ok(cluster.log.begin_restore(index, terms.clone(), deadline).await?);
+            cluster.retry("begin the restore", begin).await?;
         }
         Ok(())
     }

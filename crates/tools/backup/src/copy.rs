@@ -43,7 +43,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     let (Copied { at, puts, deletes }, mut age) = copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
     age.await_also(cluster.writers().await?);
-    let commit_offset = cluster.passed().await?.terms.commit_offset;
+    let commit_offset = cluster.passed().await?.terms.numbering.offsets.keyword;
     let receipt_keys = cluster.receipt_keys(&[]).await?;
     let mut backup = Backup {
         archive,

@@ -212,7 +212,7 @@ impl Cover<'_> {
             arrival = Some(Arrival::yielding_to_puts_after(self.cluster.newest().await?.keyword.commit));
             let passed = self.cluster.passed().await?;
             stamp = PutStamp::after(tidemark_core::Commit(
-                passed.stamps.keyword.commit.0 + passed.terms.commit_offset,
+                passed.stamps.keyword.commit.0 + passed.terms.numbering.offsets.keyword,
             ));
             if self.cluster.held(put.key).await?.as_ref() != Some(replaced) {
                 return Ok(());

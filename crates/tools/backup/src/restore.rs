@@ -4,19 +4,19 @@
 //! rules that are new to a second run wait for its end, as those do that come while it runs. A restored put replaces
 //! nothing of its own revision or above, so it is harmless to send everything again, and writers may work meanwhile.
 //!
-//! While it runs, the restore is a writer of each index, with a watermark in 1970. That tells a second run that
-//! the documents it finds are its own, and keeps the cluster closed to analysts.
+//! Each index's sequencer knows of the restore while it runs. That tells a second run that the documents it finds are
+//! its own, and keeps the cluster closed to analysts.
 
 use std::collections::BTreeMap;
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
 use tidemark_core::{
-    Commit, DocKey, Index, Model, Revision, Timestamp, limits::OFFSET_PER_SECOND, record::Put,
+    Commit, DocKey, Index, Model, PerIndex, Revision, Timestamp, limits::OFFSET_PER_SECOND, record::Put,
 };
 use tidemark_log::Submission;
 use tidemark_wire::{
-    log::RESTORE_PREFIX,
+    log::StandIn,
     map::Settings,
     shard::{Progress, Room},
 };
@@ -76,11 +76,7 @@ impl<'a> Restore<'a> {
 
     /// Returns, once everything is readable, the seals that were restored.
     pub async fn run(self, progress: &ProgressBar) -> Result<Seals> {
-        self.offset_commits().await?;
-        let writer = format!("{RESTORE_PREFIX}{}", self.backup.manifest.id);
-        let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
-        try_join_all(Index::ALL.map(|index| self.cluster.submit(index, mark.clone()))).await?;
-        self.backup.mark_restored(self.cluster).await?;
+        self.backup.begin_restore(self.cluster, self.offsets().await?).await?;
         if self.seals_missing {
             self.close().await?;
         }
@@ -110,8 +106,9 @@ impl<'a> Restore<'a> {
         // Only these marks let a second run in, so they go when no work is left.
         let log = &self.cluster.log;
         for index in Index::ALL {
-            let remove =
-                async |deadline| Failure::unless_gone(log.remove_writer(index, &writer, deadline).await);
+            let remove = async |deadline| {
+                Failure::unless_gone(log.end_restore(index, &self.backup.manifest.id, deadline).await)
+            };
             self.cluster.retry("end the restore", remove).await?;
         }
         self.cluster.current_progress().await?;
@@ -158,12 +155,11 @@ impl<'a> Restore<'a> {
     }
 
     /// Moves the commit numbers that clients see above the old cluster's, so that none of those is taken for one here.
-    async fn offset_commits(&self) -> Result<()> {
+    async fn offsets(&self) -> Result<PerIndex<u64>> {
         let now = self.cluster.newest().await?.keyword.time.max(self.cluster.env.now());
         let backup = (self.backup.manifest.at.keyword.time, self.backup.seals.commit_offset);
         let offset = commit_offset(now, backup, self.cluster.env.random());
-        let send = async |deadline| Ok(self.cluster.log.offset_commits(offset, deadline).await?);
-        self.cluster.retry("number the commits", send).await.map(drop)
+        Ok(PerIndex::from_fn(|_| offset))
     }
 
     async fn send_deletes(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
@@ -180,11 +176,11 @@ impl<'a> Restore<'a> {
     async fn check_vacant(&self) -> Result<()> {
         let mut is_rerun = false;
         for index in Index::ALL {
-            for (writer, _) in self.cluster.sequencer(index).await?.writers {
-                match writer.strip_prefix(RESTORE_PREFIX) {
-                    Some(id) if id == self.backup.manifest.id => is_rerun = true,
-                    Some(id) => return Err(Error::OtherRestore(id.escape_debug().to_string())),
-                    None => {}
+            for (stand_in, _) in self.cluster.sequencer(index).await?.stand_ins {
+                match stand_in {
+                    StandIn::Restore(id) if id == self.backup.manifest.id => is_rerun = true,
+                    StandIn::Restore(id) => return Err(Error::OtherRestore(id.escape_debug().to_string())),
+                    StandIn::Backup | StandIn::Loss => {}
                 }
             }
         }

@@ -209,7 +209,7 @@ impl Cluster {
     /// The keyword index's.
     async fn newest_as_clients_see_it(&self) -> Result<Commit> {
         let passed = self.passed().await?;
-        Ok(Commit(passed.stamps.keyword.commit.0 + passed.terms.commit_offset))
+        Ok(passed.terms.numbering.outer(Index::Keyword, passed.stamps.keyword.commit))
     }
 
     pub(crate) async fn has_filings(&self) -> Result<bool> {

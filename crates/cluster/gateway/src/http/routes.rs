@@ -14,10 +14,7 @@ use bytes::Bytes;
 use serde_json::json;
 use tidemark_api::{self as api, ApiError, ErrorBody};
 use tidemark_core::{Index, UnknownIndex};
-use tidemark_wire::{
-    log::{LOST_WRITES, RESTORE_PREFIX, RESTORED_BACKUP},
-    map::NodeAction,
-};
+use tidemark_wire::{log::StandIn, map::NodeAction};
 use tracing::Instrument;
 use utoipa::{
     OpenApi,
@@ -296,11 +293,7 @@ async fn remove_writer(
     request: Request,
 ) -> Answer {
     let index = index_named(&index)?;
-    let role = if name == RESTORED_BACKUP || name == LOST_WRITES || name.starts_with(RESTORE_PREFIX) {
-        Role::Admin
-    } else {
-        Role::Write(index)
-    };
+    let role = if StandIn::named(&name).is_some() { Role::Admin } else { Role::Write(index) };
     let key = service.allow(&request, &[role])?;
     let remove =
         service.gateway.within(index, landing, async |gateway| gateway.remove_writer(index, &name).await);

@@ -55,12 +55,9 @@ impl Target {
                 "that `writer` name stands for a restored backup or a forced recovery; choose another",
             ));
         }
-        if request
-            .writer
-            .as_deref()
-            .zip(request.complete_through)
-            .is_some_and(|(name, time)| tidemark_wire::log::is_restores_mark(name, time))
-        {
+        if request.writer.as_deref().zip(request.complete_through).is_some_and(|(name, time)| {
+            tidemark_wire::log::StandIn::named(name).is_some() && time == Timestamp(0)
+        }) {
             return Err(ApiError::invalid(
                 "that `writer` and `complete_through` stand for an unfinished restore",
             ));

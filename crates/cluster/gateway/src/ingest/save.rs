@@ -77,7 +77,7 @@ impl Ingest {
         let audit = Audit::of_deletes(index, deletes);
         let outcome = save.await;
         audit.end(match &outcome {
-            Ok(stamp) => format!("commit {}", self.views.numbering().outer(stamp.commit)),
+            Ok(stamp) => format!("commit {}", self.views.numbering().outer(index, stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
             Err(Unsaved::Other(error)) => error.code.to_string(),
         });

@@ -38,9 +38,9 @@ impl Gateway {
         let response = views.numbered((index, request), |(index, request)| async move {
             let (response, judged) = read(views, index, request).await?;
             *kept = judged;
-            Ok(response)
+            Ok((index, response))
         });
-        Ok((response.await?, judged))
+        Ok((response.await?.1, judged))
     }
 
     /// Refuses a read that has passed its limit since it was judged.

@@ -210,7 +210,8 @@ impl Gateway {
                         audit.around(add_past_seal(log, seal), |()| "done".into()).await?
                     }
                     None => {
-                        let audit = audit_of(&[seal.offset_by(self.services()?.views.numbering().offset)]);
+                        let audit =
+                            audit_of(&[seal.offset_by(self.services()?.views.numbering().offsets.keyword)]);
                         audit.around(self.add_own_past_seal(log, seal), |()| "done".into()).await?
                     }
                 }
@@ -244,7 +245,7 @@ impl Gateway {
             Ok(false) => Some(seal.ended),
             _ => request.swept_before.map(|time| time.min(seal.ended)),
         };
-        let audit = audit_of(&[seal.offset_by(self.services()?.views.numbering().offset)]);
+        let audit = audit_of(&[seal.offset_by(self.services()?.views.numbering().offsets.keyword)]);
         let withhold = async {
             self.add_own_past_seal(log, seal).await?;
             is_shown.map(drop).map_err(|error| {
@@ -261,9 +262,9 @@ impl Gateway {
     async fn add_own_past_seal(&self, log: &LogClient, seal: PastSeal) -> Result<(), ApiError> {
         let views = &self.services()?.views;
         loop {
-            let offset = views.numbering().offset;
+            let offset = views.numbering().offsets.keyword;
             add_past_seal(log, seal.offset_by(offset)).await?;
-            if views.pass_within(SUBMIT_TIMEOUT).await?.terms.commit_offset == offset {
+            if views.pass_within(SUBMIT_TIMEOUT).await?.terms.numbering.offsets.keyword == offset {
                 return Ok(());
             }
         }

@@ -170,7 +170,7 @@ impl Gateway {
                 return Ok(());
             }
             let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
-            let (newest, offset) = (seen.newest.keyword, seen.terms.commit_offset);
+            let (newest, offset) = (seen.newest.keyword, seen.terms.numbering.offsets.keyword);
             let commit = Commit(newest.commit.0 + offset);
             let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
             let kept =

@@ -176,7 +176,11 @@ fn index_status(
         survey.lags_ms(index, saved).map(|lag| lag.unwrap_or(saved.elapsed_ms)).collect();
     let applied =
         survey.furthest(index).map(|report| report.map_or(Commit::ZERO, |r| r.applied[index].commit));
-    let writers = sequencer.iter().flat_map(|status| &status.writers);
+    let stand_ins =
+        sequencer.iter().flat_map(|status| &status.stand_ins).map(|(it, time)| (it.to_string(), *time));
+    let mut writers =
+        Vec::from_iter(sequencer.iter().flat_map(|status| status.writers.clone()).chain(stand_ins));
+    writers.sort();
     IndexStatus {
         saved_commit: saved.commit,
         readable_commit: applied.min().unwrap_or_default(),
@@ -191,7 +195,8 @@ fn index_status(
             seen.leaders[index].as_deref().map(String::from)
         }),
         writers: writers
-            .map(|(name, time)| WriterStatus { name: name.clone(), complete_through: *time })
+            .into_iter()
+            .map(|(name, complete_through)| WriterStatus { name, complete_through })
             .collect(),
         log: sequencer.map(|SequencerStatus { saved, kept, .. }| LogRetention {
             kept_ms: saved.time.millis_since(kept.since),

@@ -59,7 +59,7 @@ impl Gateway {
         head: Arrival,
     ) -> Result<WriteResponse, ApiError> {
         let saved = self.save_batch(index, batch, head).await;
-        self.services()?.views.numbering().outward(saved)
+        self.services()?.views.numbering().outward(saved.map(|saved| (index, saved))).map(|(_, saved)| saved)
     }
 
     async fn save_batch(&self, index: Index, batch: Batch, head: Arrival) -> Result<WriteResponse, ApiError> {
@@ -98,7 +98,7 @@ impl Gateway {
                     checked = ingest.vouched_through(index, checked, &submission.puts).await;
                 }
                 let newest = views.pass_within(SUBMIT_TIMEOUT).await?.commits()[index];
-                let stamp = PutStamp::after(views.numbering().outer(newest));
+                let stamp = PutStamp::after(views.numbering().outer(index, newest));
                 submission.puts.iter_mut().for_each(|put| put.stamp = stamp);
                 submission.arrival = Some(Arrival { checked, ..head });
             }
@@ -117,7 +117,8 @@ impl Gateway {
             Some(puts) => Some(superseded(views, index, stamp, puts).await.map_err(|error| {
                 unavailable(format!(
                     "the batch is saved in {index} commit {}, but {}",
-                    stamp.commit, error.message
+                    views.numbering().outer(index, stamp.commit),
+                    error.message
                 ))
             })?),
             None => None,
@@ -130,13 +131,15 @@ impl Gateway {
         let (log, views) = (self.log_for_change()?, &self.services()?.views);
         let remove = async {
             let numbering = views.known_numbering().await?;
-            numbering.outward(match log.remove_writer(index, name, Instant::now() + SUBMIT_TIMEOUT).await {
-                Ok(stamp) => Ok(saved(index, stamp, Commits::default())),
-                Err(LogError::Rejected(Rejection::NotFound)) => Err(not_found(format!(
-                    "the {index} index has no writer of that name; /v1/status lists its writers"
-                ))),
-                Err(error) => Err(from_log(error)),
-            })
+            numbering
+                .outward(match log.remove_writer(index, name, Instant::now() + SUBMIT_TIMEOUT).await {
+                    Ok(stamp) => Ok((index, saved(index, stamp, Commits::default()))),
+                    Err(LogError::Rejected(Rejection::NotFound)) => Err(not_found(format!(
+                        "the {index} index has no writer of that name; /v1/status lists its writers"
+                    ))),
+                    Err(error) => Err(from_log(error)),
+                })
+                .map(|(_, saved)| saved)
         };
         audit.around(remove, |saved| format!("commit {}", saved.commit)).await
     }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_api::{ApiError, ErrorCode};
+use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode};
 use tidemark_consensus::{Barrier, Passed};
 use tidemark_core::{
     Closure, Commit, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
@@ -214,10 +214,9 @@ impl Barriers {
 
     pub fn check_history(&self) -> Result<(), ApiError> {
         self.memory.lock().diverged.map_or(Ok(()), |Diverged { index, commit }| {
-            Err(unavailable(format!(
-                "the log no longer has {index} commit {commit} as this gateway saw it: more was lost than the \
-                 copies cover. Restart the gateway to accept the log's history"
-            )))
+            let fault = CommitFault { index, commit, kind: CommitFaultKind::Changed };
+            let advice = "The log no longer has it as this gateway saw it. Restart the gateway to accept the log's history";
+            Err(ApiError::about(ErrorCode::Unavailable, fault, advice))
         })
     }
 

@@ -23,10 +23,10 @@ use super::{
     wanted::{READ_TIMEOUT, Wanted},
 };
 use crate::{
-    error::{overloaded, unavailable},
+    error::{overloaded, unapplied, unavailable},
     fanout::{Shards, Waves},
     metrics::Metrics,
-    numbering::{Incoming, Numbering, Outgoing},
+    numbering::{Incoming, Outgoing, Renumberer},
 };
 
 /// Bounds the memory of requests that are waiting, whatever for.
@@ -137,11 +137,7 @@ impl Views {
             drop(seat);
             self.barriers.pass(wave, wanted.deadline).await?.check_exists(at, wanted.session)?;
             if !watch_pause(wanted.arrived, wanted.deadline).await {
-                return Err(unavailable(format!(
-                    "{index} commit {commit} is saved, but the shards have only applied commit {}; try again, \
-                     or raise `timeout_ms`",
-                    watermark[index]
-                )));
+                return Err(unapplied(index, *commit, watermark[index]));
             }
         }
     }
@@ -187,8 +183,8 @@ impl Views {
     }
 
     /// As of the latest barrier.
-    pub fn numbering(&self) -> Numbering {
-        Numbering { offset: self.barriers.seen().map_or(0, |seen| seen.terms.commit_offset) }
+    pub fn numbering(&self) -> Renumberer {
+        Renumberer(self.barriers.seen().map(|seen| seen.terms.numbering.clone()).unwrap_or_default())
     }
 
     /// As of the latest barrier.
@@ -197,7 +193,7 @@ impl Views {
     }
 
     /// For a call that passes no barrier of its own.
-    pub async fn known_numbering(&self) -> Result<Numbering, ApiError> {
+    pub async fn known_numbering(&self) -> Result<Renumberer, ApiError> {
         if self.barriers.seen().is_none() {
             self.pass_within(FIRST_BARRIER_PATIENCE).await?;
         }
@@ -211,7 +207,7 @@ impl Views {
         call: impl FnOnce(R) -> F,
     ) -> Result<T, ApiError> {
         let numbering = self.numbering();
-        let answer = call(request.inward(numbering)?).await;
+        let answer = call(request.inward(&numbering)?).await;
         // The call's own barrier may have been the first to bring the offset.
         if self.numbering() != numbering {
             return Err(unavailable("this gateway has just learnt that the cluster was restored; try again"));

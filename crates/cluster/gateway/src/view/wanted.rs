@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_api::{ApiError, ErrorCode, Session};
+use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode, Session};
 use tidemark_core::{Commit, Commits, Index, PerIndex};
 use tokio::time::Instant;
 
@@ -51,12 +51,13 @@ impl Wanted {
                 return Err(ApiError::invalid(format!("`at` names {index} commit 0, but the first is 1")));
             }
             if at < self.session[index] {
-                let message = format!(
-                    "`at` or `cursor` names {index} commit {at}, but the session has seen commit {}; to read \
-                     the older one, leave out `session`",
-                    self.session[index]
-                );
-                return Err(ApiError::new(ErrorCode::SessionAhead, message));
+                let kind = CommitFaultKind::BeforeSession { session: self.session[index] };
+                let advice = "To read the older one by `at` or `cursor`, leave out `session`";
+                return Err(ApiError::about(
+                    ErrorCode::SessionAhead,
+                    CommitFault { index, commit: at, kind },
+                    advice,
+                ));
             }
         }
         Ok(())

@@ -5,11 +5,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tidemark_consensus::Mandate;
-use tidemark_core::{Commit, CommitStamp, Index, Timestamp, Waiver};
+use tidemark_core::{Commit, CommitStamp, Index, Waiver};
 use tidemark_rpc::Detoured;
 use tidemark_wire::{
     Address, Call, Refusal,
-    log::{Action, Awaited, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
+    log::{Action, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -68,17 +68,6 @@ impl LogClient {
         self.order(index, Action::Waive(waiver), deadline).await
     }
 
-    /// Makes the index count as complete only through a backup's time, until `awaited` ends that.
-    pub async fn mark_restored(
-        &self,
-        index: Index,
-        through: Timestamp,
-        awaited: Awaited,
-        deadline: Instant,
-    ) -> Result<CommitStamp, LogError> {
-        self.order(index, Action::MarkRestored { through, awaited }, deadline).await
-    }
-
     /// Keeps the records after `copied` for the follower `name`, to be read with [`Self::kept_records`].
     /// `None` removes the follower.
     pub async fn follow(
@@ -89,11 +78,6 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
         self.order(index, Action::Follow { name: name.into(), copied }, deadline).await
-    }
-
-    /// Sets what gateways add to commit numbers, unless that is set already.
-    pub async fn offset_commits(&self, offset: u64, deadline: Instant) -> Result<CommitStamp, LogError> {
-        self.order(Index::Keyword, Action::OffsetCommits(offset), deadline).await
     }
 
     pub(super) async fn order(

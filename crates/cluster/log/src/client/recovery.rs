@@ -10,7 +10,7 @@ use tidemark_core::{
 use tidemark_wire::{
     Address, Refusal,
     batch::Slice,
-    log::{Action, FetchBatches},
+    log::{Action, FetchBatches, RestoreTerms, StandIn},
     map::Role,
     recovery::{Basis, GetRecoveries, Recoveries},
     shard::GetProgress,
@@ -39,6 +39,25 @@ impl LogClient {
     pub async fn offer_basis(&self, partition: u16, basis: Basis, deadline: Instant) -> Result<(), LogError> {
         let offer = Action::OfferBasis { partition, basis: Box::new(basis) };
         self.order(Index::Keyword, offer, deadline).await.map(drop)
+    }
+
+    /// Keeps analysts out until [`Self::end_restore`].
+    pub async fn begin_restore(
+        &self,
+        index: Index,
+        terms: RestoreTerms,
+        deadline: Instant,
+    ) -> Result<(), LogError> {
+        self.order(index, Action::BeginRestore(Box::new(terms)), deadline).await.map(drop)
+    }
+
+    pub async fn end_restore(
+        &self,
+        index: Index,
+        backup: &str,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        self.remove_writer(index, &StandIn::Restore(backup.into()).to_string(), deadline).await
     }
 
     /// Keeps analysts out until [`Self::open`].

@@ -175,7 +175,7 @@ impl Driver {
             // has given up on may yet commit.
             last_stamped = time.max(newest.time.max(last_stamped).plus_millis(1));
             let tick = Tick {
-                rules: Rules::Format3,
+                rules: Rules::Format4,
                 index: self.index,
                 time: last_stamped,
                 since,

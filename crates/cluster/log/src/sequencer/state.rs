@@ -1,15 +1,14 @@
 //! One index's replicated state: a pure function of the ticks that its Raft group has committed.
 
 mod clocks;
-mod door;
 mod erasures;
 pub mod format1;
+pub mod format5;
 mod history;
 mod holds;
-mod loss;
 mod past_seals;
+mod provenance;
 mod recoveries;
-mod restored;
 mod retention;
 mod seal_rules;
 
@@ -20,15 +19,14 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Fence, Index, ReadTerms, Timestamp, WholeThrough,
+    Allowances, Commit, CommitStamp, Fence, Index, Numbering, PerIndex, ReadTerms, Timestamp, WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
 };
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Hold, Kept, Leads, Order, Owner, RESTORED_BACKUP, Records, Rejection, SequencerStatus, Write,
-        is_restores_mark,
+        Action, Awaited, Hold, Kept, Leads, Order, Owner, Records, Rejection, SequencerStatus, StandIn, Write,
     },
     recovery::Recoveries,
     seals::{FilterSeals, RuleBook, RuleId},
@@ -36,13 +34,11 @@ use tidemark_wire::{
 
 use self::{
     clocks::Clocks,
-    door::Door,
     history::History,
     holds::Holds,
-    loss::Loss,
     past_seals::PastSeals,
+    provenance::{Loss, Provenance},
     recoveries::RecoveryBook,
-    restored::Restored,
     retention::Retention,
     seal_rules::{Origins, SealRules},
 };
@@ -67,11 +63,12 @@ const TRIMMING_BLOCKED_MS: u64 = 120_000;
 
 /// The rules that a tick was proposed under. Replaying it must make the same record, so a change to what ticks do
 /// leaves those of older formats as they were.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rules {
     Format1,
     Format2,
     Format3,
+    Format4,
 }
 
 /// What the leader proposes. Each tick but an interruption or a skip makes exactly one commit.
@@ -108,29 +105,18 @@ pub struct State {
     retention: Retention,
     holds: Holds,
     writers: BTreeMap<String, Timestamp>,
-    restored: Restored,
     /// Every order that was decided and has not expired, by expiry and id.
     decided: BTreeMap<(Commit, u128), Outcome>,
     /// No record depends on it.
     clocks: Clocks,
     seal_rules: SealRules,
-    /// Only the keyword index's is used, as with the next two.
-    commit_offset: u64,
+    /// Only the keyword index's is used.
     fence: Fence,
-    /// Older snapshots end before this field or a later one, so new ones go last.
-    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     erasures: Erasures,
-    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     recoveries: RecoveryBook,
-    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
-    door: Door,
-    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    provenance: Provenance,
     past_seals: PastSeals,
-    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     imported_rules: BTreeSet<RuleId>,
-    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
-    loss: Loss,
-    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     restored_rules: BTreeMap<RuleId, Commit>,
 }
 
@@ -185,12 +171,13 @@ impl State {
             }
         }
 
-        record.stamp.source_time = self.writers.values().min().copied();
-        self.clocks.note_commit(&record.stamp, &self.writers);
+        let doubted_from = self.provenance.stand_ins().map(|(_, time)| time).min();
+        record.stamp.source_time = self.writers.values().copied().chain(doubted_from).min();
+        self.clocks.note_commit(&record.stamp, &self.writers, doubted_from);
         record.floor = self.retention.advance(previous.commit, &record.stamp, tick.retention_ms);
         record.held = self.holds.advance(tick.rules, tick.index, record.stamp.elapsed_ms);
         if resumed.is_some() {
-            self.door.close(record.stamp.time);
+            self.provenance.door.close(record.stamp.time);
         }
         if resumed.is_some() || commit > previous.commit.next() {
             // Replicas that come from the lost commits know of other holds.
@@ -199,7 +186,8 @@ impl State {
         record.stamp.hash = record.digest();
         let stamp = record.stamp;
         self.newest = stamp;
-        self.loss.last_trimmed = self.history.append(record, tick.trim).or(self.loss.last_trimmed);
+        self.provenance.loss.last_trimmed =
+            self.history.append(record, tick.trim).or(self.provenance.loss.last_trimmed);
 
         self.decided.extend(results.into_iter().map(|(key, result)| (key, result.map(|()| stamp))));
         let outcome = |order: &Arc<Order>| {
@@ -221,9 +209,10 @@ impl State {
         let resumed = commit.max(last.next());
         self.recoveries.resume(index, (last, resumed), lost_batches.clone(), untrimmed);
         let whole = self.recoveries.take_losses(whole);
-        let first_lost = self.loss.note_recovery(&mut self.recoveries.past, whole, time, &mut self.writers);
+        let writers = self.writers.keys().cloned().collect();
+        let first_lost = self.provenance.loss.note_recovery(&mut self.recoveries.past, whole, time, writers);
         self.holds.release_from(index, first_lost);
-        self.restored.note_recovery();
+        self.provenance.restored.awaited.get_or_insert(Awaited::Admin);
         Some(resumed)
     }
 
@@ -239,13 +228,21 @@ impl State {
             Action::Write(write) => self.write(rules, write, leads, record),
             Action::RemoveWriter(name) => {
                 self.clocks.remove_writer(name);
-                let watermark = self.writers.remove(name);
-                self.restored.note_removal(name, &self.writers);
-                if is_restores_mark(name, watermark.ok_or(Rejection::NotFound)?) {
-                    self.door.restored_at[index] = record.stamp.commit;
-                    // The old cluster may have made rules until now.
-                    self.door.refilled_since = Some(record.stamp.time);
+                let is_found = StandIn::named(name)
+                    .is_some_and(|it| self.provenance.end(&it, index, &record.stamp))
+                    || self.writers.remove(name).is_some();
+                if is_found { Ok(()) } else { Err(Rejection::NotFound) }
+            }
+            Action::BeginRestore(restore) => {
+                if index == Index::Keyword {
+                    self.offset_commits(restore.offsets, record);
                 }
+                self.provenance.restoring.insert(restore.backup.clone());
+                self.provenance.note_backup(
+                    restore.complete_through,
+                    restore.awaited.clone(),
+                    record.stamp.time,
+                );
                 Ok(())
             }
             Action::Waive(waiver) => {
@@ -253,9 +250,7 @@ impl State {
                 Ok(())
             }
             Action::MarkRestored { through, awaited } => {
-                self.writers.insert(RESTORED_BACKUP.into(), record.stamp.time.min(*through));
-                self.restored.begin(awaited.clone());
-                self.door.refilled_since = Some(record.stamp.time);
+                self.provenance.note_backup(*through, awaited.clone(), record.stamp.time);
                 Ok(())
             }
             Action::PlaceHold { id, label, at, ttl_ms, owner } => {
@@ -283,7 +278,7 @@ impl State {
                     Origins { imported: &mut self.imported_rules, restored: &mut self.restored_rules };
                 self.seal_rules.change(change, past, origins, &record.stamp, record.previous_hash)?;
                 if self.imported_rules.len() > imported_before {
-                    self.door.refilled_since = Some(record.stamp.time);
+                    self.provenance.door.refilled_since = Some(record.stamp.time);
                 }
                 Ok(())
             }
@@ -296,10 +291,7 @@ impl State {
                 Ok(())
             }
             Action::OffsetCommits(offset) => {
-                if self.commit_offset == 0 {
-                    self.commit_offset = *offset;
-                    self.seal_rules.offset_past_seals(&mut self.past_seals, *offset, record.previous_hash);
-                }
+                self.offset_commits(PerIndex::from_fn(|_| *offset), record);
                 Ok(())
             }
             Action::OfferBasis { partition, basis } => {
@@ -307,7 +299,7 @@ impl State {
                 Ok(())
             }
             Action::Close => {
-                self.door.close(record.stamp.time);
+                self.provenance.door.close(record.stamp.time);
                 Ok(())
             }
             Action::NoteLoss(of, seen) => {
@@ -315,21 +307,29 @@ impl State {
                 Ok(())
             }
             Action::Open(through) => {
-                self.door.open(*through);
-                self.loss.open(*through, &mut self.writers);
+                self.provenance.door.open(*through);
+                self.provenance.loss.open(*through);
                 Ok(())
             }
             Action::ConfirmRules(through) => {
-                self.loss.confirm_rules(*through);
+                self.provenance.loss.confirm_rules(*through);
                 Ok(())
             }
             Action::RecoverAgain(stranded_at) => {
-                (self.recoveries.interrupted, self.loss.stranded_at) =
+                (self.recoveries.interrupted, self.provenance.loss.stranded_at) =
                     (Some(BTreeSet::new()), Some(*stranded_at));
                 Ok(())
             }
             // These act before the commit is numbered.
             Action::Interrupt(_) | Action::Resume { .. } | Action::Skip(_) => Ok(()),
+        }
+    }
+
+    /// A second run of a restore keeps the numbers of the first.
+    fn offset_commits(&mut self, offsets: PerIndex<u64>, record: &Record) {
+        if self.provenance.offsets.keyword == 0 {
+            self.provenance.offsets = offsets;
+            self.seal_rules.offset_past_seals(&mut self.past_seals, offsets.keyword, record.previous_hash);
         }
     }
 
@@ -343,7 +343,7 @@ impl State {
         self.seal_rules.check(write)?;
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
-        if self.writers.len() + newcomers.len() > MAX_WRITERS {
+        if self.writers.len() + self.provenance.stand_ins().count() + newcomers.len() > MAX_WRITERS {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {
@@ -351,11 +351,10 @@ impl State {
             self.clocks.note_watermark(rules, name, *time, lead_ms, record.stamp.time);
             let watermark = self.writers.entry(name.clone()).or_insert(*time);
             *watermark = if rules == Rules::Format1 { (*watermark).max(*time) } else { *time };
-            self.loss.note_watermark(name, *time, &mut self.writers);
-            // The restore's own mark, in 1970, is no sign of the writers' return.
-            if *time > Timestamp(0) && self.restored.note_watermark(name) {
-                self.writers.remove(RESTORED_BACKUP);
+            if rules < Rules::Format4 && StandIn::named(name).is_some() {
+                self.provenance.take_stand_ins(&mut self.writers);
             }
+            self.provenance.note_watermark(name, *time);
         }
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
@@ -437,20 +436,25 @@ impl State {
         &self.erasures
     }
 
+    /// It is whole only for the keyword index, which keeps the offsets.
+    fn numbering(&self) -> Numbering {
+        Numbering { offsets: self.provenance.offsets }
+    }
+
     pub fn read_terms(&self) -> ReadTerms {
         ReadTerms {
-            commit_offset: self.commit_offset,
+            numbering: self.numbering(),
             fence: self.fence,
             lost: self.recoveries.past.iter().map(|it| (it.index, it.lost.clone())).collect(),
             skipped: self.recoveries.skipped(),
             skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
-            closure: self.door.closure(&self.writers),
-            whole_through: self.recoveries.whole_through(self.loss.whole_through()),
-            rules_in_doubt: self.loss.rules_in_doubt(self.seal_rules.book()),
-            restored_at: self.door.restored_at,
-            refilled_since: self.door.refilled_since,
-            is_refill_unconfirmed: self.restored.is_unconfirmed(),
+            closure: self.provenance.closure(),
+            whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
+            rules_in_doubt: self.provenance.loss.rules_in_doubt(self.seal_rules.book()),
+            restored_at: self.provenance.door.restored_at,
+            refilled_since: self.provenance.door.refilled_since,
+            is_refill_unconfirmed: self.provenance.restored.awaited.is_some(),
             era: 0,
         }
     }
@@ -471,12 +475,15 @@ impl State {
     }
 
     pub fn recoveries(&self, partition: u16) -> Recoveries {
-        self.recoveries.of_partition(partition, &self.loss)
+        self.recoveries.of_partition(partition, &self.provenance.loss)
     }
 
     /// The time from which writers must deliver again, if these batches are lost.
     pub fn writes_whole_through(&self, lost_batches: &BTreeSet<BatchId>) -> Timestamp {
-        self.loss.writes_whole_through(self.history.untrimmed(), lost_batches).unwrap_or(self.newest.time)
+        self.provenance
+            .loss
+            .writes_whole_through(self.history.untrimmed(), lost_batches)
+            .unwrap_or(self.newest.time)
     }
 
     pub fn untrimmed_batches(&self) -> Vec<BatchRef> {
@@ -492,7 +499,8 @@ impl State {
             backlog_bytes: self.backlog_bytes(),
             kept,
             writers: self.writers.clone().into_iter().collect(),
-            awaited: self.restored.awaited(),
+            stand_ins: self.provenance.stand_ins().collect(),
+            awaited: self.provenance.restored.awaited_writers(),
             followers: self.history.followers(),
         }
     }

@@ -200,7 +200,8 @@ impl<'a> Courier<'a> {
         if is_ruled.contains(&true) && terms.rules_in_doubt.is_some() {
             return Err(Obstacle::RulesInDoubt);
         }
-        let later = rules.past_seals.iter().filter(|seal| may_follow(seal, last, terms.commit_offset));
+        let later =
+            rules.past_seals.iter().filter(|seal| may_follow(seal, last, terms.numbering.offsets.keyword));
         let was_swept = PastSeal::cover(later, submission.puts.iter().map(|put| (put.revision, fields(put))));
         let mut is_covered = is_ruled.into_iter().zip(was_swept).map(|(ruled, swept)| ruled || swept);
         submission.screened = Some(rules.version);

@@ -5,11 +5,14 @@ use std::sync::Arc;
 use serde_json::json;
 use tidemark_api::ReceiptRequest;
 use tidemark_check::Gateway;
-use tidemark_core::{Index, Timestamp};
+use tidemark_core::{Index, PerIndex, Timestamp};
 use tidemark_log::LogClient;
 use tidemark_map::receipt_keys;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
-use tidemark_wire::map::Role;
+use tidemark_wire::{
+    log::{Awaited, RestoreTerms},
+    map::Role,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -119,7 +122,12 @@ async fn a_seal_binds_every_inherited_receipt_and_no_later_one_though_the_old_cl
     // A restore does these two things for receipts.
     let (env, deadline) = (new.bed.env("restore:1"), Instant::now() + seconds(20));
     let map = watch::channel(Arc::new(new.map().await.unwrap()));
-    LogClient::new(env.clone(), new.operator.clone(), map.1).offset_commits(1 << 40, deadline).await.unwrap();
+    let log = LogClient::new(env.clone(), new.operator.clone(), map.1);
+    let offsets = PerIndex::from_fn(|_| 1 << 40);
+    let terms =
+        RestoreTerms { backup: "old".into(), offsets, complete_through: env.now(), awaited: Awaited::Admin };
+    log.begin_restore(Index::Keyword, terms, deadline).await.unwrap();
+    log.end_restore(Index::Keyword, "old", deadline).await.unwrap();
     let logs = new.with_role(Role::Log);
     let keys =
         receipt_keys(&env, &old.operator, &old.with_role(Role::Log), Vec::new(), deadline).await.unwrap();

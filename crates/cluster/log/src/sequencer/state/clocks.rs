@@ -92,7 +92,7 @@ impl Clocks {
         let known = self.writers.get(writer).copied();
         let lost_ms = self.allowances.lost_since_ms(known.map(|known| known.arrived).unwrap_or_default());
         let lead_ms = declared_ms.unwrap_or(0);
-        let is_older_format = rules != Rules::Format3;
+        let is_older_format = rules < Rules::Format3;
         let clock = match known {
             // Sent again, a watermark is no fresher than it was the first time.
             Some(known) if watermark == known.highest => {
@@ -122,8 +122,17 @@ impl Clocks {
         self.writers.remove(writer);
     }
 
-    pub fn note_commit(&mut self, stamp: &CommitStamp, writers: &BTreeMap<String, Timestamp>) {
-        let vouched = writers.iter().map(|(writer, watermark)| self.vouched(writer, *watermark)).min();
+    pub fn note_commit(
+        &mut self,
+        stamp: &CommitStamp,
+        writers: &BTreeMap<String, Timestamp>,
+        doubted_from: Option<Timestamp>,
+    ) {
+        let vouched = writers
+            .iter()
+            .map(|(writer, watermark)| self.vouched(writer, *watermark))
+            .chain(doubted_from)
+            .min();
         if let Some((claimed, vouched)) = stamp.source_time.zip(vouched) {
             self.allowances.note_lead(stamp.commit, claimed.millis_since(vouched));
         }

@@ -166,17 +166,14 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         past_seals: Default::default(),
         imported_rules: Default::default(),
         restored_rules: BTreeMap::new(),
-        commit_offset: 0,
         fence: Default::default(),
         erasures: Default::default(),
         recoveries: Default::default(),
-        door: Default::default(),
-        loss: Default::default(),
+        provenance: Default::default(),
         holds: holds.into(),
         writers,
         decided: decided.into_iter().map(|(key, outcome)| (key, outcome.map_err(Into::into))).collect(),
         clocks,
-        restored: Default::default(),
     })
 }
 

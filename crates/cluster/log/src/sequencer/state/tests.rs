@@ -434,7 +434,7 @@ fn a_restored_index_is_as_old_as_its_backup_until_all_its_writers_are_back_or_an
     let all_report = || vec![watermark("new", 900), watermark("a", 900), watermark("b", 800)];
     assert_eq!(source_times(writers(&["a", "b"]), all_report()), [7, 7, 800]);
     assert_eq!(source_times(writers(&[]), all_report()), [900, 900, 800]);
-    let accepted = [all_report(), vec![Action::RemoveWriter(RESTORED_BACKUP.into())]].concat();
+    let accepted = [all_report(), vec![Action::RemoveWriter(StandIn::Backup.to_string())]].concat();
     assert_eq!(source_times(Awaited::Admin, accepted), [7, 7, 7, 800]);
 }
 

@@ -10,13 +10,7 @@ use tidemark_core::{
     Commit, CommitStamp, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
-use tidemark_wire::{
-    log::{LOST_WRITES, RESTORED_BACKUP, is_restores_mark},
-    recovery::Recovery,
-    seals::RuleBook,
-};
-
-type Writers = BTreeMap<String, Timestamp>;
+use tidemark_wire::{recovery::Recovery, seals::RuleBook};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
@@ -25,14 +19,16 @@ pub struct Loss {
     /// The last commit of a replica that has missed a recovery, while the index is interrupted for its sake.
     pub stranded_at: Option<Commit>,
     /// Of each recovery, by the commit at which it resumed.
-    past: BTreeMap<Commit, WholeThrough>,
+    pub past: BTreeMap<Commit, WholeThrough>,
     /// The time of the last recovery, and what all since the last opening have left.
-    unopened: Option<(Timestamp, WholeThrough)>,
+    pub unopened: Option<(Timestamp, WholeThrough)>,
     /// A rule from before this time may have been lifted in a lost commit.
-    rules_doubted_at: Option<Timestamp>,
-    /// The writers that have yet to go back. Until they have, the loss counts as a writer named [`LOST_WRITES`].
-    /// If none is known, it counts until any goes back or the index is opened.
-    to_rewind: BTreeSet<String>,
+    pub rules_doubted_at: Option<Timestamp>,
+    /// The writers that have yet to go back to before the loss.
+    pub to_rewind: BTreeSet<String>,
+    /// The index counts as no fresher than this until those writers have gone back. If none is known, it does so until
+    /// any goes back or the index is opened.
+    pub writes_through: Option<Timestamp>,
 }
 
 impl Loss {
@@ -57,7 +53,7 @@ impl Loss {
         recoveries: &mut [Recovery],
         mut whole: WholeThrough,
         now: Timestamp,
-        writers: &mut Writers,
+        writers: BTreeSet<String>,
     ) -> Commit {
         let (last, earlier) = recoveries.split_last_mut().expect("the recovery has been added");
         // The stranded replica never had what was served since the recoveries that it missed.
@@ -70,26 +66,23 @@ impl Loss {
         self.unopened = Some((now, self.unopened.map_or(whole, |(_, its)| whole.earliest(its))));
         self.rules_doubted_at = Some(now);
 
-        let is_real = |(name, watermark): &(&String, &Timestamp)| {
-            ![LOST_WRITES, RESTORED_BACKUP].contains(&name.as_str()) && !is_restores_mark(name, **watermark)
-        };
-        self.to_rewind = writers.iter().filter(is_real).map(|(name, _)| name.clone()).collect();
-        writers.insert(LOST_WRITES.into(), whole.writes);
+        self.to_rewind = writers;
+        self.writes_through = Some(whole.writes);
         last.lost.start
     }
 
     /// A writer that has gone back behind the loss answers for it with its own watermark.
-    pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp, writers: &mut Writers) {
-        let has_gone_back = writers.get(LOST_WRITES).is_some_and(|whole_through| watermark < *whole_through);
+    pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp) {
+        let has_gone_back = self.writes_through.is_some_and(|whole_through| watermark < whole_through);
         if has_gone_back {
             self.to_rewind.remove(writer);
-            self.end_unless_awaited(writers);
+            self.end_unless_awaited();
         }
     }
 
-    fn end_unless_awaited(&self, writers: &mut Writers) {
+    fn end_unless_awaited(&mut self) {
         if self.to_rewind.is_empty() {
-            writers.remove(LOST_WRITES);
+            self.writes_through = None;
         }
     }
 
@@ -98,10 +91,10 @@ impl Loss {
         self.rules_doubted_at.take_if(|doubted_at| *doubted_at <= through);
     }
 
-    pub fn open(&mut self, through: Timestamp, writers: &mut Writers) {
+    pub fn open(&mut self, through: Timestamp) {
         self.confirm_rules(through);
         if self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through).is_some() {
-            self.end_unless_awaited(writers);
+            self.end_unless_awaited();
         }
     }
 
