@@ -30,7 +30,3 @@ pub const MAX_TOLERATED_MISSING: u8 = 100;
 /// How much longer than the retention commits are kept for a partition that is behind. It is bounded so that a dead
 /// partition stops neither expiry nor erasure.
 pub const MAX_HOLDBACK_MS: u64 = 10 * 60 * 1000;
-
-/// The offset of commit numbers grows by this much for each second of the time of day, and an index makes 50 commits
-/// a second at most. So a later restore starts above all that an earlier one has reached, even from the same backup.
-pub const OFFSET_PER_SECOND: u64 = 1_000_000;

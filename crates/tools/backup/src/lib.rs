@@ -13,6 +13,7 @@ mod covered;
 mod error;
 mod folder;
 mod follow;
+mod offsets;
 mod restore;
 mod rules;
 mod s3;

@@ -11,9 +11,7 @@ use std::collections::BTreeMap;
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{
-    Commit, DocKey, Index, Model, PerIndex, Revision, Timestamp, limits::OFFSET_PER_SECOND, record::Put,
-};
+use tidemark_core::{Commit, DocKey, Index, Model, PerIndex, Revision, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
     log::StandIn,
@@ -27,22 +25,8 @@ use crate::{
     contents::FILES_AT_ONCE,
     covered::{Copies, Cover},
     error::{Error, Result},
+    offsets,
 };
-
-/// Six years of commits, by which the offset exceeds that of the backup's cluster whatever the clock says.
-const LEAST_OFFSET_STEP: u64 = 10_000_000_000;
-/// Commit numbers must stay exact in JSON, below 2^53. The time of day reaches this in 2223.
-const MAX_OFFSET_BY_CLOCK: u64 = 8_000_000_000_000_000;
-
-/// Ten thousand such steps, and small beside the time of day.
-const RANDOM_OFFSETS: u64 = 100_000_000_000_000;
-
-/// Only the time of day sets two restores of one backup apart, or chance where that is plainly wrong.
-fn commit_offset(now: Timestamp, (backed_up, old_offset): (Timestamp, u64), random: u64) -> u64 {
-    let by_clock = (now.0.max(0) as u64 / 1000 * OFFSET_PER_SECOND).min(MAX_OFFSET_BY_CLOCK);
-    let by_chance = if now < backed_up { random % RANDOM_OFFSETS } else { 0 };
-    by_clock.max(old_offset + LEAST_OFFSET_STEP) + by_chance
-}
 
 /// A backup, and a cluster that has been found fit to take it.
 pub struct Restore<'a> {
@@ -157,9 +141,9 @@ impl<'a> Restore<'a> {
     /// Moves the commit numbers that clients see above the old cluster's, so that none of those is taken for one here.
     async fn offsets(&self) -> Result<PerIndex<u64>> {
         let now = self.cluster.newest().await?.keyword.time.max(self.cluster.env.now());
-        let backup = (self.backup.manifest.at.keyword.time, self.backup.seals.commit_offset);
-        let offset = commit_offset(now, backup, self.cluster.env.random());
-        Ok(PerIndex::from_fn(|_| offset))
+        let Backup { manifest, seals, .. } = self.backup;
+        let old_newest = seals.as_clients_saw(&seals.through).values().copied().max().unwrap_or_default();
+        Ok(offsets::choose(now, manifest.at.keyword.time, old_newest, || self.cluster.env.random()))
     }
 
     async fn send_deletes(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
@@ -288,13 +272,5 @@ mod tests {
         assert!(fits(Some(("/moved/a", "1f"))));
         assert!(!fits(Some(("/models/a", "2e"))));
         assert!(!fits(None));
-    }
-
-    #[test]
-    fn restores_on_clocks_from_before_the_backup_get_numbers_far_apart() {
-        let backup = (Timestamp(1_800_000_000_000), 0);
-        let [one, other] = [1 << 40, 1 << 41].map(|random| commit_offset(Timestamp(600_000), backup, random));
-        assert!(one.abs_diff(other) > LEAST_OFFSET_STEP);
-        assert!(commit_offset(backup.0, backup, 0) > one.max(other));
     }
 }
