@@ -25,7 +25,10 @@ pub struct ReadTerms {
     pub whole_through: Option<WholeThrough>,
     /// The seal rules from before this commit time may have been lifted in a lost commit, and await an admin's word.
     pub rules_in_doubt: Option<Timestamp>,
-    /// The commits that ended a restore. Earlier views have only a part of the backup.
+    /// [`Closure::CatchingUp`] holds, even if another closure is reported.
+    pub is_catching_up: bool,
+    /// The commits that ended a restore, or the writers' catching up. Earlier views may have revisions that are sealed
+    /// elsewhere, or only a part of the backup.
     pub restored_at: Commits,
     /// The keyword index's commit time at the last restore, forced recovery or import of a rule. Until its writers have
     /// passed that, it may lack revisions which another cluster, or a lost commit, has had.
@@ -52,6 +55,9 @@ impl WholeThrough {
 /// Why analysts get no content. Where there are several reasons, the greatest is reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Closure {
+    /// Writers are delivering history again, which may have revisions that an ended seal by filter covered. It ends when
+    /// their watermarks pass this commit time, or on an admin's word.
+    CatchingUp(Timestamp),
     /// A forced recovery or a restore, at this commit time, may have lost seals. An admin ends it.
     SealsMayBeLost(Timestamp),
     /// It ends with the restore.
@@ -70,6 +76,7 @@ impl ReadTerms {
             skipping_through: Commit::ZERO,
             is_interrupted: each.values().any(|terms| terms.is_interrupted),
             closure: each.values().filter_map(|terms| terms.closure).max(),
+            is_catching_up: each.keyword.is_catching_up,
             whole_through: each
                 .values()
                 .filter_map(|terms| terms.whole_through)
@@ -79,6 +86,11 @@ impl ReadTerms {
             refilled_since: each.keyword.refilled_since,
             is_refill_unconfirmed: each.keyword.is_refill_unconfirmed,
         }
+    }
+
+    /// Whether the cluster is closed for any reason but its writers' catching up.
+    pub fn may_lack_seals(&self) -> bool {
+        matches!(self.closure, Some(Closure::SealsMayBeLost(_) | Closure::Restoring))
     }
 
     pub fn is_lost(&self, index: Index, commit: Commit) -> bool {

@@ -141,6 +141,8 @@ pub enum Action {
     NoteLoss(Index, CommitStamp),
     /// Closes the index until the restore's [`StandIn`] is removed.
     BeginRestore(Box<RestoreTerms>),
+    /// See [`tidemark_core::Closure::CatchingUp`].
+    AwaitWriters,
 }
 
 /// What an index must know of the backup that it is restored from.

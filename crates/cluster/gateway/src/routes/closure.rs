@@ -1,6 +1,7 @@
-//! Keeping analysts out of a cluster that may have lost seals or is half restored, and letting them in again.
+//! Keeping analysts out of a cluster that may have lost seals or is still being filled, and letting them in again.
 //!
-//! Only the routes that show content refuse, and holds during a restore. Writes, rules and seals by filter are how the seals come back.
+//! Only the routes that show content refuse, and holds while the cluster is being filled.
+//! Writes, rules and seals by filter are how the seals come back.
 
 use tidemark_api::{ApiError, Closed, OpenRequest};
 use tidemark_core::{Closure, WholeThrough};
@@ -15,11 +16,16 @@ use crate::{
     view::{READ_TIMEOUT, Views},
 };
 
+pub(super) const CATCHING_UP: &str = "the cluster is closed until its keyword writers have caught up, because the history \
+    that they deliver may have revisions which a past seal by filter covered. It opens by itself once their watermarks \
+    are current. If they send none, an admin runs `tidemark open` when they have finished";
+
 pub(super) fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed {
     let lost = whole.map_or_else(String::new, |whole| {
         format!(". It may lack the seals after {}, and the writes after {}", whole.seals, whole.writes)
     });
     match closure {
+        Closure::CatchingUp(since) => Closed { since: Some(since), message: CATCHING_UP.into() },
         Closure::SealsMayBeLost(since) => Closed {
             since: Some(since),
             message: format!(
@@ -95,7 +101,7 @@ impl Gateway {
                 None => Ok("it was open"),
                 Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
-                Some(Closure::SealsMayBeLost(closed)) if closed <= since => {
+                Some(Closure::SealsMayBeLost(closed) | Closure::CatchingUp(closed)) if closed <= since => {
                     log.open(closed, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
                     // So that /readyz on this gateway agrees at once.
                     views.pass_within(READ_TIMEOUT).await?;

@@ -106,6 +106,9 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
     if seen.terms.closure == Some(Closure::Restoring) {
         return Err(unavailable(closure::described(Closure::Restoring, None).message));
     }
+    if seen.terms.is_catching_up {
+        return Err(unavailable(closure::CATCHING_UP));
+    }
     let session = request.session.unwrap_or_default().0;
     seen.check_exists(session, session)?;
     seen.check_session_kept(session)?;

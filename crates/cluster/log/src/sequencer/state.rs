@@ -174,6 +174,10 @@ impl State {
         let doubted_from = self.provenance.stand_ins().map(|(_, time)| time).min();
         record.stamp.source_time = self.writers.values().copied().chain(doubted_from).min();
         self.clocks.note_commit(&record.stamp, &self.writers, doubted_from);
+        if let Some(claimed) = record.stamp.source_time {
+            let source_time = claimed.minus_millis(self.clocks.allowances.lead_ms(commit));
+            self.provenance.door.note_source_time(source_time, &record.stamp);
+        }
         record.floor = self.retention.advance(previous.commit, &record.stamp, tick.retention_ms);
         record.held = self.holds.advance(tick.rules, tick.index, record.stamp.elapsed_ms);
         if resumed.is_some() {
@@ -302,12 +306,16 @@ impl State {
                 self.provenance.door.close(record.stamp.time);
                 Ok(())
             }
+            Action::AwaitWriters => {
+                self.provenance.door.catching_up_to = Some(record.stamp.time);
+                Ok(())
+            }
             Action::NoteLoss(of, seen) => {
                 self.recoveries.note_loss(*of, *seen);
                 Ok(())
             }
             Action::Open(through) => {
-                self.provenance.door.open(*through);
+                self.provenance.door.open(*through, &record.stamp);
                 self.provenance.loss.open(*through);
                 Ok(())
             }
@@ -450,6 +458,7 @@ impl State {
             skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
             closure: self.provenance.closure(),
+            is_catching_up: self.provenance.door.catching_up_to.is_some(),
             whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
             rules_in_doubt: self.provenance.loss.rules_in_doubt(self.seal_rules.book()),
             restored_at: self.provenance.door.restored_at,

@@ -93,7 +93,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
 
 impl From<Door> for provenance::Door {
     fn from(Door { closed_at, restored_at, refilled_since }: Door) -> Self {
-        Self { closed_at, restored_at, refilled_since }
+        Self { closed_at, catching_up_to: None, restored_at, refilled_since }
     }
 }
 

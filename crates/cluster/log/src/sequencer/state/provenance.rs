@@ -66,6 +66,7 @@ impl Provenance {
                 return had_it;
             }
             StandIn::Backup => {
+                self.door.note_caught_up(now);
                 self.restored.awaited = Some(Awaited::Admin);
                 self.restored.complete_through.take().is_some()
             }

@@ -438,6 +438,33 @@ fn a_restored_index_is_as_old_as_its_backup_until_all_its_writers_are_back_or_an
     assert_eq!(source_times(Awaited::Admin, accepted), [7, 7, 7, 800]);
 }
 
+#[test]
+fn an_index_that_awaits_its_writers_opens_when_all_have_passed_that_time_or_an_admin_says_so() {
+    let stays_closed = |actions: Vec<Action>| {
+        let mut log = Log::default();
+        log.idle(1000);
+        let awaited = Awaited::Writers(["a", "b"].map(String::from).into());
+        log.run(Action::MarkRestored { through: Timestamp(7), awaited }).unwrap();
+        log.run(Action::AwaitWriters).unwrap();
+        log.idle(5000);
+        let last = actions.into_iter().map(|action| log.run(action).unwrap().commit).max();
+        let terms = log.state.read_terms();
+        assert_eq!(
+            terms.closure.is_none(),
+            Some(terms.restored_at.keyword) == last,
+            "earlier views are refused"
+        );
+        terms.closure.is_some()
+    };
+    assert!(stays_closed(vec![watermark("a", 2000)]));
+    assert!(stays_closed(vec![watermark("a", 2000), watermark("b", 900)]));
+    assert!(stays_closed(vec![watermark("new", 900), watermark("a", 2000), watermark("b", 2000)]));
+    assert!(stays_closed(vec![Action::Open(Timestamp(900))]));
+    assert!(!stays_closed(vec![watermark("a", 2000), watermark("b", 900), watermark("b", 2000)]));
+    assert!(!stays_closed(vec![Action::Open(Timestamp(2000))]));
+    assert!(!stays_closed(vec![Action::RemoveWriter(StandIn::Backup.to_string())]));
+}
+
 fn restore_rule(created: Timestamp, swept_by: u64) -> Action {
     let (filter, swept_by) = (Arc::default(), Commit(swept_by));
     Action::ChangeRules(RuleChange::Restore { filter, created, is_imported: false, swept_by })

@@ -1,12 +1,15 @@
-//! Whether analysts may read an index. It is shut while seals may be missing.
+//! Whether analysts may read an index. It is shut while seals may be missing, and while writers may be delivering
+//! revisions that were sealed in another cluster.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Closure, Commits, Timestamp};
+use tidemark_core::{Closure, CommitStamp, Commits, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Door {
     /// The commit time at which seals may last have been lost, until an admin says that they are back.
     pub closed_at: Option<Timestamp>,
+    /// The time that the writers' watermarks have yet to pass. Only the keyword index has one, since seals test its fields.
+    pub catching_up_to: Option<Timestamp>,
     /// Only this index's commit is set.
     pub restored_at: Commits,
     /// See [`tidemark_core::ReadTerms::refilled_since`].
@@ -20,11 +23,27 @@ impl Door {
     }
 
     /// An opening that was meant for an earlier loss does nothing.
-    pub fn open(&mut self, through: Timestamp) {
-        self.closed_at.take_if(|closed_at| *closed_at <= through);
+    pub fn open(&mut self, through: Timestamp, now: &CommitStamp) {
+        if self.closed_at.or(self.catching_up_to).is_some_and(|since| since <= through) {
+            self.closed_at = None;
+            self.note_caught_up(now);
+        }
+    }
+
+    /// `source_time` is how far the slowest writer has come, by the cluster's clock.
+    pub fn note_source_time(&mut self, source_time: Timestamp, now: &CommitStamp) {
+        if self.catching_up_to.is_some_and(|wanted| wanted <= source_time) {
+            self.note_caught_up(now);
+        }
+    }
+
+    pub fn note_caught_up(&mut self, now: &CommitStamp) {
+        if self.catching_up_to.take().is_some() {
+            self.restored_at.keyword = now.commit;
+        }
     }
 
     pub fn closure(&self) -> Option<Closure> {
-        self.closed_at.map(Closure::SealsMayBeLost)
+        self.closed_at.map(Closure::SealsMayBeLost).or(self.catching_up_to.map(Closure::CatchingUp))
     }
 }
