@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, View};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, Revision, View};
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
 
@@ -21,6 +21,8 @@ pub struct Fetch {
 pub struct Fetched {
     pub id: String,
     pub revisions: PerIndex<Revision>,
+    /// That of the keyword index's put.
+    pub stamp: PutStamp,
     /// A JSON object.
     pub fields: String,
     pub snippet: Option<Snippet>,
@@ -56,6 +58,8 @@ pub struct Standing {
     pub held: PerIndex<Option<Revision>>,
     /// The commit of each put that is held, or 0.
     pub born: Commits,
+    /// The stamp of each put that is held, or 0.
+    pub stamps: PerIndex<PutStamp>,
 }
 
 /// Reads documents as one index has them at one commit.

@@ -3,13 +3,13 @@
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, Revision, SlotRange,
+    Commit, CommitStamp, Commits, DocKey, Index, SlotRange,
     record::{Delete, Record},
 };
 
 use crate::{
     gaps::{Gaps, OpenGaps},
-    table::{Born, Document, Ordinal, Table},
+    table::{Born, Contender, Document, Ordinal, Table},
     tombstones::SavedTombstones,
 };
 
@@ -114,12 +114,12 @@ impl Documents {
         index: Index,
         stamp: &CommitStamp,
         ordinal: Ordinal,
-        revision: Revision,
+        put: Contender,
         oldest_saved: &Commits,
     ) -> Option<Born> {
         let mut document = self.table.lock(ordinal);
         let before = OpenGaps::of(&document);
-        let born = document.put(index, stamp, revision, oldest_saved)?;
+        let born = document.put(index, stamp, put, oldest_saved)?;
         self.gaps.after_put(ordinal, &document, &before, index, &born);
         Some(born)
     }

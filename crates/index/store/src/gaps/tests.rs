@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{CommitStamp, DocKey, record::Delete};
 
 use super::*;
-use crate::documents::Documents;
+use crate::{documents::Documents, table::Contender};
 
 const COMMITS: u64 = 5;
 const REVISIONS: u64 = 5;
@@ -32,7 +32,8 @@ fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
             if random.random_bool(0.6) {
                 // Whichever arrivals this joins, the gaps must follow.
                 let oldest = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
-                documents.put(index, stamp, ordinal, revision(stamp.commit, random), &oldest);
+                let put = Contender::sent_before(stamp.commit, revision(stamp.commit, random).0);
+                documents.put(index, stamp, ordinal, put, &oldest);
             }
         }
     }

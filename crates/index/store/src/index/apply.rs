@@ -15,7 +15,7 @@ use std::{
 };
 
 use tidemark_core::{
-    Commit, PutStamp,
+    Commit,
     record::{Delete, Put, Record},
 };
 
@@ -25,7 +25,7 @@ use crate::{
     documents::own_deletes,
     formats::IndexFormat,
     segment::{self, NewRow, Segment, Span},
-    table::{Ordinal, Version},
+    table::{Contender, Ordinal, Version},
     tombstones::{DeletedRevision, StoredTombstone},
 };
 
@@ -33,6 +33,8 @@ use crate::{
 pub struct Step<'a> {
     pub record: &'a Record,
     pub puts: &'a [Put],
+    /// This many of the first puts are held rows that the store puts again. They keep their versions.
+    pub moved: usize,
 }
 
 /// A put that won.
@@ -129,25 +131,19 @@ impl<F: IndexFormat> IndexStore<F> {
         });
     }
 
-    fn decide_puts(&self, Step { record, puts }: &Step<'_>, outcome: &mut Outcome) {
-        let is_held = |put: &Put| {
-            self.documents.look_up(put.key, |document, _| {
-                document.held(F::INDEX, record.stamp.commit).is_some_and(|it| it.revision() == put.revision)
-            })
-        };
-        let contenders =
-            puts.iter().enumerate().filter(|(_, put)| !(put.stamp == PutStamp::ZERO && is_held(put)));
-        // Only a commit's winning put for each document can ever be seen: the highest, and then the latest.
-        let mut best: Vec<(usize, &Put)> = contenders.collect();
+    fn decide_puts(&self, &Step { record, puts, moved }: &Step<'_>, outcome: &mut Outcome) {
+        // Only a commit's winning put for each document can ever be seen. Among equal versions that is the row which
+        // the index already holds, if it moves, and otherwise the latest put.
+        let mut best = Vec::from_iter(puts.iter().enumerate());
         best.sort_unstable_by_key(|&(place, put)| {
-            (u128::from_be_bytes(put.key.0), Reverse((put.revision, place)))
+            (u128::from_be_bytes(put.key.0), Reverse((put.version(), place < moved, place)))
         });
         best.dedup_by_key(|(_, put)| put.key);
 
         let (key, oldest) = (|(_, put): &(usize, &Put)| put.key, *self.documents.oldest_saved.lock());
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
-            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision, &oldest)
-            else {
+            let put = Contender { version: put.version(), is_move: place < moved };
+            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put, &oldest) else {
                 return;
             };
             outcome.winners.push(Winner { ordinal, version: born.version, put: place });

@@ -1,6 +1,6 @@
 //! Requests that name their documents.
 
-use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutVersion};
 use tidemark_requests::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
     Standing,
@@ -27,7 +27,7 @@ const FETCH_BATCH: usize = 16;
 struct Found<'a> {
     segment: &'a Segment<KeywordFormat>,
     row: u32,
-    revisions: PerIndex<Revision>,
+    versions: PerIndex<PutVersion>,
 }
 
 impl Found<'_> {
@@ -49,7 +49,8 @@ impl Found<'_> {
     fn fetched(&self, snippet: Option<Snippet>) -> Fetched {
         Fetched {
             id: self.segment.catalog.id(self.row).into(),
-            revisions: self.revisions,
+            revisions: self.versions.map(|version| version.revision),
+            stamp: self.versions.keyword.stamp,
             fields: self.segment.format.text.fields(self.row).into(),
             snippet,
         }
@@ -69,16 +70,16 @@ impl Reader<'_> {
         let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
         let ordinals = table.find_all(keys.iter().copied());
         let eligible = |ordinal: Option<Ordinal>| {
-            let describe = |version: &Version| (version.born(), version.revision());
+            let describe = |version: &Version| (version.born(), version.put_version());
             let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.map(describe));
             Some((ordinal?, PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?))
         };
         let eligible = Vec::from_iter(ordinals.into_iter().map(eligible));
         let rows = eligible.iter().flatten().map(|(ordinal, versions)| (*ordinal, versions.keyword.0));
         let mut locations = Location::of_held(segments, &Vec::from_iter(rows)).into_iter();
-        let mut found = |versions: PerIndex<(Commit, Revision)>| {
+        let mut found = |versions: PerIndex<(Commit, PutVersion)>| {
             let Location { segment, row } = locations.next().flatten().ok_or(Halt::RowGone)?;
-            Ok(Found { segment: &segments[segment], row, revisions: versions.map(|&(_, revision)| revision) })
+            Ok(Found { segment: &segments[segment], row, versions: versions.map(|&(_, version)| version) })
         };
         eligible
             .into_iter()
@@ -141,6 +142,7 @@ impl Store {
                     sealed: document.sealed(&view.seals),
                     held: held.map(|version| version.map(|it| it.revision())),
                     born: held.map(|version| version.map(|it| it.born()).unwrap_or_default()),
+                    stamps: held.map(|version| version.map(|it| it.stamp).unwrap_or_default()),
                 }
             };
             Ok(request.keys.iter().map(|&key| documents.look_up(key, standing)).collect())

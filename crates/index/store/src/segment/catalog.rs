@@ -5,9 +5,12 @@ use std::{
     ops::Range,
 };
 
-use tidemark_core::{Commit, DocKey};
+use tidemark_core::{Commit, DocKey, PutStamp};
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
-use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes,
+    little_endian::{U32, U64},
+};
 
 use crate::{
     table::{FixedVersion, Version, packed::PackedCommit},
@@ -44,11 +47,35 @@ fn write_each<T>(
     out.write_all(&buffer)
 }
 
+fn write_compressed<T: IntoBytes + Immutable>(
+    name: &'static str,
+    items: impl ExactSizeIterator<Item = T>,
+    out: &mut SectionWriter<'_>,
+) -> io::Result<()> {
+    out.begin(name)?;
+    let mut compressed = zstd::Encoder::new(out, 1)?;
+    compressed.set_pledged_src_size(Some((items.len() * size_of::<T>()) as u64))?;
+    write_each(items, &mut compressed, |item, buffer| buffer.extend_from_slice(item.as_bytes()))?;
+    compressed.finish().map(drop)
+}
+
+fn read_compressed<T: FromBytes + IntoBytes + Default + Clone>(
+    name: &'static str,
+    section: &Paged,
+    count: usize,
+) -> Result<Vec<T>, Damaged> {
+    let mut items = vec![T::default(); count];
+    let bytes = zstd::bulk::decompress_to_buffer(section.read_all(), items.as_mut_bytes());
+    if bytes.ok() == Some(count * size_of::<T>()) { Ok(items) } else { Err(Damaged::Malformed(name)) }
+}
+
 pub struct Catalog {
     pub span: Span,
     keys: Paged,
     /// Compressed to about a sixth, since only opening and merging read them.
     versions: Paged,
+    /// The puts' stamps, compressed likewise. A file from before version 5 lacks them.
+    stamps: Option<Paged>,
     /// In postcard, the row and [`Version::between`] of the few versions that have any. A file of version 1 lacks it.
     between: Option<Paged>,
     id_ends: Paged,
@@ -70,13 +97,8 @@ impl Catalog {
         out.begin("s.keys")?;
         write_each(keys, &mut *out, |key, buffer| buffer.extend_from_slice(&key.0))?;
 
-        out.begin("s.vers")?;
-        let mut compressed = zstd::Encoder::new(&mut *out, 1)?;
-        compressed.set_pledged_src_size(Some((versions.len() * size_of::<FixedVersion>()) as u64))?;
-        write_each(versions.clone(), &mut compressed, |version, buffer| {
-            buffer.extend_from_slice(version.fixed.as_bytes())
-        })?;
-        compressed.finish()?;
+        write_compressed("s.vers", versions.clone().map(|version| version.fixed), out)?;
+        write_compressed("s.stamps", versions.clone().map(|version| U64::new(version.stamp.0)), out)?;
         out.begin("s.revs")?;
         let between = (0_u32..).zip(versions).filter(|(_, version)| !version.between.is_empty());
         write_each(between, &mut *out, |(row, version), buffer| {
@@ -101,6 +123,7 @@ impl Catalog {
             span: Span { first: first.get(), last: last.get() },
             keys: sections.paged("s.keys")?,
             versions: sections.paged("s.vers")?,
+            stamps: sections.paged("s.stamps").ok(),
             between: sections.paged("s.revs").ok(),
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
@@ -124,11 +147,23 @@ impl Catalog {
 
     /// Every row's version.
     pub fn versions(&self) -> Result<Vec<Version>, Damaged> {
-        let mut fixed = vec![FixedVersion::default(); self.rows()];
-        let bytes = zstd::bulk::decompress_to_buffer(self.versions.read_all(), fixed.as_mut_bytes());
-        if bytes.ok() != Some(fixed.as_bytes().len()) {
-            return Err(Damaged::Malformed("s.vers"));
+        let mut versions = self.unstamped_versions()?;
+        match &self.stamps {
+            Some(section) => {
+                let stamps = read_compressed::<U64>("s.stamps", section, self.rows())?;
+                versions
+                    .iter_mut()
+                    .zip(stamps)
+                    .for_each(|(version, stamp)| version.stamp = PutStamp(stamp.get()));
+            }
+            // A replica that reads the same put from an old batch of the log gives it the same stamp.
+            None => versions.iter_mut().for_each(|version| version.stamp = PutStamp::before(version.born())),
         }
+        Ok(versions)
+    }
+
+    fn unstamped_versions(&self) -> Result<Vec<Version>, Damaged> {
+        let fixed = read_compressed::<FixedVersion>("s.vers", &self.versions, self.rows())?;
         let Some(mut rest) = self.between.as_ref().map(Paged::read_all) else {
             return Ok(fixed.into_iter().map(Version::with_unknown_between).collect());
         };
@@ -165,8 +200,8 @@ impl Catalog {
 
     /// The mean over all rows, since ids are short and finding one's length would miss the cache.
     pub fn row_bytes(&self) -> u64 {
-        let between = self.between.as_ref().map_or(0, Paged::len);
-        ((self.keys.len() + self.versions.len() + between + self.id_ends.len() + self.ids.len())
+        let optional: usize = self.between.iter().chain(&self.stamps).map(Paged::len).sum();
+        ((self.keys.len() + self.versions.len() + optional + self.id_ends.len() + self.ids.len())
             / self.rows()) as u64
     }
 }

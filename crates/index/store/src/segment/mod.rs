@@ -22,7 +22,7 @@ pub use catalog::{Catalog, Span};
 use fixedbitset::FixedBitSet;
 use locator::Locator;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, PutStamp, record::Put};
+use tidemark_core::{Commit, PutVersion, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
 pub use write::{Blanks, Merge, NewRow, build};
 
@@ -165,15 +165,10 @@ impl<F: Format> Segment<F> {
 impl<F: IndexFormat> Segment<F> {
     /// A put that would make this row again, unless `commit`, which holds the row, has expired.
     pub fn put(&self, row: u32, table: &Table, commit: Commit) -> Option<Put> {
-        let revision = table.lock(self.ordinal(row)).held(F::INDEX, commit)?.revision();
-        let (key, id) = (self.catalog.key(row), self.catalog.id(row).into());
-        Some(Put {
-            key,
-            id,
-            revision,
-            stamp: PutStamp::before(self.born(row)),
-            content: self.format.encode(row),
-        })
+        let PutVersion { revision, stamp } =
+            table.lock(self.ordinal(row)).held(F::INDEX, commit)?.put_version();
+        let id = self.catalog.id(row).into();
+        Some(Put { key: self.catalog.key(row), id, revision, stamp, content: self.format.encode(row) })
     }
 }
 
@@ -367,17 +362,19 @@ pub fn locate_all<F>(segments: &[Arc<Segment<F>>], versions: &[(Ordinal, Commit)
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{CommitStamp, DocKey, Index, Revision};
+    use tidemark_core::{CommitStamp, DocKey, Index, PutStamp, Revision};
     use tidemark_vector::TokenSegment;
 
     use super::*;
-    use crate::table::Document;
+    use crate::table::{Contender, Document};
 
     #[test]
     fn a_row_may_die_any_number_of_commits_after_its_birth() {
         let stamp = CommitStamp { commit: Commit(7), ..CommitStamp::default() };
-        let version =
-            Document::default().put(Index::Token, &stamp, Revision(1), &Default::default()).unwrap().version;
+        let version = Document::default()
+            .put(Index::Token, &stamp, Contender::sent_before(stamp.commit, 1), &Default::default())
+            .unwrap()
+            .version;
         let content = tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap();
         let put = &Put {
             key: DocKey::of("a"),

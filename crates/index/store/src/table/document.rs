@@ -4,7 +4,9 @@
 //! forgetting a version stretches the one before it over commits that nobody can read any more.
 
 use smallvec::SmallVec;
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, Timestamp, View};
+use tidemark_core::{
+    Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutVersion, Revision, Timestamp, View,
+};
 
 use super::{
     packed::{PackedCommit, PackedRevision},
@@ -23,6 +25,14 @@ pub struct Tombstone {
     pub held_nothing: bool,
 }
 
+/// A put, as the table judges it.
+#[derive(Clone, Copy)]
+pub struct Contender {
+    pub version: PutVersion,
+    /// The store itself puts the held row again, as when it moves to a new codebook. Only such a put wins a tie.
+    pub is_move: bool,
+}
+
 /// The result of a put that won.
 pub struct Born {
     pub version: Version,
@@ -35,7 +45,7 @@ pub struct Born {
 /// The most earlier versions, and the most tombstones, that an entry packs: one edit and one delete in each index.
 pub(super) const PACKED_PAST: usize = 3;
 
-/// Both lists are sorted by index and then commit. Within an index, revisions never fall.
+/// Both lists are sorted by index and then commit. Within an index, versions never fall.
 #[derive(Debug, Default)]
 pub struct Document {
     pub key: DocKey,
@@ -158,26 +168,28 @@ impl Document {
         versions.values().flatten().map(|version| version.since(sealed)).min()
     }
 
-    /// Applies a put, unless a higher revision or a delete beats it. The commit's deletes must have been
+    /// Applies a put, unless it is deleted or its version is no higher than the held one. The commit's deletes must have been
     /// noted, and a commit may bring only one put. No view will ever be older than `oldest`.
     pub fn put(
         &mut self,
         index: Index,
         stamp: &CommitStamp,
-        revision: Revision,
+        Contender { version: put, is_move }: Contender,
         oldest: &Commits,
     ) -> Option<Born> {
         let deleted = self.deleted(index, stamp.commit);
         let replaced = self.held(index, stamp.commit).cloned();
-        if revision <= deleted || replaced.as_ref().is_some_and(|replaced| revision < replaced.revision()) {
+        let held = replaced.as_ref().map(Version::put_version);
+        let wins = if is_move { held == Some(put) } else { held < Some(put) };
+        if put.revision <= deleted || !wins {
             return None;
         }
         let version = match &replaced {
-            None => Version::first(stamp, revision),
-            Some(same) if same.revision() == revision => same.repeated(stamp.commit),
+            None => Version::first(stamp, put),
+            Some(same) if same.revision() == put.revision => same.repeated(stamp.commit, put.stamp),
             Some(lower) => {
                 let cuts = Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed() };
-                lower.edited(stamp, revision, &cuts)
+                lower.edited(stamp, put, &cuts)
             }
         };
         let has_predecessor = self.latest(index).is_some();
@@ -303,5 +315,14 @@ impl Document {
             self.earlier.shrink_to_fit();
         }
         held
+    }
+}
+
+#[cfg(test)]
+impl Contender {
+    /// A writer's put that was sent just before the commit that has it.
+    pub fn sent_before(commit: Commit, revision: u64) -> Self {
+        let stamp = tidemark_core::PutStamp::after(Commit(commit.0 - 1));
+        Self { version: PutVersion { revision: Revision(revision), stamp }, is_move: false }
     }
 }

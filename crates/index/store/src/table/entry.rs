@@ -16,13 +16,15 @@ use super::{
     Ordinal,
     document::{Document, PACKED_PAST, Tombstone},
     unusual::Unusual,
+    varints::{MAX_NUMBER_BYTES, MAX_VERSION_NUMBERS, Packer, read, read_version},
     version::Version,
 };
 
 /// What is left of the line.
 const INLINE_BYTES: usize = 33;
-/// Six versions of six numbers and an index, and three tombstones, with every number at its longest.
-const MAX_PACKED_BYTES: usize = 2 * PACKED_PAST * (6 * 9 + 1) + PACKED_PAST * (2 * 9 + 1);
+/// Six versions, each with a birth and an index, and three tombstones, with every number at its longest.
+const MAX_PACKED_BYTES: usize = 2 * PACKED_PAST * ((MAX_VERSION_NUMBERS + 1) * MAX_NUMBER_BYTES + 1)
+    + PACKED_PAST * (2 * MAX_NUMBER_BYTES + 1);
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -307,57 +309,6 @@ fn versions(document: &Document) -> impl Iterator<Item = &Version> {
     document.latest.values().chain(document.earlier.iter().map(|(_, version)| version))
 }
 
-/// A version's numbers as differences from those of a like one. With none, a first put is like the put itself.
-fn differences(version: &Version, like: Option<&Version>) -> [i64; 4] {
-    let own = version.numbers();
-    let base = like.map_or([0, 0, own[0], own[1]], Version::numbers);
-    std::array::from_fn(|place| own[place] - base[place])
-}
-
-fn restored(born: Commit, differences: [i64; 4], like: Option<&Version>) -> Version {
-    let base = like.map_or([0, 0, differences[0], differences[1]], Version::numbers);
-    Version::from_numbers(born, std::array::from_fn(|place| base[place] + differences[place]))
-}
-
-/// Writes signed varints into a buffer that must have room for them.
-struct Packer<'a> {
-    buffer: &'a mut [u8],
-    length: usize,
-}
-
-impl Packer<'_> {
-    #[inline]
-    fn write<const N: usize>(&mut self, numbers: [i64; N]) {
-        for number in numbers {
-            let mut rest = (number << 1 ^ number >> 63) as u64;
-            while rest >= 0x80 {
-                self.buffer[self.length] = rest as u8 | 0x80;
-                (self.length, rest) = (self.length + 1, rest >> 7);
-            }
-            self.buffer[self.length] = rest as u8;
-            self.length += 1;
-        }
-    }
-}
-
-/// The next numbers that a [`Packer`] wrote. A general decoder took a fifth of the time of applying.
-#[inline]
-fn read<const N: usize>(bytes: &mut std::slice::Iter<'_, u8>) -> [i64; N] {
-    let mut numbers = [0; N];
-    for number in &mut numbers {
-        let (mut value, mut shift) = (0, 0);
-        for &byte in bytes.by_ref() {
-            value |= u64::from(byte & 0x7f) << shift;
-            shift += 7;
-            if byte < 0x80 {
-                break;
-            }
-        }
-        *number = (value >> 1) as i64 ^ -((value & 1) as i64);
-    }
-    numbers
-}
-
 /// Returns the length. Each latest version follows the one before; the past follows its index's latest version.
 fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
     let (mut out, mut like) = (Packer { buffer, length: 0 }, None);
@@ -366,13 +317,13 @@ fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
             out.write([document.latest[index].born().0 as i64]);
         }
         if let Some(version) = document.latest(index) {
-            out.write(differences(version, like.replace(version)));
+            out.write_version(version, like.replace(version));
         }
     }
     for (index, version) in &document.earlier {
         let latest = &document.latest[*index];
         out.write([*index as i64, (latest.born().0 - version.born().0) as i64]);
-        out.write(differences(version, Some(latest)));
+        out.write_version(version, Some(latest));
     }
     for &Tombstone { index, commit, revision, held_nothing } in &document.tombstones {
         let latest = &document.latest[index];
@@ -393,7 +344,7 @@ fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
         let is_late = stored.outline.has(Outline::LATE_BIRTHS);
         let born = Commit(if is_late { read::<1>(bytes)[0] as u64 } else { stored.born[index].get().into() });
         if born > Commit::ZERO {
-            document.latest[index] = restored(born, read(bytes), like.map(|like| &document.latest[like]));
+            document.latest[index] = read_version(bytes, born, like.map(|like| &document.latest[like]));
             like = Some(index);
         }
     }
@@ -402,7 +353,7 @@ fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
         let index = Index::ALL[index as usize];
         let latest = &document.latest[index];
         let born = Commit(latest.born().0 - age as u64);
-        document.earlier.push((index, restored(born, read(bytes), Some(latest))));
+        document.earlier.push((index, read_version(bytes, born, Some(latest))));
     }
     for _ in 0..stored.outline.tombstones() {
         let [kind, later, higher] = read(bytes);
@@ -433,10 +384,10 @@ fn unpack_between(bytes: &mut std::slice::Iter<'_, u8>, document: &mut Document)
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
-    use tidemark_core::{CommitStamp, Commits, Timestamp};
+    use tidemark_core::{CommitStamp, Commits, PutStamp, PutVersion, Timestamp};
 
     use super::*;
-    use crate::retention::Retention;
+    use crate::{retention::Retention, table::Contender};
 
     fn keeping_from(floor: Commit) -> Retention {
         let mut retention = Retention::default();
@@ -446,6 +397,10 @@ mod tests {
 
     fn stamp(commit: u64, time: i64) -> CommitStamp {
         CommitStamp { commit: Commit(commit), time: Timestamp(time), ..CommitStamp::default() }
+    }
+
+    fn put(entry: &Entry, index: Index, at: CommitStamp, revision: u64, oldest: &Commits) {
+        entry.lock().put(index, &at, Contender::sent_before(at.commit, revision), oldest);
     }
 
     #[test]
@@ -460,6 +415,11 @@ mod tests {
                 revision += random.random_range(0..=step * 32) * u64::from(random.random_bool(0.3));
                 let (index, action) = (Index::ALL[random.random_range(0..3)], random.random_range(0..6));
                 let (at, revision) = (stamp(commit, commit as i64 * 3), Revision(revision));
+                let sent = Commit(commit - 1);
+                let stamps =
+                    [PutStamp::ZERO, PutStamp::at(sent), PutStamp::before(sent), PutStamp(random.random())];
+                let version = PutVersion { revision, stamp: stamps[random.random_range(0..4)] };
+                let put = Contender { version, is_move: false };
                 let change = |document: &mut Document| match action {
                     0 if revision > document.deleted(index, at.commit) => {
                         document.insert_tombstone(index, at.commit, revision);
@@ -468,7 +428,7 @@ mod tests {
                         }
                     }
                     1 => drop(document.prune(index, &keeping_from(at.commit))),
-                    _ => drop(document.put(index, &at, revision, &Commits::default())),
+                    _ => drop(document.put(index, &at, put, &Commits::default())),
                 };
                 change(&mut plain);
                 change(&mut entry.lock());
@@ -486,7 +446,7 @@ mod tests {
     fn a_deleted_document_comes_to_fit_its_line() {
         let entry = Entry::default();
         for index in Index::ALL {
-            entry.lock().put(index, &stamp(90_000_000, 1_800_000_000_000), Revision(40), &Commits::default());
+            put(&entry, index, stamp(90_000_000, 1_800_000_000_000), 40, &Commits::default());
             entry.lock().insert_tombstone(index, Commit(99_000_000), Revision(41));
             entry.lock().prune(index, &keeping_from(Commit(99_000_000)));
         }
@@ -497,8 +457,8 @@ mod tests {
     fn a_document_that_was_edited_months_after_its_arrival_fits_its_line() {
         let (entry, oldest) = (Entry::default(), Commits::default());
         for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
-            entry.lock().put(index, &stamp(10, 1_800_000_000_000 + lag_ms), Revision(1), &oldest);
-            entry.lock().put(index, &stamp(90_000_000, 1_810_000_000_000 + lag_ms), Revision(40), &oldest);
+            put(&entry, index, stamp(10, 1_800_000_000_000 + lag_ms), 1, &oldest);
+            put(&entry, index, stamp(90_000_000, 1_810_000_000_000 + lag_ms), 40, &oldest);
             entry.lock().prune(index, &keeping_from(Commit(90_000_000)));
         }
         assert!(matches!(entry.0.lock().body, Body::Inline(_)));
@@ -508,17 +468,29 @@ mod tests {
     fn a_document_whose_edits_each_reached_every_index_fits_its_line() {
         let entry = Entry::default();
         for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
-            entry.lock().put(index, &stamp(10, 1_800_000_000_000 + lag_ms), Revision(1), &Commits::default());
+            put(&entry, index, stamp(10, 1_800_000_000_000 + lag_ms), 1, &Commits::default());
         }
         for (commit, revision) in [(30_000_000, 7), (60_000_000, 20), (90_000_000, 40)] {
             let oldest = Commits::from_fn(|_| Commit(commit - 1000));
             for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
                 let time = 1_801_000_000_000 + commit as i64 * 100 + lag_ms;
-                entry.lock().put(index, &stamp(commit, time), Revision(revision), &oldest);
+                put(&entry, index, stamp(commit, time), revision, &oldest);
             }
             for index in Index::ALL {
                 entry.lock().prune(index, &keeping_from(Commit(commit)));
             }
+        }
+        assert!(matches!(entry.0.lock().body, Body::Inline(_)));
+    }
+
+    /// After a restore, clients count each index's commits from an offset of its own.
+    #[test]
+    fn a_document_whose_stamps_are_far_ahead_of_its_commits_fits_its_line() {
+        let entry = Entry::default();
+        for (index, offset) in Index::ALL.into_iter().zip([1 << 36, 1 << 34, 1 << 37]) {
+            let version = PutVersion { revision: Revision(1), stamp: PutStamp::at(Commit(offset)) };
+            let at = stamp(90_000_000, 1_800_000_000_000 + 5_000 * index as i64);
+            entry.lock().put(index, &at, Contender { version, is_move: false }, &Commits::default());
         }
         assert!(matches!(entry.0.lock().body, Body::Inline(_)));
     }

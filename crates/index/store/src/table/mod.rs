@@ -12,6 +12,7 @@ mod entry;
 mod key_map;
 pub mod packed;
 mod unusual;
+mod varints;
 mod version;
 
 use std::sync::{
@@ -19,7 +20,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering},
 };
 
-pub use document::{Born, Document, Tombstone};
+pub use document::{Born, Contender, Document, Tombstone};
 pub use entry::Sighting;
 use entry::{Entry, Locked};
 use key_map::KeyMap;

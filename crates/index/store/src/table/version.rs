@@ -8,7 +8,7 @@
 //! only the first arrival and the version's own; and otherwise only to keep within [`MOST_ARRIVALS`].
 
 use smallvec::SmallVec;
-use tidemark_core::{Commit, CommitStamp, Revision, Timestamp};
+use tidemark_core::{Commit, CommitStamp, PutStamp, PutVersion, Revision, Timestamp};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::packed::{PackedCommit, PackedRevision, PackedTime};
@@ -51,6 +51,8 @@ pub struct FixedVersion {
 #[derive(Clone, Debug, Default)]
 pub struct Version {
     pub fixed: FixedVersion,
+    /// Orders it among the puts of its revision.
+    pub stamp: PutStamp,
     /// The arrivals after the first and before its own. In postcard, each one's revision and time less those of the last.
     pub between: Box<[u8]>,
 }
@@ -67,10 +69,12 @@ pub struct Cuts {
 
 impl Version {
     /// The put that begins a run.
-    pub(super) fn first(stamp: &CommitStamp, revision: Revision) -> Self {
-        let (revision, born, time) = (revision.into(), stamp.commit.into(), stamp.time.into());
+    pub(super) fn first(commit: &CommitStamp, put: PutVersion) -> Self {
+        let revision = put.revision.into();
+        let born = commit.commit.into();
+        let time = commit.time.into();
         let fixed = FixedVersion { revision, born, time, first_revision: revision, first_time: time };
-        Self { fixed, between: Box::default() }
+        Self { fixed, stamp: put.stamp, between: Box::default() }
     }
 
     /// From a file of version 1, which has no arrivals between. Any revision below its own may have come with the first.
@@ -78,16 +82,16 @@ impl Version {
         if fixed.first_revision != fixed.revision {
             fixed.first_revision = Revision(fixed.revision.get().0.saturating_sub(1)).into();
         }
-        Self { fixed, between: Box::default() }
+        Self { fixed, ..Self::default() }
     }
 
     /// The same revision, put again.
-    pub(super) fn repeated(&self, born: Commit) -> Self {
-        Self { fixed: FixedVersion { born: born.into(), ..self.fixed }, between: self.between.clone() }
+    pub(super) fn repeated(&self, born: Commit, stamp: PutStamp) -> Self {
+        Self { fixed: FixedVersion { born: born.into(), ..self.fixed }, stamp, between: self.between.clone() }
     }
 
     /// The put of a higher revision that replaces this one, which must not be deleted.
-    pub(super) fn edited(&self, stamp: &CommitStamp, revision: Revision, cuts: &Cuts) -> Self {
+    pub(super) fn edited(&self, commit: &CommitStamp, put: PutVersion, cuts: &Cuts) -> Self {
         let mut past: SmallVec<[Arrival; MOST_ARRIVALS + 2]> =
             self.arrivals().filter(|arrival| arrival.revision > cuts.deleted).collect();
         while past.get(1).is_some_and(|second| second.revision <= cuts.settled) {
@@ -95,7 +99,7 @@ impl Version {
         }
         let is_exact = self.is_exact_above(cuts.deleted.max(cuts.settled)) && past.len() <= MOST_ARRIVALS;
         if past.len() > MOST_ARRIVALS {
-            let place = least_missed(&past[..past.len() - EXACT_ARRIVALS], stamp.time, cuts.sealed);
+            let place = least_missed(&past[..past.len() - EXACT_ARRIVALS], commit.time, cuts.sealed);
             past[place].revision = past.remove(place + 1).revision;
         }
 
@@ -105,12 +109,16 @@ impl Version {
             between = postcard::to_extend(&step, between).expect("writing to memory cannot fail");
         }
         let (first_revision, first_time) = (marked(past[0].revision, is_exact), past[0].time.into());
-        let fixed = FixedVersion { first_revision, first_time, ..Self::first(stamp, revision).fixed };
-        Self { fixed, between: between.into() }
+        let fixed = FixedVersion { first_revision, first_time, ..Self::first(commit, put).fixed };
+        Self { fixed, stamp: put.stamp, between: between.into() }
     }
 
     pub fn revision(&self) -> Revision {
         self.fixed.revision.get()
+    }
+
+    pub fn put_version(&self) -> PutVersion {
+        PutVersion { revision: self.revision(), stamp: self.stamp }
     }
 
     pub fn born(&self) -> Commit {
@@ -138,7 +146,7 @@ impl Version {
         [revision.get().0 as i64, time.get().0, sign * self.first_revision().0 as i64, first_time.get().0]
     }
 
-    /// It has nothing between.
+    /// It has nothing between, and no stamp.
     pub(super) fn from_numbers(born: Commit, [revision, time, first_revision, first_time]: [i64; 4]) -> Self {
         let first = Revision(first_revision.unsigned_abs());
         let is_edited = first.0 != revision as u64;
@@ -149,7 +157,7 @@ impl Version {
             first_revision: marked(first, is_edited && first_revision > 0),
             first_time: Timestamp(first_time).into(),
         };
-        Self { fixed, between: Box::default() }
+        Self { fixed, ..Self::default() }
     }
 
     /// Oldest first, ending with its own.
@@ -239,7 +247,8 @@ mod tests {
                     if is_delete { (sealed, Revision(0)) } else { (Revision(0), sealed) };
                 let (commit, time) = (Commit(revision), Timestamp(revision as i64));
                 let stamp = CommitStamp { commit, time, ..CommitStamp::default() };
-                version = version.edited(&stamp, Revision(revision), &Cuts { deleted, settled, sealed });
+                let put = PutVersion { revision: Revision(revision), stamp: PutStamp::ZERO };
+                version = version.edited(&stamp, put, &Cuts { deleted, settled, sealed });
                 for sealed in sealed.0..revision {
                     let came = (sealed / 2 * 2 + 2) as i64;
                     assert!(

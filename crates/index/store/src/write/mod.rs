@@ -74,7 +74,11 @@ impl Store {
                 puts
             })
             .collect();
-        let steps = run.iter().zip(&puts).map(|((record, _), puts)| Step { record, puts });
+        let steps = run.iter().zip(&puts).map(|((record, changes), puts)| Step {
+            record,
+            puts,
+            moved: puts.len() - changes.puts.len(),
+        });
         let steps: Vec<_> = steps.collect();
         self.dense.apply(&steps, Some(assignments));
     }
@@ -93,10 +97,10 @@ impl Store {
 }
 
 fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
-    commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts }).collect()
+    commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts, moved: 0 }).collect()
 }
 
-/// A row moves by being put again. That comes before its commit's own puts and loses to its deletes.
+/// A row moves by being put again with its own version. It loses to its commit's deletes and higher versions.
 fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved) -> Vec<Put> {
     let mut puts = Vec::new();
     for segment in snapshot.segments.iter() {

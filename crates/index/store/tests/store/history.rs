@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, Revision, SlotRange, Timestamp, View,
+    Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, Revision, SlotRange,
+    Timestamp, View,
     record::{Changes, Delete, HeldChange, Put, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -62,8 +63,22 @@ impl Filing {
 
 #[derive(Clone, Debug)]
 pub enum Op {
+    /// A put that was sent just before its commit.
     Put(u32, u64, Filing),
+    Stamped(u32, u64, PutStamp, Filing),
     Delete(u32, u64),
+}
+
+impl Op {
+    /// The document, version and content, if it is a put in this commit.
+    pub fn as_put(&self, commit: Commit) -> Option<(u32, PutVersion, &Filing)> {
+        let (document, revision, stamp, filing) = match self {
+            Self::Put(document, revision, filing) => (document, revision, PutStamp::before(commit), filing),
+            Self::Stamped(document, revision, stamp, filing) => (document, revision, *stamp, filing),
+            _ => return None,
+        };
+        Some((*document, PutVersion { revision: Revision(*revision), stamp }, filing))
+    }
 }
 
 /// A put whose content follows from the document and the revision.
@@ -129,17 +144,11 @@ impl History {
             changes.directives = std::mem::take(&mut self.directives);
         }
         for op in ops {
-            match op {
-                Op::Put(document, revision, filing) => changes.puts.push(Put {
-                    key: key(document),
-                    id: id(document),
-                    revision: Revision(revision),
-                    stamp: PutStamp::before(stamp.commit),
-                    content: filing.content(index),
-                }),
-                Op::Delete(document, revision) => {
-                    record.deletes.push(Delete { key: key(document), revision: Revision(revision) });
-                }
+            if let Some((document, PutVersion { revision, stamp }, filing)) = op.as_put(stamp.commit) {
+                let content = filing.content(index);
+                changes.puts.push(Put { key: key(document), id: id(document), revision, stamp, content });
+            } else if let Op::Delete(document, revision) = op {
+                record.deletes.push(Delete { key: key(document), revision: Revision(revision) });
             }
         }
         self.commits[index].push((record, changes));

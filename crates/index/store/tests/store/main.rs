@@ -17,5 +17,6 @@ mod replays;
 mod retention;
 mod rot;
 mod scenarios;
+mod stamps;
 mod stress;
 mod tombstones;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{CommitStamp, DocKey, Index, PerIndex, Revision, Timestamp, View};
+use tidemark_core::{CommitStamp, DocKey, Index, PerIndex, PutStamp, Revision, Timestamp, View};
 use tidemark_requests::{Content, Fetch, Missing, MissingDocument, StageList};
 use tidemark_store::Store;
 use tidemark_text::Statistics;
@@ -15,6 +15,7 @@ use crate::{
 #[derive(Clone)]
 struct Held {
     revision: u64,
+    stamp: PutStamp,
     filing: Filing,
     /// Each revision that the index has got since it last lacked the document, and when.
     arrivals: Vec<(u64, Timestamp)>,
@@ -47,12 +48,20 @@ impl Model {
         }
         let before = state.held.clone();
         for op in ops {
-            let &Op::Put(document, revision, ref filing) = op else { continue };
+            let Some((document, version, filing)) = op.as_put(stamp.commit) else { continue };
+            let revision = version.revision.0;
+            let order = |held: &Held| (revision, version.stamp).cmp(&(held.revision, held.stamp));
+            // A tie is lost to an earlier commit's put, and won against an earlier put of this commit.
+            let wins = before.get(&document).is_none_or(|held| order(held).is_gt())
+                && state.held.get(&document).is_none_or(|held| order(held).is_ge());
             let deleted = state.deleted.get(&document).copied().unwrap_or(0);
-            if revision > deleted && state.held.get(&document).is_none_or(|held| revision >= held.revision) {
+            if revision > deleted && wins {
                 let mut arrivals = before.get(&document).map(|old| old.arrivals.clone()).unwrap_or_default();
                 arrivals.push((revision, stamp.time));
-                state.held.insert(document, Held { revision, filing: filing.clone(), arrivals });
+                state.held.insert(
+                    document,
+                    Held { revision, stamp: version.stamp, filing: filing.clone(), arrivals },
+                );
             }
         }
         self.states[index].push(state);

@@ -11,7 +11,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tidemark_core::{
-    Commit, Commits, Index, PerIndex, SlotRange, Timestamp, View,
+    Commit, Commits, Index, PerIndex, PutStamp, SlotRange, Timestamp, View,
     record::{Changes, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -98,7 +98,7 @@ impl World {
     }
 
     /// Revisions are new, repeated or late, and each index gets its own.
-    fn random_op(&mut self) -> Op {
+    fn random_op(&mut self, index: Index) -> Op {
         let document = self.random.random_range(0..self.model.documents);
         let newest = &mut self.revisions[document as usize];
         *newest += u64::from(*newest == 0 || self.random.random_bool(0.3));
@@ -110,8 +110,20 @@ impl World {
                 let filing = Filing::from_seed(self.random.random());
                 Op::Put(document, revision, Filing { tokens: vec![0.0; filing.tokens.len()], ..filing })
             }
+            3..6 => Op::Stamped(
+                document,
+                revision,
+                self.random_stamp(index),
+                Filing::from_seed(self.random.random()),
+            ),
             _ => Op::Put(document, revision, Filing::from_seed(self.random.random())),
         }
+    }
+
+    /// It often equals or trails the stamp of a put that has landed.
+    fn random_stamp(&mut self, index: Index) -> PutStamp {
+        let late = *[0, 1, 2, 5, u64::MAX].choose(&mut self.random).unwrap();
+        PutStamp::before(Commit(self.history.newest()[index].next().0.saturating_sub(late)))
     }
 
     fn commit(&mut self, index: Index) {
@@ -133,7 +145,7 @@ impl World {
             _ => {}
         }
         let count = self.random.random_range(0..=self.model.documents / 3 + 1);
-        let ops: Vec<Op> = (0..count).map(|_| self.random_op()).collect();
+        let ops: Vec<Op> = (0..count).map(|_| self.random_op(index)).collect();
         let stamp = self.history.commit(index, ops.clone());
         self.history.now = now;
         self.model.commit(index, stamp, &ops);

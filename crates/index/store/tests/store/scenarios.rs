@@ -329,7 +329,7 @@ fn a_zero_vector_finds_the_lowest_keys_without_scoring() {
 
         let passes = |document: &u32| match put(*document, 1) {
             Op::Put(.., filing) => court.is_none_or(|court| court == filing.court),
-            Op::Delete(..) => unreachable!(),
+            _ => unreachable!(),
         };
         let mut expected: Vec<_> = (0..20_000).filter(passes).map(key).collect();
         expected.sort_unstable();

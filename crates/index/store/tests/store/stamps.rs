@@ -1,0 +1,61 @@
+//! Of two puts with one revision, an index holds the one with the higher stamp.
+
+use tidemark_core::{Commit, Index, PutStamp};
+use tidemark_requests::ExportPuts;
+use tidemark_store::Store;
+use tidemark_vector::{Corpus, Directive, Generation, Sample};
+
+use crate::{
+    history::{DENSE_DIMS, Filing, History, Op, compact, key, restart},
+    queries::read,
+    scenarios::loaded,
+};
+
+fn sent_at(commit: u64, content: u64) -> Op {
+    Op::Stamped(0, 1, PutStamp::at(Commit(commit)), Filing::from_seed(content))
+}
+
+fn exported_stamp(store: &Store, history: &History, index: Index) -> PutStamp {
+    let request = ExportPuts { index, at: history.newest()[index], keys: vec![key(0)] };
+    store.export_puts(&request, &|| false).unwrap()[0].stamp
+}
+
+#[test]
+fn a_late_copy_of_a_draft_loses_to_its_correction_after_merges_and_a_restart() {
+    let (mut history, disk, store) = loaded(2);
+    history.commit_to_all([sent_at(10, 1)]);
+    history.commit_to_all([sent_at(20, 2), sent_at(10, 1)]);
+    history.expire();
+    history.feed(&store);
+    let corrected = Index::ALL.map(|index| read(&store, history.view(), index, [0]));
+    compact(&store);
+    let store = restart(store, &disk);
+
+    history.commit_to_all([sent_at(10, 1), sent_at(20, 3), sent_at(0, 4)]);
+    history.feed(&store);
+    assert_eq!(Index::ALL.map(|index| read(&store, history.view(), index, [0])), corrected);
+    assert_eq!(
+        Index::ALL.map(|index| exported_stamp(&store, &history, index)),
+        [PutStamp::at(Commit(20)); 3]
+    );
+}
+
+#[test]
+fn a_vector_that_moves_to_a_new_codebook_keeps_its_stamp() {
+    let (mut history, _, store) = loaded(200);
+    history.commit(Index::Dense, [sent_at(10, 1)]);
+    history.feed(&store);
+    let draft = read(&store, history.view(), Index::Dense, [0]);
+    let mut sample = Sample::new(DENSE_DIMS);
+    store.sample(200, &mut sample);
+    let generation = Generation(1);
+    let install = tidemark_vector::train(generation, &sample, 16, 1, &|| false).unwrap();
+    history.directives = vec![install.encode(), Directive::Move { generation, below: 256 }.encode()];
+    history.commit(Index::Dense, [sent_at(10, 2)]);
+    history.feed(&store);
+    assert_eq!(read(&store, history.view(), Index::Dense, [0]), draft);
+
+    history.commit(Index::Dense, [sent_at(11, 3)]);
+    history.feed(&store);
+    assert_eq!(exported_stamp(&store, &history, Index::Dense), PutStamp::at(Commit(11)));
+}
