@@ -27,7 +27,19 @@ Where the best are one small topic, the search stops early, and misses many of t
 
 ## Fix
 
-Under codebooks of version 5, a partition searches for 16 rows more than each band has, at least. Earlier codebooks keep their rule, so their holds answer as before, with this fault.
+Under codebooks of version 5, a partition searches for 16 rows more than each band has, at least.
+
+Earlier codebooks keep their rule, so that their holds answer as before. But once a quarter of a partition's share has been sealed, that partition
+searches exactly. The count is of the rows that the first pass ranks best, so it depends neither on the files' layout nor on the depth asked for.
+
+| Exact once this much of the share is sealed | Lowest recall measured, with two partitions |
+| --- | --- |
+| Half | 0.948 |
+| A quarter | 0.968 |
+
+The exact search can bring in a neighbour that the first one missed. That pushes out an unsealed hit only if the missed neighbours outnumber the sealed hits,
+and a search misses about 1 in 50 where 1 in 4 is sealed. Going exact at the first later seal would lose that margin. The test is
+`later_seals_leave_a_good_list_under_a_codebook_of_an_earlier_version`.
 
 ## Test
 

@@ -211,6 +211,13 @@ impl DenseCollector for Dense<'_, '_> {
         self.collector.sealed_since
     }
 
+    fn is_sealed_since(&self, segment: usize, row: u32) -> bool {
+        let reader = self.collector.reader;
+        let ordinal = self.collector.segments[segment].ordinal(row);
+        let born = |view| reader.documents.table.sight(ordinal, &view).born;
+        born(reader.view) != born(self.collector.as_pinned())
+    }
+
     fn start_over(&mut self) {
         self.collector.go_back_to(self.before.clone());
     }

@@ -34,6 +34,8 @@ pub(crate) struct Leaders {
     tracked: usize,
     /// How many more eligible rows must be seen before the search is surely not short.
     lacking: usize,
+    /// The scores of the added rows that were sealed after the pinned commits, if those are counted.
+    sealed: Option<Vec<f32>>,
 }
 
 fn part_of_all(slots: SlotRange) -> f64 {
@@ -71,6 +73,7 @@ impl Leaders {
             kept,
             tracked: kept,
             lacking: candidates,
+            sealed: None,
         }
     }
 
@@ -92,9 +95,40 @@ impl Leaders {
         Self { tracked: count.max(self.kept), ..self }
     }
 
+    /// Also follows which rows have been sealed since the pinned commits, for [`Self::are_much_sealed`].
+    pub fn counting_sealed(self) -> Self {
+        Self { sealed: Some(Vec::new()), ..self }
+    }
+
+    /// Takes the score of a row that was just added. `is_sealed` is asked only if such rows are counted.
+    pub fn note_if_sealed(&mut self, score: f32, is_sealed: impl FnOnce() -> bool) {
+        if let Some(sealed) = &mut self.sealed
+            && is_sealed()
+        {
+            sealed.push(score);
+        }
+    }
+
+    /// Whether a quarter of the partition's share has been sealed. Rows that tie with its last don't count, since which of
+    /// them were added depends on their order.
+    pub fn are_much_sealed(&self) -> bool {
+        let last = self.score_at(self.k);
+        self.sealed
+            .as_ref()
+            .is_some_and(|sealed| sealed.iter().filter(|&&score| score > last).count() >= self.k.div_ceil(4))
+    }
+
     /// Follows nothing, for a scan that has no decision to make.
     pub fn none() -> Self {
-        Self { scores: Vec::new(), found: Found::default(), k: 0, kept: 0, tracked: 0, lacking: 0 }
+        Self {
+            scores: Vec::new(),
+            found: Found::default(),
+            k: 0,
+            kept: 0,
+            tracked: 0,
+            lacking: 0,
+            sealed: None,
+        }
     }
 
     /// The middle and last of the k best scores, once there are k.

@@ -413,6 +413,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             } else if is_surely_eligible || self.collector.eligible(place, row) {
                 self.outcomes.0 += 1;
                 self.leaders.add(score);
+                self.leaders.note_if_sealed(score, || {
+                    !is_surely_eligible && self.collector.is_sealed_since(place, row)
+                });
             } else {
                 self.outcomes.1 += 1;
             }

@@ -54,6 +54,11 @@ pub trait DenseCollector: Collector {
     /// No fewer than the eligible rows that it has been offered, and has dropped because of later seals.
     fn sealed_since(&self) -> usize;
 
+    /// Whether a seal after the pinned commits has touched this eligible row.
+    fn is_sealed_since(&self, _segment: usize, _row: u32) -> bool {
+        false
+    }
+
     /// Forgets the rows that this search has offered.
     fn start_over(&mut self);
 
@@ -137,7 +142,14 @@ impl DenseSearch<'_> {
         };
 
         // Nearly always, one pass shows that all that is wanted lies in the first band.
-        self.pass(rounds, self.leaders(best, trusted, candidates), ALL_SCORES)?;
+        let leaders = self.leaders(best, trusted, candidates);
+        self.pass(rounds, if self.is_deep() { leaders } else { leaders.counting_sealed() }, ALL_SCORES)?;
+        // An earlier codebook's search misses many rows below its share, and these seals bring those into the list. They also
+        // free far more places than the neighbours that it missed can take.
+        if rounds.scan.leaders.are_much_sealed() {
+            rounds.scan.collector.start_over();
+            return rounds.scan_all(ALL_SCORES);
+        }
         let sealed = rounds.scan.collector.sealed_since();
         let has_enough = rounds.is_full() || sealed == 0 && depth <= candidates;
         if rounds.scan.leaders.lacking() > 0 || has_enough && depth + sealed <= trusted {
@@ -174,11 +186,13 @@ impl DenseSearch<'_> {
         self.assignment.in_use().any(|used| has_rules(used.generation))
     }
 
+    fn is_deep(&self) -> bool {
+        self.codebooks.get(&self.assignment.newest()).is_some_and(|it| it.version() >= CodebookVersion::Deep)
+    }
+
     /// For a search for the cluster's `best`, whose band ends at the rank `trusted`.
     fn leaders(&self, best: usize, trusted: usize, least_rows: usize) -> Leaders {
-        let newest = self.codebooks.get(&self.assignment.newest());
-        let is_deep = newest.is_some_and(|it| it.version() >= CodebookVersion::Deep);
-        let best = if is_deep { best.max(best_to_find(trusted, self.slots)) } else { best };
+        let best = if self.is_deep() { best.max(best_to_find(trusted, self.slots)) } else { best };
         let new = if self.stops_by_yield() { Leaders::for_yield } else { Leaders::new };
         new(best, least_rows, self.slots)
     }

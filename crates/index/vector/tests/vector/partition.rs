@@ -328,6 +328,11 @@ impl DenseCollector for Top<'_> {
         self.sealed_since
     }
 
+    fn is_sealed_since(&self, segment: usize, row: u32) -> bool {
+        let document = self.partition.segments[segment].1[row as usize];
+        self.search.sealed.is_some_and(|set| set.contains(document as usize))
+    }
+
     fn start_over(&mut self) {
         self.best.clear();
     }

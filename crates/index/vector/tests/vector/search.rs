@@ -319,12 +319,16 @@ fn later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits() {
     }
 }
 
-/// Its holds must replay bit for bit.
 #[test]
-#[should_panic(expected = "a known bug: recall is low")]
 fn later_seals_leave_a_good_list_under_a_codebook_of_an_earlier_version() {
-    let [recall] = recall_after_later_seals((8, 30_000, 2000), CodebookVersion::Lengths, [25]);
-    assert!(recall >= 0.95, "a known bug: recall is low: {recall}");
+    for (shape, sealed) in [
+        ((2, 30_000, 1200), [10, 20, 24, 30, 50]),
+        ((8, 30_000, 2000), [3, 5, 10, 25, 100]),
+        ((32, 30_000, 2000), [2, 3, 5, 20, 25]),
+    ] {
+        let recalls = recall_after_later_seals(shape, CodebookVersion::Lengths, sealed);
+        assert!(recalls.iter().all(|&recall| recall >= 0.95), "{shape:?}: {recalls:?}");
+    }
 }
 
 /// After a forced recovery, two partitions may have different codebooks under one number.
