@@ -4,6 +4,8 @@
 //! must find them all, so values are compared by what they say and not by their JSON type. The functions here
 //! are the definition. The index's matcher finds the same documents faster.
 
+mod spans;
+
 use std::{
     cmp::Ordering,
     collections::BTreeMap,
@@ -14,6 +16,7 @@ use jiff::civil::{Date, DateTime};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, value::RawValue};
 
+pub use self::spans::Point;
 use crate::spelling::{self, DAY_BYTES};
 
 /// One field value, or one element of a list field.
@@ -60,20 +63,25 @@ impl Filter {
     pub fn matches(&self, fields: &Map<String, Value>) -> bool {
         self.0.iter().all(|(name, condition)| {
             let values = fields.get(name).map(Scalar::all_of).unwrap_or_default();
-            match condition {
-                Condition::AnyOf(wanted) => {
-                    values.iter().any(|value| wanted.iter().any(|wanted| wanted.names(value)))
-                }
-                Condition::Range(low, high) => {
-                    let range = Between::new(low, high);
-                    values.iter().any(|value| range.contains(value))
-                }
-            }
+            condition.met_by(&values).is_some()
         })
     }
 }
 
 impl Condition {
+    /// The first of a field's values that meets it.
+    pub(crate) fn met_by<'a>(&self, values: &'a [Scalar]) -> Option<&'a Scalar> {
+        match self {
+            Self::AnyOf(wanted) => {
+                values.iter().find(|value| wanted.iter().any(|wanted| wanted.names(value)))
+            }
+            Self::Range(low, high) => {
+                let range = Between::new(low, high);
+                values.iter().find(|value| range.contains(value))
+            }
+        }
+    }
+
     /// How much it counts towards the limit on a filter's values.
     pub fn values(&self) -> usize {
         match self {

@@ -5,16 +5,27 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::{Condition, Filter, Scalar, spelling::DAY_BYTES};
+use crate::{Condition, Filter, MatchedValues, Scalar, spelling::DAY_BYTES};
 
 /// Of a field's name and one spelled value. Part of the stored format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ValueHash([u8; 16]);
 
 impl ValueHash {
-    fn of(field: &str, spelled: &str) -> Self {
+    pub(crate) fn of(field: &str, spelled: &str) -> Self {
         let hash = blake3::keyed_hash(blake3::hash(field.as_bytes()).as_bytes(), spelled.as_bytes());
         Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// For each condition of the filter, a value of the fields that meets it.
+    pub(crate) fn meeting(
+        filter: &Filter,
+        fields: &Map<String, Value>,
+    ) -> impl Iterator<Item = Option<Self>> {
+        filter.0.iter().map(|(field, condition)| {
+            let values = Scalar::all_of(fields.get(field)?);
+            Some(Self::of(field, &condition.met_by(&values)?.spelled()))
+        })
     }
 
     /// Every value by which a filter finds these fields.
@@ -51,6 +62,29 @@ impl HashedFilter {
             }
         }
         Self { lists, ranges }
+    }
+
+    pub fn lists(&self) -> &[Vec<ValueHash>] {
+        &self.lists
+    }
+
+    pub fn ranges(&self) -> &Filter {
+        &self.ranges
+    }
+
+    /// The values by which the fields match, if they do. `hashes` are those of `fields`.
+    pub fn matched_values(
+        &self,
+        fields: &Map<String, Value>,
+        hashes: &BTreeSet<ValueHash>,
+    ) -> Option<MatchedValues> {
+        let listed = self.lists.iter().map(|list| list.iter().copied().find(|hash| hashes.contains(hash)));
+        listed.chain(ValueHash::meeting(&self.ranges, fields)).collect()
+    }
+
+    pub fn matches_json(&self, fields: &str) -> bool {
+        let fields = Filter::read_fields(fields);
+        self.matched_values(&fields, &ValueHash::all_of(&fields)).is_some()
     }
 
     /// False if no document whose values are among these can match.
@@ -101,7 +135,8 @@ mod tests {
             for (docket, court) in values.iter().flat_map(|docket| [(docket, "ca1"), (docket, "ca2")]) {
                 let fields = json!({"docket": docket, "court": court, "other": ["26-77", "ca1"]});
                 let fields = fields.as_object().unwrap();
-                let found = HashedFilter::of(&filter).matches(fields, &ValueHash::all_of(fields));
+                let found =
+                    HashedFilter::of(&filter).matched_values(fields, &ValueHash::all_of(fields)).is_some();
                 assert_eq!(found, filter.matches(fields), "{fields:?} {filter:?}");
             }
         }

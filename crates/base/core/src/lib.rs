@@ -17,13 +17,14 @@ pub mod sealing;
 pub mod spelling;
 pub mod stored;
 mod time;
+mod veil;
 mod view;
 mod waiver;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
-pub use filter::{Between, Condition, Dates, Filter, Scalar};
+pub use filter::{Between, Condition, Dates, Filter, Point, Scalar};
 pub use hashed_filter::{HashedFilter, ValueHash};
 pub use index::{Index, PerIndex, UnknownIndex};
 pub use models::{Model, Models};
@@ -32,6 +33,7 @@ pub use put_stamp::{PutStamp, PutVersion};
 pub use read_terms::{Closure, Fence, ReadTerms, WholeThrough};
 pub use rounding::round_to_bytes;
 pub use time::{InvalidTime, Timestamp};
+pub use veil::{MatchedValues, Seals, Veil};
 pub use view::View;
 pub use waiver::Waiver;
 

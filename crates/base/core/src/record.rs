@@ -1,18 +1,22 @@
 //! Commit records: the small, ordered entries that say what each commit holds.
 
+mod form;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Commit, CommitStamp, DocKey, PutStamp, PutVersion, Revision};
+use crate::{Address, Commit, CommitStamp, DocKey, PutStamp, PutVersion, Revision, Veil};
 
-/// One commit of one index. Puts travel apart, in batches; deletes are all here.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// One commit of one index. Puts travel apart, in batches; deletes and veils are all here.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Record {
     pub stamp: CommitStamp,
     pub previous_hash: u64,
     /// In order: of two puts with one version, the later wins.
     pub batches: Vec<BatchRef>,
     pub deletes: Vec<Delete>,
+    /// Only the keyword index has any.
+    pub veils: Vec<Veil>,
     /// From this commit on, older ones than `floor` need not be readable unless they are held.
     pub floor: Commit,
     pub held: HeldChange,
@@ -79,10 +83,14 @@ impl Record {
         self.batches.iter().map(|batch| u64::from(batch.bytes)).sum()
     }
 
+    /// The size of its deletes and veils, in units of one delete.
+    pub fn seal_weight(&self) -> usize {
+        self.deletes.len() + self.veils.iter().map(Veil::weight).sum::<usize>()
+    }
+
     /// What `stamp.hash` must be: a hash of everything else in the record, `previous_hash` included.
     pub fn digest(&self) -> u64 {
-        let Self { stamp, previous_hash, batches, deletes, floor, held } = self;
-        let fields = (CommitStamp { hash: 0, ..*stamp }, previous_hash, batches, deletes, floor, held);
+        let fields = form::Form { stamp: CommitStamp { hash: 0, ..self.stamp }, ..self.into() };
         let encoded = postcard::to_stdvec(&fields).expect("writing to memory cannot fail");
         u64::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }

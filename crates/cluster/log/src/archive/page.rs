@@ -8,7 +8,8 @@ use tidemark_core::{
     record::{BatchId, Record},
 };
 
-pub(super) const VERSION: u32 = 1;
+/// The records of format 2 may have veils.
+pub(super) const VERSION: u32 = 2;
 const SUFFIX: &str = ".records";
 
 /// Where a batch lies in this node's files.

@@ -400,7 +400,7 @@ impl State {
     /// space that Raft needs to commit the trimming itself.
     pub fn has_room_for_deletes(&self, free_bytes: u64) -> bool {
         let waited = |oldest: &Arc<Record>| self.newest.elapsed_ms - oldest.stamp.elapsed_ms;
-        let deletes = || self.history.untrimmed().map(|record| record.deletes.len() as u64).sum::<u64>();
+        let deletes = || self.history.untrimmed().map(|record| record.seal_weight() as u64).sum::<u64>();
         self.history.untrimmed().next().map_or(0, waited) < TRIMMING_BLOCKED_MS
             || deletes() <= MAX_UNTRIMMED_DELETES.min(free_bytes / size_of::<Delete>() as u64)
     }

@@ -80,7 +80,7 @@ struct Follower<'a> {
 }
 
 fn weight(record: &Record) -> u32 {
-    (RECORD_WEIGHT + record.deletes.len()).min(BACKLOG_WEIGHT) as u32
+    (RECORD_WEIGHT + record.seal_weight()).min(BACKLOG_WEIGHT) as u32
 }
 
 impl Follower<'_> {

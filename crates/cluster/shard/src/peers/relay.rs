@@ -11,7 +11,7 @@ use std::{
 
 use tidemark_core::{
     Commit, Index,
-    record::{Changes, Record},
+    record::{Changes, Delete, Record},
 };
 use tidemark_wire::Refusal;
 use tokio::{sync::watch, time::timeout};
@@ -48,7 +48,7 @@ impl Relay {
     pub fn add_record(&self, record: &Arc<Record>) {
         self.records.push(
             record.stamp.commit,
-            self.wanted.load(Relaxed).then(|| (record.clone(), size_of_val(&record.deletes[..]))),
+            self.wanted.load(Relaxed).then(|| (record.clone(), record.seal_weight() * size_of::<Delete>())),
         );
     }
 

@@ -24,7 +24,7 @@ pub fn one_reply<'a>(records: impl Iterator<Item = &'a Arc<Record>>) -> Vec<Arc<
     let mut items = 0;
     let has_room = |record: &&Arc<Record>| {
         let before = items;
-        items += 1 + record.batches.len() + record.deletes.len() + record.held.listed();
+        items += 1 + record.batches.len() + record.seal_weight() + record.held.listed();
         before < MAX_REPLY_ITEMS
     };
     records.take_while(has_room).cloned().collect()

@@ -1,0 +1,352 @@
+//! The orders as the keyword sequencer keeps them: a pure function of the changes in its log.
+//!
+//! A sequencer never sees a put's fields. A gateway tests them, and names the [`RulesVersion`] that it used. A write that
+//! names another is rejected. So every put lands either before an order, where the sweep finds it, or after having been
+//! tested against it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Filter, Timestamp};
+
+use crate::{
+    Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, SealOrder, StandingOrder,
+    StandingOrders,
+};
+
+/// A cluster that takes over another's rules sweeps for each of them.
+const MAX_STANDING: usize = 10_000;
+/// The standing orders travel in one message, and are in every snapshot.
+const MAX_STANDING_BYTES: usize = 8 << 20;
+/// An order that ends with its sweep may pass those limits by a tenth, so that rules never use up its room.
+const SPARE_PART: usize = 10;
+/// Room for about 600,000 ended orders of one docket each.
+const MAX_ENDED_BYTES: usize = 32 << 20;
+
+/// Names the set of filters that puts must be tested against. It depends on the set alone, so it keeps its meaning even if
+/// a forced recovery takes the log back. The default is that of no orders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RulesVersion(u64);
+
+/// Part of the log's format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OrderChange {
+    /// An operator's order. If the same one stands already, this changes nothing.
+    Place { filter: Arc<Filter>, extent: Extent, nonce: u64 },
+    /// Ends the sweeps of those of these orders that still stand.
+    NoteSwept(Vec<OrderId>),
+    /// Ends every order that makes up a rule.
+    Lift(RuleId),
+    /// Adds the orders and ends of another cluster, or of lost commits. Repeating it changes nothing.
+    Unite { standing: Vec<StandingOrder>, ended: Vec<EndedOrder>, kinship: Kinship },
+}
+
+/// How far the commit numbers of united orders hold here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kinship {
+    /// They come with a restore, before which this cluster has shown nothing.
+    Restored,
+    /// They are this cluster's or an ancestor's. Their sweeps keep their commits, but this cluster may have shown a match
+    /// until now.
+    Related,
+    /// They mean nothing here.
+    Stranger,
+}
+
+/// The commit that makes a change.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    /// As clients see it.
+    pub commit: Commit,
+    pub time: Timestamp,
+    /// Not 0, and not a count, which two histories could share after a forced recovery.
+    pub edition: Edition,
+}
+
+/// A union that is refused keeps what it had added until then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refused {
+    NoSuchRule,
+    TooManyStanding { limit: u32, bytes: u32 },
+    TooManyEnded { bytes: u32 },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OrderBook {
+    pub(crate) standing: BTreeMap<OrderId, StandingOrder>,
+    /// No id is in both maps.
+    pub(crate) ended: BTreeMap<OrderId, EndedOrder>,
+    version: RulesVersion,
+    pub(crate) standing_edition: Edition,
+    ended_edition: Edition,
+    standing_bytes: usize,
+    ended_bytes: usize,
+    /// Some `swept_at` is [`Commit::NEVER`], because earlier releases noted none.
+    pub(crate) has_undated_sweeps: bool,
+}
+
+fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("it is plain data")
+}
+
+impl OrderChange {
+    pub fn bytes(&self) -> usize {
+        encoded_size(self)
+    }
+
+    /// Unions that add all these orders, each of about `bytes` at most. The ends come first, since they make room.
+    pub fn unions(
+        standing: Vec<StandingOrder>,
+        ended: Vec<EndedOrder>,
+        kinship: Kinship,
+        bytes: usize,
+    ) -> Vec<Self> {
+        let of_ended = |ended| Self::Unite { standing: Vec::new(), ended, kinship };
+        let of_standing = |standing| Self::Unite { standing, ended: Vec::new(), kinship };
+        parts(ended, bytes).map(of_ended).chain(parts(standing, bytes).map(of_standing)).collect()
+    }
+}
+
+fn parts<T: Serialize>(all: Vec<T>, bytes: usize) -> impl Iterator<Item = Vec<T>> {
+    let mut rest = all.into_iter();
+    std::iter::from_fn(move || {
+        let mut part = Vec::new();
+        let mut size = 0;
+        while size < bytes
+            && let Some(next) = rest.next()
+        {
+            size += encoded_size(&next);
+            part.push(next);
+        }
+        (!part.is_empty()).then_some(part)
+    })
+}
+
+impl OrderBook {
+    pub fn version(&self) -> RulesVersion {
+        self.version
+    }
+
+    pub fn standing(&self) -> impl ExactSizeIterator<Item = &StandingOrder> {
+        self.standing.values()
+    }
+
+    /// A copy of the standing orders, unless the caller has their edition.
+    pub fn standing_unless(&self, known: Edition) -> Option<Arc<StandingOrders>> {
+        let copy =
+            || StandingOrders::new(self.version, self.standing_edition, self.standing().cloned().collect());
+        (known != self.standing_edition).then(copy).map(Arc::new)
+    }
+
+    /// A copy of the ended orders, unless the caller has their edition.
+    pub fn ended_unless(&self, known: Edition) -> Option<Arc<EndedOrders>> {
+        let copy = || EndedOrders::new(self.ended_edition, self.ended.values().cloned().collect());
+        (known != self.ended_edition).then(copy).map(Arc::new)
+    }
+
+    pub fn orders(&self) -> Orders {
+        Orders {
+            standing: self.standing_unless(0).unwrap_or_default(),
+            ended: self.ended_unless(0).unwrap_or_default(),
+        }
+    }
+
+    /// The orders with one filter. Their version is that of the whole book.
+    pub fn orders_of(&self, rule: RuleId) -> Orders {
+        let standing = self.standing_of(rule).cloned().collect();
+        let ended = self.ended_of(rule).cloned().collect();
+        Orders {
+            standing: Arc::new(StandingOrders::new(self.version, self.standing_edition, standing)),
+            ended: Arc::new(EndedOrders::new(self.ended_edition, ended)),
+        }
+    }
+
+    pub fn change(&mut self, change: &OrderChange, now: Moment) -> Result<(), Refused> {
+        match change {
+            OrderChange::Place { filter, extent, nonce } => {
+                self.place(SealOrder::new(filter.clone(), *extent, now.time, *nonce), now)
+            }
+            OrderChange::NoteSwept(ids) => {
+                ids.iter().for_each(|&id| self.note_swept(id, now));
+                Ok(())
+            }
+            OrderChange::Lift(rule) => {
+                let ends = Vec::from_iter(self.rule(*rule).map(StandingOrder::ended));
+                ends.first().ok_or(Refused::NoSuchRule)?;
+                self.check_room_for_ends()?;
+                ends.into_iter().for_each(|end| self.insert_ended(end, now));
+                Ok(())
+            }
+            OrderChange::Unite { standing, ended, kinship } => {
+                ended.iter().try_for_each(|order| self.unite_ended(order, *kinship, now))?;
+                standing.iter().try_for_each(|order| self.unite_standing(order, *kinship, now))
+            }
+        }
+    }
+
+    /// A restore has added `offset` to this cluster's commit numbers. An order from before must bind what the restore brings.
+    pub fn offset_by(&mut self, offset: u64, edition: Edition) {
+        let raise = |commit: &mut Commit| commit.0 = commit.0.saturating_add(offset);
+        for swept_at in self.standing.values_mut().filter_map(|it| it.swept_at.as_mut()) {
+            raise(swept_at);
+            self.standing_edition = edition;
+        }
+        for order in self.ended.values_mut() {
+            raise(&mut order.binds_before);
+            match &mut order.end {
+                End::Swept(commit) => raise(commit),
+                End::Earlier(past) => past.reach.commit.iter_mut().for_each(raise),
+                End::Withdrawn | End::Unswept => {}
+            }
+            self.ended_edition = edition;
+        }
+    }
+
+    fn place(&mut self, order: SealOrder, now: Moment) -> Result<(), Refused> {
+        if self.knows(order.id)
+            || self.standing_of(order.rule()).any(|it| it.is_own && it.order.extent == order.extent)
+        {
+            return Ok(());
+        }
+        if !order.is_rule() {
+            self.check_room_for_ends()?;
+        }
+        self.insert_standing(StandingOrder { is_own: true, ..StandingOrder::foreign(order) }, now)
+    }
+
+    pub(crate) fn note_swept(&mut self, id: OrderId, now: Moment) {
+        let Some(standing) = self.standing.get_mut(&id).filter(|it| !it.is_swept) else { return };
+        standing.is_swept = true;
+        standing.swept_at.get_or_insert(now.commit);
+        self.standing_edition = now.edition;
+        if !standing.order.is_rule() {
+            let ended = standing.ended();
+            self.insert_ended(ended, now);
+        }
+    }
+
+    fn unite_standing(
+        &mut self,
+        theirs: &StandingOrder,
+        kinship: Kinship,
+        now: Moment,
+    ) -> Result<(), Refused> {
+        let is_restored = kinship == Kinship::Restored;
+        let swept_at = theirs.swept_at.filter(|_| is_restored).map(|at| at.min(now.commit));
+        if let Some(own) = self.standing.get_mut(&theirs.order.id) {
+            if swept_at.is_some() && !own.is_swept_by_ancestor {
+                own.is_swept_by_ancestor = true;
+                own.swept_at = own.swept_at.or(swept_at);
+                self.standing_edition = now.edition;
+            }
+            return Ok(());
+        }
+        // A backup's own past seals may only look like the lift of a rule that it still has.
+        let ends_it =
+            |end: &EndedOrder| end.id == theirs.order.id || (!is_restored && end.ends(&theirs.order));
+        if self.ended_of(theirs.order.rule()).any(ends_it) {
+            return Ok(());
+        }
+        let created = if is_restored { theirs.order.created.min(now.time) } else { now.time };
+        let order = SealOrder { created, ..theirs.order.clone() };
+        let is_swept_by_ancestor = swept_at.is_some();
+        self.insert_standing(
+            StandingOrder { swept_at, is_swept_by_ancestor, ..StandingOrder::foreign(order) },
+            now,
+        )
+    }
+
+    fn unite_ended(&mut self, theirs: &EndedOrder, kinship: Kinship, now: Moment) -> Result<(), Refused> {
+        let adds_nothing = |own: &EndedOrder| own.end != End::Withdrawn || theirs.end == End::Withdrawn;
+        if self.ended.get(&theirs.id).is_some_and(adds_nothing) || self.has_joined_earlier(theirs) {
+            return Ok(());
+        }
+        self.check_room_for_ends()?;
+        // An order that has been swept here has hidden every match since.
+        if let Some(own) = self.standing.get(&theirs.id).filter(|own| own.swept_at.is_some()) {
+            self.insert_ended(own.ended(), now);
+            return Ok(());
+        }
+        let end = match (theirs.end, kinship) {
+            (End::Withdrawn, _) => End::Withdrawn,
+            (End::Unswept, _) | (_, Kinship::Stranger) => End::Unswept,
+            (End::Swept(commit), _) => End::Swept(commit.min(now.commit)),
+            (End::Earlier(past), Kinship::Restored) => End::Earlier(past),
+            (End::Earlier(past), Kinship::Related) => {
+                past.swept_at().map_or(End::Unswept, |commit| End::Swept(commit.min(now.commit)))
+            }
+        };
+        let binds_before = match kinship {
+            Kinship::Restored => theirs.binds_before.min(now.commit),
+            Kinship::Related | Kinship::Stranger => now.commit,
+        };
+        self.insert_ended(EndedOrder { binds_before, end, ..theirs.clone() }, now);
+        Ok(())
+    }
+
+    pub(crate) fn insert_standing(&mut self, standing: StandingOrder, now: Moment) -> Result<(), Refused> {
+        let order = &standing.order;
+        let bytes = self.standing_bytes + encoded_size(&order.filter);
+        let limit =
+            |of_rules: usize| if order.is_rule() { of_rules } else { of_rules + of_rules / SPARE_PART };
+        if self.standing.len() >= limit(MAX_STANDING) || bytes > limit(MAX_STANDING_BYTES) {
+            return Err(Refused::TooManyStanding {
+                limit: MAX_STANDING as u32,
+                bytes: MAX_STANDING_BYTES as u32,
+            });
+        }
+        self.toggle_version(order);
+        self.standing_bytes = bytes;
+        self.standing_edition = now.edition;
+        self.standing.insert(order.id, standing);
+        Ok(())
+    }
+
+    pub(crate) fn remove_standing(&mut self, id: OrderId, now: Moment) {
+        let Some(StandingOrder { order, .. }) = self.standing.remove(&id) else { return };
+        self.toggle_version(&order);
+        self.standing_bytes -= encoded_size(&order.filter);
+        self.standing_edition = now.edition;
+    }
+
+    /// Accounts for an order that is about to be added, or has just been removed. A rule counts once, by its public id, as
+    /// in the logs of earlier releases.
+    fn toggle_version(&mut self, order: &SealOrder) {
+        if !order.is_rule() {
+            self.version.0 ^= order.id.nonce;
+        } else if self.rule(order.rule()).next().is_none() {
+            self.version.0 ^= order.rule().0;
+        }
+    }
+
+    pub(crate) fn insert_ended(&mut self, order: EndedOrder, now: Moment) {
+        self.remove_standing(order.id, now);
+        self.ended_bytes += encoded_size(&order);
+        self.ended_edition = now.edition;
+        self.ended.insert(order.id, order);
+    }
+
+    fn check_room_for_ends(&self) -> Result<(), Refused> {
+        match self.ended_bytes < MAX_ENDED_BYTES {
+            true => Ok(()),
+            false => Err(Refused::TooManyEnded { bytes: MAX_ENDED_BYTES as u32 }),
+        }
+    }
+
+    fn knows(&self, id: OrderId) -> bool {
+        self.standing.contains_key(&id) || self.ended.contains_key(&id)
+    }
+
+    fn standing_of(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
+        self.standing.range(rule.orders()).map(|(_, order)| order)
+    }
+
+    pub(crate) fn ended_of(&self, rule: RuleId) -> impl Iterator<Item = &EndedOrder> {
+        self.ended.range(rule.orders()).map(|(_, order)| order)
+    }
+
+    /// The orders that make up a rule: this cluster's own, and those that it has taken from others.
+    pub(crate) fn rule(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
+        self.standing_of(rule).filter(|it| it.order.is_rule())
+    }
+}

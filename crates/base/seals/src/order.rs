@@ -1,0 +1,157 @@
+//! Orders to seal by filter, while they stand and after they have ended. All of these types are stored.
+//!
+//! Every commit here is a keyword commit as clients see it. Those numbers go on rising across restores and forced
+//! recoveries, so no verdict compares two clusters' clocks.
+
+use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Filter, HashedFilter, Revision, Timestamp, limits::MAX_REVISION};
+
+use crate::earlier::PastEnd;
+
+/// A hash of a filter. It is a rule's public name, so a rule that is made twice is listed once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RuleId(pub(crate) u64);
+
+impl RuleId {
+    pub fn of(filter: &Filter) -> Self {
+        Self(short_hash(filter))
+    }
+
+    /// The ids that orders with this filter can have.
+    pub(crate) fn orders(self) -> RangeInclusive<OrderId> {
+        OrderId { rule: self, nonce: 0 }..=OrderId { rule: self, nonce: u64::MAX }
+    }
+}
+
+pub(crate) fn short_hash(value: &impl Serialize) -> u64 {
+    let encoded = postcard::to_stdvec(value).expect("it is plain data");
+    u64::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+impl fmt::Display for RuleId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for RuleId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// Names one order in every cluster that learns of it. A rule that is lifted and made again is two orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OrderId {
+    pub rule: RuleId,
+    /// Random, except for what earlier releases made.
+    pub nonce: u64,
+}
+
+/// How far an order seals, and how long it stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    /// It ends with its sweep.
+    Through(Revision),
+    /// It is a rule, and stands until it is lifted.
+    Forever,
+}
+
+impl Extent {
+    pub fn through(self) -> Revision {
+        match self {
+            Self::Through(revision) => revision,
+            Self::Forever => Revision(MAX_REVISION),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SealOrder {
+    pub id: OrderId,
+    pub filter: Arc<Filter>,
+    pub extent: Extent,
+    /// The commit time at which this cluster, or the one that it was restored from, learnt of it.
+    pub created: Timestamp,
+}
+
+impl SealOrder {
+    pub fn new(filter: Arc<Filter>, extent: Extent, created: Timestamp, nonce: u64) -> Self {
+        Self { id: OrderId { rule: RuleId::of(&filter), nonce }, filter, extent, created }
+    }
+
+    /// The order for a rule of 0.3.0 or earlier. A cluster, its backups and its files all arrive at the same id.
+    pub fn of_earlier_rule(filter: Arc<Filter>, created: Timestamp) -> Self {
+        Self::new(filter, Extent::Forever, created, short_hash(&created))
+    }
+
+    pub fn rule(&self) -> RuleId {
+        self.id.rule
+    }
+
+    pub fn is_rule(&self) -> bool {
+        self.extent == Extent::Forever
+    }
+}
+
+/// An order that every keyword put is tested against.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StandingOrder {
+    pub order: SealOrder,
+    /// An operator gave it to this cluster. Only such an order deletes. Any other may meet history that writers deliver
+    /// again, so it veils.
+    pub is_own: bool,
+    /// This cluster has sealed the matching rows that it had before the order.
+    pub is_swept: bool,
+    /// It came with a restore, and the old cluster had ended its sweep.
+    pub is_swept_by_ancestor: bool,
+    /// The commit from which no match was shown, here or in the cluster that this one was restored from.
+    pub swept_at: Option<Commit>,
+}
+
+impl StandingOrder {
+    /// Another cluster's order, of which nothing more is known.
+    pub fn foreign(order: SealOrder) -> Self {
+        Self { order, is_own: false, is_swept: false, is_swept_by_ancestor: false, swept_at: None }
+    }
+
+    /// What it leaves if it ends now.
+    pub fn ended(&self) -> EndedOrder {
+        EndedOrder {
+            id: self.order.id,
+            filter: Arc::new(HashedFilter::of(&self.order.filter)),
+            through: self.order.extent.through(),
+            binds_before: self.swept_at.unwrap_or_default(),
+            end: self.swept_at.map_or(End::Withdrawn, End::Swept),
+        }
+    }
+}
+
+/// An order that is over. Its sweep could not find the matching revisions that had expired, and receipts and backups may
+/// still have those. So it is kept for ever, with its filter's values hashed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EndedOrder {
+    pub id: OrderId,
+    pub filter: Arc<HashedFilter>,
+    pub through: Revision,
+    /// It concerns only the receipts and backups from before this commit. That is the end of its sweep if it stood here,
+    /// and otherwise the commit at which this cluster learnt of it.
+    pub binds_before: Commit,
+    pub end: End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum End {
+    /// A rule was lifted before its sweep ended. That makes it a mistake, and it binds nothing.
+    Withdrawn,
+    /// Every match that this cluster or an ancestor had before this commit was by then sealed or replaced.
+    Swept(Commit),
+    /// Neither this cluster nor an ancestor swept for it, so they may rightly show a match.
+    Unswept,
+    /// It is a past seal of 0.3.0 or earlier.
+    Earlier(PastEnd),
+}

@@ -1,0 +1,187 @@
+//! A copy of a cluster's orders, indexed for testing rows against them.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Filter, Scalar, ValueHash};
+
+use crate::{
+    EndedOrder, Fact, MatchedValues, OrderId, RulesVersion, StandingOrder, filter_index::FilterIndex,
+};
+
+/// Differs after any change to a list of orders, so that a caller who has the list is not sent it again. An empty book's is 0.
+pub type Edition = u64;
+
+/// All the orders, as of one commit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Orders {
+    pub standing: Arc<StandingOrders>,
+    pub ended: Arc<EndedOrders>,
+}
+
+impl Orders {
+    pub fn edition(&self) -> Edition {
+        // One commit may change both lists, and give them the same edition.
+        self.standing.edition ^ self.ended.edition.rotate_left(1)
+    }
+
+    pub fn facts(&self) -> impl Iterator<Item = Fact> {
+        let standing = self.standing.iter().cloned().map(Fact::Standing);
+        standing.chain(self.ended.iter().cloned().map(Fact::Ended))
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct StandingOrders {
+    pub version: RulesVersion,
+    pub edition: Edition,
+    /// By id.
+    orders: Vec<StandingOrder>,
+    #[serde(skip)]
+    index: OnceLock<StandingIndex>,
+}
+
+#[derive(Debug)]
+struct StandingIndex {
+    filters: FilterIndex,
+    /// The orders that 0.2.0 may have made of a long whole number, of which it kept only the nearest double.
+    rounded: Vec<usize>,
+}
+
+impl StandingOrders {
+    pub(crate) fn new(version: RulesVersion, edition: Edition, orders: Vec<StandingOrder>) -> Self {
+        Self { version, edition, orders, index: OnceLock::new() }
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, StandingOrder> {
+        self.orders.iter()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.orders.is_empty()
+    }
+
+    pub fn get(&self, id: OrderId) -> Option<&StandingOrder> {
+        self.orders.binary_search_by_key(&id, |it| it.order.id).ok().map(|place| &self.orders[place])
+    }
+
+    /// The orders that match a row's fields, which are a JSON object.
+    pub fn matching(&self, json: &str) -> Vec<&StandingOrder> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let index = self.index.get_or_init(|| self.build_index());
+        let filter = |place: usize| &self.orders[place].order.filter;
+        let fields = Filter::read_fields(json);
+        let mut found = index.filters.candidates(&fields);
+        found.retain(|&place| filter(place).matches(&fields));
+        if !index.rounded.is_empty() {
+            let rounded = serde_json::from_str(json).unwrap_or_default();
+            let is_missed =
+                |&&place: &&usize| filter(place).matches(&rounded) && !filter(place).matches(&fields);
+            found.extend(index.rounded.iter().filter(is_missed));
+        }
+        found.into_iter().map(|place| &self.orders[place]).collect()
+    }
+
+    fn build_index(&self) -> StandingIndex {
+        let filters = self.iter().map(|it| &*it.order.filter).enumerate();
+        let rounded = filters.clone().filter(|(_, filter)| {
+            filter.0.iter().flat_map(|(_, condition)| condition.scalars()).any(Scalar::may_be_rounded)
+        });
+        StandingIndex {
+            rounded: rounded.map(|(place, _)| place).collect(),
+            filters: FilterIndex::new(filters),
+        }
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct EndedOrders {
+    pub edition: Edition,
+    /// By id.
+    orders: Vec<EndedOrder>,
+    #[serde(skip)]
+    index: OnceLock<EndedIndex>,
+}
+
+#[derive(Debug)]
+struct EndedIndex {
+    /// An order is listed under all the values of one of its conditions.
+    by_value: BTreeMap<ValueHash, Vec<usize>>,
+    /// The orders that have only ranges.
+    ranges: FilterIndex,
+}
+
+impl EndedOrders {
+    pub(crate) fn new(edition: Edition, orders: Vec<EndedOrder>) -> Self {
+        Self { edition, orders, index: OnceLock::new() }
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, EndedOrder> {
+        self.orders.iter()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.orders.is_empty()
+    }
+
+    pub fn get(&self, id: OrderId) -> Option<&EndedOrder> {
+        self.orders.binary_search_by_key(&id, |it| it.id).ok().map(|place| &self.orders[place])
+    }
+
+    /// The orders that match a row's fields, each with the values by which it does.
+    pub(crate) fn matching(&self, json: &str) -> Vec<(&EndedOrder, MatchedValues)> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let index = self.index.get_or_init(|| self.build_index());
+        let fields = Filter::read_fields(json);
+        let hashes = ValueHash::all_of(&fields);
+        let mut found = index.ranges.candidates(&fields);
+        found.extend(hashes.iter().filter_map(|hash| index.by_value.get(hash)).flatten());
+        found.sort_unstable();
+        found.dedup();
+        let orders = found.into_iter().map(|place| &self.orders[place]);
+        orders.filter_map(|order| Some((order, order.filter.matched_values(&fields, &hashes)?))).collect()
+    }
+
+    fn build_index(&self) -> EndedIndex {
+        let mut by_value = BTreeMap::<ValueHash, Vec<usize>>::new();
+        let mut ranges = Vec::new();
+        for (place, order) in self.iter().enumerate() {
+            let shared =
+                |list: &&Vec<_>| list.iter().filter_map(|it| by_value.get(it)).map(Vec::len).sum::<usize>();
+            match order.filter.lists().iter().min_by_key(shared) {
+                Some(rarest) => rarest.iter().for_each(|&hash| by_value.entry(hash).or_default().push(place)),
+                None => ranges.push((place, order.filter.ranges())),
+            }
+        }
+        EndedIndex { by_value, ranges: FilterIndex::new(ranges.into_iter()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{Condition, Timestamp};
+
+    use super::*;
+    use crate::SealOrder;
+
+    #[test]
+    fn an_earlier_releases_rule_on_a_long_number_still_seals_it() {
+        let matches = |wanted: Scalar, case: &str| {
+            let filter = Arc::new(Filter(vec![("case".into(), Condition::AnyOf(vec![wanted]))]));
+            let rule = StandingOrder::foreign(SealOrder::of_earlier_rule(filter, Timestamp(0)));
+            let orders = StandingOrders::new(RulesVersion::default(), 1, vec![rule]);
+            orders.matching(&format!(r#"{{"case": {case}}}"#)).len()
+        };
+        let case = "9400111899223197428490";
+        assert_eq!(matches(Scalar::Float(case.parse().unwrap()), case), 1);
+        assert_eq!(matches(Scalar::Text(case.into()), case), 1);
+        assert_eq!(matches(Scalar::Text(case.into()), "9400111899223197428491"), 0);
+    }
+}

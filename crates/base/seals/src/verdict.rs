@@ -1,0 +1,276 @@
+//! What the orders make of one keyword row. No other code decides what a filter covers.
+
+use tidemark_core::{Commit, CommitStamp, DocKey, PutVersion, Revision, record::Delete};
+
+use crate::{End, EndedOrder, MatchedValues, Orders, Seals, StandingOrder, Veil};
+
+/// One version of a filing in the keyword index.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Row<'a> {
+    pub key: DocKey,
+    pub version: PutVersion,
+    /// A JSON object, or empty for none.
+    pub fields: &'a str,
+}
+
+/// What the cluster has of a filing, apart from the row that is judged.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Filing<'a> {
+    pub seals: Seals<'a>,
+    /// The keyword version that it holds, sealed or not.
+    pub held: Option<PutVersion>,
+    /// That version is not sealed.
+    pub is_unsealed: bool,
+}
+
+/// Where a row comes from. Commits are the keyword index's, as clients see them.
+#[derive(Clone, Copy, Debug)]
+pub enum Source<'a> {
+    Writer {
+        filing: Filing<'a>,
+        /// Writers are known to be delivering history again, so a revision that is new here may be long replaced.
+        is_catching_up: bool,
+    },
+    Receipt(Citation<'a>),
+    Backup {
+        at: CommitStamp,
+        old_cluster: OldCluster,
+    },
+    /// A replica gives back a row that a forced recovery lost.
+    Handover {
+        /// The replica's last lost commit.
+        last: CommitStamp,
+    },
+}
+
+/// What is known of a receipt's hit.
+#[derive(Clone, Copy, Debug)]
+pub struct Citation<'a> {
+    pub at: CommitStamp,
+    pub seals: Seals<'a>,
+    /// The row that a search would show now. It can only clear a hit, so it need be looked up only for those withheld.
+    pub shown: Option<Row<'a>>,
+    /// This cluster's first commit, if an ancestor gave the receipt after the backup. Sweeps from then on ran on a history
+    /// that may never have had the cited row.
+    pub parted_at: Option<Commit>,
+}
+
+/// What the cluster that was backed up has made of a backup's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldCluster {
+    Unknown,
+    /// It holds that very row, unsealed.
+    Shows,
+    HasReplaced,
+}
+
+/// Its veils and its delete must be saved in the same commit as the rows that were admitted with it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Verdict {
+    /// The row may be stored, or shown.
+    pub admits: bool,
+    pub veils: Vec<Veil>,
+    pub delete: Option<Delete>,
+}
+
+impl Verdict {
+    const ADMITTED: Self = Self { admits: true, veils: Vec::new(), delete: None };
+    const LEFT_OUT: Self = Self { admits: false, veils: Vec::new(), delete: None };
+
+    /// Deletes the filing of a match through a revision.
+    fn delete(&mut self, found: &Veil, through: Revision) {
+        self.admits &= found.version.revision > through;
+        let revision = self.delete.map_or(through, |earlier| earlier.revision.max(through));
+        self.delete = Some(Delete { key: found.key, revision });
+    }
+
+    /// Veils a match. One above `through` stays, but its filing is in the docket, so the revisions up to there are sealed.
+    fn veil(&mut self, found: Veil, through: Revision) {
+        if found.version.revision <= through {
+            self.admits = false;
+            self.veils.push(found);
+        } else if !found.spares_earlier {
+            self.veils.push(Veil::whole(found.key, through));
+        }
+    }
+
+    /// Drops what would add nothing to `seals`.
+    fn beyond(mut self, seals: Seals) -> Self {
+        self.delete.take_if(|delete| delete.revision <= seals.deleted);
+        let deleted = self.delete.map_or(seals.deleted, |delete| delete.revision);
+        self.veils
+            .retain(|new| new.version.revision > deleted && !seals.veils.iter().any(|it| it.includes(new)));
+        self.veils.sort_unstable();
+        self.veils.dedup();
+        self
+    }
+}
+
+impl Row<'_> {
+    fn veil(&self, matched: MatchedValues) -> Veil {
+        Veil::new(self.key, self.version, matched)
+    }
+
+    fn veil_for(&self, standing: &StandingOrder) -> Veil {
+        self.veil(MatchedValues::of(&standing.order.filter, self.fields))
+    }
+}
+
+impl StandingOrder {
+    /// What the sweep makes of a filing. `found` is the veil over its highest matching row that can still be read, and
+    /// `is_held` is false if that row has been replaced.
+    ///
+    /// While writers are behind, a row that is held may have been replaced long ago, so none is sealed for ever.
+    pub fn sweep(&self, found: Veil, is_held: bool, writers_are_behind: bool) -> Verdict {
+        let mut verdict = Verdict::ADMITTED;
+        match is_held {
+            true => self.seal_latest(found, !writers_are_behind, &mut verdict),
+            false => verdict.veil(found, self.order.extent.through()),
+        }
+        verdict
+    }
+
+    /// Seals a filing whose latest known row matches. Only "for ever" rests on that being the newest revision at the
+    /// source. Any other limit is the operator's word.
+    fn seal_latest(&self, found: Veil, is_surely_newest: bool, verdict: &mut Verdict) {
+        let through = self.order.extent.through();
+        if self.is_own && (is_surely_newest || !self.order.is_rule()) {
+            verdict.delete(&found, through);
+        } else {
+            verdict.veil(found, through);
+        }
+    }
+}
+
+impl Orders {
+    pub fn judge(&self, row: &Row, source: Source) -> Verdict {
+        match source {
+            Source::Writer { filing, is_catching_up } => self.judge_put(row, filing, is_catching_up),
+            Source::Receipt(citation) if self.withholds(row, citation) => Verdict::LEFT_OUT,
+            Source::Receipt(_) => Verdict::ADMITTED,
+            Source::Backup { at, old_cluster } => self.judge_restored(row, at, old_cluster),
+            Source::Handover { last } => self.judge_lost(row, last),
+        }
+    }
+
+    /// An order also covers a cited revision that no index has any more, which its sweep could not find.
+    fn withholds(&self, row: &Row, Citation { at, seals, shown, parted_at }: Citation) -> bool {
+        let revision = row.version.revision;
+        let is_cleared = |order: &EndedOrder| {
+            shown
+                .is_some_and(|shown| order.is_cleared_by(row, &shown, order.has_swept_history(at, parted_at)))
+        };
+        let binds =
+            |order: &EndedOrder| revision <= order.through && order.binds_receipt(at) && !is_cleared(order);
+        seals.covers(row.version, || row.fields)
+            || self.standing.matching(row.fields).iter().any(|it| revision <= it.order.extent.through())
+            || self.ended.matching(row.fields).iter().any(|(order, _)| binds(order))
+    }
+
+    fn judge_put(&self, row: &Row, filing: Filing, is_catching_up: bool) -> Verdict {
+        let Filing { seals, held, is_unsealed } = filing;
+        let orders = self.standing.matching(row.fields);
+        if orders.is_empty() {
+            return Verdict::ADMITTED;
+        }
+        // A copy that comes late changes nothing. A veil would hide the filing's earlier revisions from receipts.
+        let was_restored = |veil: &Veil| veil.spares_earlier && veil.covers(row.version, || row.fields);
+        let is_known_replaced =
+            held >= Some(row.version) || (!is_unsealed && seals.veils.iter().any(was_restored));
+        if is_known_replaced || row.version.revision <= seals.deleted {
+            return Verdict::LEFT_OUT;
+        }
+        let known = seals.vectors_through(false).max(held.unwrap_or_default().revision);
+        let is_surely_newest = row.version.revision > known && !is_catching_up;
+        let mut verdict = Verdict::ADMITTED;
+        orders
+            .iter()
+            .for_each(|order| order.seal_latest(row.veil_for(order), is_surely_newest, &mut verdict));
+        verdict.beyond(seals)
+    }
+
+    /// If the old cluster's sweep found the row, that sweep's veil or delete is restored too. If it did not, the row had
+    /// expired, and the filing's earlier revisions stayed public. So only a sweep that never ended leaves those to this.
+    fn judge_restored(&self, row: &Row, at: CommitStamp, old_cluster: OldCluster) -> Verdict {
+        let mut verdict = Verdict::ADMITTED;
+        for order in self.standing.matching(row.fields) {
+            let veil = Veil { spares_earlier: order.is_swept_by_ancestor, ..row.veil_for(order) };
+            verdict.veil(veil, order.order.extent.through());
+        }
+        for (order, matched) in self.ended.matching(row.fields) {
+            if order.binds_backup(at, old_cluster) {
+                verdict.veil(Veil { spares_earlier: true, ..row.veil(matched) }, order.through);
+            }
+        }
+        verdict.beyond(Seals::default())
+    }
+
+    /// No sweep since the recovery has seen the row, so it gets what those would have given it.
+    fn judge_lost(&self, row: &Row, last: CommitStamp) -> Verdict {
+        let mut verdict = Verdict::ADMITTED;
+        for order in self.standing.matching(row.fields) {
+            verdict.veil(row.veil_for(order), order.order.extent.through());
+        }
+        for (order, matched) in self.ended.matching(row.fields) {
+            if order.binds_lost_commit(last) {
+                verdict.veil(row.veil(matched), order.through);
+            }
+        }
+        verdict.beyond(Seals::default())
+    }
+}
+
+impl EndedOrder {
+    fn binds_receipt(&self, at: CommitStamp) -> bool {
+        at.commit < self.binds_before
+            && match self.end {
+                End::Withdrawn => false,
+                End::Swept(_) | End::Unswept => true,
+                End::Earlier(past) => past.reach.includes(at.commit, at.time),
+            }
+    }
+
+    /// Whether the sweep came after a receipt, in a history that had the receipt's rows.
+    fn has_swept_history(&self, at: CommitStamp, parted_at: Option<Commit>) -> bool {
+        match self.end {
+            End::Swept(swept) => at.commit < swept && parted_at.is_none_or(|parted_at| swept < parted_at),
+            End::Withdrawn | End::Unswept => false,
+            End::Earlier(_) => true,
+        }
+    }
+
+    /// Whether the row that searches show proves that a cited match is public.
+    ///
+    /// If a sweep passed over the cited row, the filing had left the docket by then, and a later match is a return. Any
+    /// other filing that still matches is taken to have stayed, and to have been filed after the order.
+    fn is_cleared_by(&self, cited: &Row, shown: &Row, has_seen_row: bool) -> bool {
+        let is_cited = shown.version.revision == cited.version.revision && shown.fields == cited.fields;
+        let is_edit =
+            shown.version.revision >= cited.version.revision && self.filter.matches_json(shown.fields);
+        is_cited || (is_edit && !has_seen_row)
+    }
+
+    fn binds_backup(&self, at: CommitStamp, old_cluster: OldCluster) -> bool {
+        let (was_swept, was_learnt) = match self.end {
+            _ if at.commit >= self.binds_before => return false,
+            End::Withdrawn => return false,
+            End::Swept(swept) => (at.commit < swept, true),
+            End::Unswept => (false, true),
+            End::Earlier(past) => (past.swept_after(at), past.used_after(at, self.through)),
+        };
+        match old_cluster {
+            OldCluster::Shows => false,
+            // Without a sweep, the old cluster went on showing the matches that it held.
+            OldCluster::Unknown => was_swept,
+            OldCluster::HasReplaced => was_swept || was_learnt,
+        }
+    }
+
+    fn binds_lost_commit(&self, last: CommitStamp) -> bool {
+        match self.end {
+            End::Withdrawn | End::Unswept => false,
+            End::Swept(swept) => last.commit < swept,
+            End::Earlier(past) => last.commit < self.binds_before && past.may_follow_loss(last, self.through),
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! A cluster in miniature: one keyword index and one vector index, with no lag. The real book and verdicts decide.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidemark_core::{
+    Commit, CommitStamp, Condition, DocKey, Filter, HashedFilter, PutStamp, PutVersion, Revision, Scalar,
+    Timestamp,
+};
+use tidemark_seals::*;
+
+#[derive(Clone, PartialEq)]
+pub struct Text {
+    pub key: DocKey,
+    pub version: PutVersion,
+    pub docket: String,
+    fields: String,
+}
+
+impl Text {
+    pub fn new(key: DocKey, version: PutVersion, docket: &str) -> Self {
+        Self { key, version, docket: docket.into(), fields: format!(r#"{{"docket": "{docket}"}}"#) }
+    }
+
+    fn row(&self) -> Row<'_> {
+        Row { key: self.key, version: self.version, fields: &self.fields }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct View {
+    texts: BTreeMap<DocKey, Text>,
+    vectors: BTreeMap<DocKey, Revision>,
+}
+
+pub struct Receipt {
+    pub issuer: String,
+    pub at: CommitStamp,
+    pub text: Text,
+}
+
+#[derive(Clone, Default)]
+pub struct Cluster {
+    pub name: String,
+    pub commit: u64,
+    pub held: View,
+    pub hold: View,
+    /// The replaced rows that have yet to expire.
+    pub recent: Vec<Text>,
+    /// Each with the commit of the backup that was restored from it.
+    ancestors: BTreeMap<String, u64>,
+    first_commit: u64,
+    book: OrderBook,
+    deleted: BTreeMap<DocKey, Revision>,
+    veils: BTreeMap<DocKey, Vec<Veil>>,
+}
+
+fn filter(docket: &str) -> Arc<Filter> {
+    Arc::new(Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Text(docket.into())]))]))
+}
+
+fn raise(revisions: &mut BTreeMap<DocKey, Revision>, key: DocKey, revision: Revision) {
+    let known = revisions.entry(key).or_default();
+    *known = revision.max(*known);
+}
+
+impl Cluster {
+    pub fn named(name: &str) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+
+    pub fn at(&self) -> CommitStamp {
+        CommitStamp { commit: Commit(self.commit), ..CommitStamp::default() }
+    }
+
+    fn change(&mut self, change: OrderChange) {
+        self.commit += 1;
+        let now = Moment { commit: Commit(self.commit), time: Timestamp(0), edition: self.commit };
+        self.book.change(&change, now).unwrap();
+    }
+
+    fn seals(&self, key: DocKey) -> Seals<'_> {
+        let veils = self.veils.get(&key).map_or(&[][..], Vec::as_slice);
+        Seals { deleted: self.deleted.get(&key).copied().unwrap_or_default(), veils }
+    }
+
+    fn is_sealed(&self, text: &Text) -> bool {
+        self.seals(text.key).covers(text.version, || &text.fields)
+    }
+
+    fn unsealed(&self, key: DocKey) -> Option<&Text> {
+        self.held.texts.get(&key).filter(|text| !self.is_sealed(text))
+    }
+
+    pub fn hit<'a>(&self, key: DocKey, view: &'a View) -> Option<&'a Text> {
+        let text = view.texts.get(&key).filter(|text| !self.is_sealed(text))?;
+        (*view.vectors.get(&key)? > self.seals(key).vectors_through(true)).then_some(text)
+    }
+
+    /// Returns whether the verdict admits its row.
+    fn save(&mut self, Verdict { admits, veils, delete }: Verdict) -> bool {
+        self.commit += 1;
+        veils.into_iter().for_each(|veil| self.veils.entry(veil.key).or_default().push(veil));
+        delete.into_iter().for_each(|delete| raise(&mut self.deleted, delete.key, delete.revision));
+        admits
+    }
+
+    fn receive(&mut self, text: &Text, verdict: Verdict) {
+        if self.save(verdict) && self.held.texts.get(&text.key).is_none_or(|held| held.version < text.version)
+        {
+            self.recent.extend(self.held.texts.insert(text.key, text.clone()));
+        }
+    }
+
+    pub fn stamp(&mut self) -> PutStamp {
+        self.commit += 1;
+        PutStamp::at(Commit(self.commit))
+    }
+
+    pub fn put_text(&mut self, text: &Text) {
+        let held = self.held.texts.get(&text.key).map(|held| held.version);
+        let filing =
+            Filing { seals: self.seals(text.key), held, is_unsealed: self.unsealed(text.key).is_some() };
+        self.receive(
+            text,
+            self.book.orders().judge(&text.row(), Source::Writer { filing, is_catching_up: false }),
+        );
+    }
+
+    pub fn put_vector(&mut self, key: DocKey, revision: Revision) {
+        raise(&mut self.held.vectors, key, revision);
+    }
+
+    pub fn seal(&mut self, docket: &str, extent: Extent, nonce: u64) {
+        self.change(OrderChange::Place { filter: filter(docket), extent, nonce });
+        self.sweep();
+    }
+
+    fn sweep(&mut self) {
+        for order in self.book.orders().standing.iter().filter(|order| !order.is_swept) {
+            let readable = self.recent.iter().chain(self.hold.texts.values()).chain(self.held.texts.values());
+            let found = readable
+                .filter(|text| order.order.filter.matches_json(&text.fields) && !self.is_sealed(text));
+            let verdicts = Vec::from_iter(found.map(|text| {
+                let veil =
+                    Veil::new(text.key, text.version, MatchedValues::of(&order.order.filter, &text.fields));
+                order.sweep(veil, self.held.texts[&text.key] == *text, false)
+            }));
+            for verdict in verdicts {
+                self.save(verdict);
+            }
+            self.change(OrderChange::NoteSwept(vec![order.order.id]));
+        }
+    }
+
+    pub fn lift(&mut self, docket: &str) {
+        self.change(OrderChange::Lift(RuleId::of(&filter(docket))));
+    }
+
+    pub fn withhold(&mut self, docket: &str, nonce: u64) {
+        let ended = vec![EndedOrder {
+            id: OrderId { rule: RuleId::of(&filter(docket)), nonce },
+            filter: Arc::new(HashedFilter::of(&filter(docket))),
+            through: Extent::Forever.through(),
+            binds_before: Commit::NEVER,
+            end: End::Unswept,
+        }];
+        self.change(OrderChange::Unite { standing: Vec::new(), ended, kinship: Kinship::Related });
+    }
+
+    pub fn opens(&self, Receipt { issuer, at, text }: &Receipt) -> bool {
+        let is_after_backup = self.ancestors.get(issuer).is_some_and(|&backup| backup < at.commit.0);
+        let citation = Citation {
+            at: *at,
+            seals: self.seals(text.key),
+            shown: self.hit(text.key, &self.held).map(Text::row),
+            parted_at: is_after_backup.then_some(Commit(self.first_commit)),
+        };
+        self.book.orders().judge(&text.row(), Source::Receipt(citation)).admits
+    }
+
+    pub fn import(&mut self, other: &Self) {
+        self.unite(
+            other,
+            if self.ancestors.contains_key(&other.name) { Kinship::Related } else { Kinship::Stranger },
+        );
+        self.sweep();
+    }
+
+    fn unite(&mut self, other: &Self, kinship: Kinship) {
+        other.deleted.iter().for_each(|(&key, &revision)| raise(&mut self.deleted, key, revision));
+        for veil in other.veils.values().flatten() {
+            let exported = if other.unsealed(veil.key).is_some() { veil.clone() } else { veil.widened() };
+            let imported = if kinship == Kinship::Stranger { exported.unstamped() } else { exported };
+            self.veils.entry(veil.key).or_default().push(imported);
+        }
+        let Orders { standing, ended } = other.book.orders();
+        let standing = standing.iter().cloned().collect();
+        let union = OrderChange::Unite { standing, ended: ended.iter().cloned().collect(), kinship };
+        self.change(union.clone());
+        let once = self.book.clone();
+        self.change(union);
+        assert_eq!(self.book, once, "a union that is repeated changes nothing");
+    }
+
+    /// One run of a restore, which may be the first or a later one.
+    pub fn restore(&mut self, backup: &Self, old: &Self) {
+        if self.first_commit == 0 {
+            self.first_commit = old.commit + 1_000_000;
+            self.commit = self.first_commit;
+            self.ancestors = old.ancestors.clone();
+            self.ancestors.insert(old.name.clone(), backup.commit);
+        }
+        self.unite(old, Kinship::Restored);
+        for text in backup.held.texts.values() {
+            let is_shown = old.unsealed(text.key) == Some(text);
+            let old_cluster = if is_shown { OldCluster::Shows } else { OldCluster::HasReplaced };
+            self.receive(
+                text,
+                self.book.orders().judge(&text.row(), Source::Backup { at: backup.at(), old_cluster }),
+            );
+        }
+        backup.held.vectors.iter().for_each(|(&key, &revision)| self.put_vector(key, revision));
+        self.sweep();
+    }
+
+    /// Takes the rows of a replica that has commits which a forced recovery lost.
+    pub fn take_over(&mut self, replica: &Self) {
+        for text in replica.held.texts.values() {
+            self.receive(
+                text,
+                self.book.orders().judge(&text.row(), Source::Handover { last: replica.at() }),
+            );
+        }
+        replica.held.vectors.iter().for_each(|(&key, &revision)| self.put_vector(key, revision));
+    }
+}
