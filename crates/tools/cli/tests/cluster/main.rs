@@ -36,6 +36,7 @@ mod seal_meanwhile;
 mod seal_rules;
 mod seals;
 mod staleness;
+mod stored_past_seals;
 mod stored_seals;
 mod upgrades;
 mod values;

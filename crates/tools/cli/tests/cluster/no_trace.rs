@@ -6,7 +6,6 @@
 use std::{
     collections::BTreeSet,
     fs,
-    net::Ipv4Addr,
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -20,7 +19,7 @@ use tokio::process::Command;
 use crate::{
     harness::*,
     marks::{DIMS, Marked, traces},
-    upgrades::{create_at, pack, unpack},
+    upgrades::{create_to_store, pack, unpack},
 };
 
 const SHAPE: Settings = Settings {
@@ -195,7 +194,7 @@ async fn sealed_filings_are_in_no_file_after_an_erasure_and_in_no_answer_whereve
 #[ignore = "it makes the file in tests/marked"]
 async fn store_marked_filings() {
     let [first, second] = ["RELEASED", "TIDEMARK_0_2_0"].map(|name| std::env::var(name).unwrap());
-    let (mut cluster, root) = create_at(Ipv4Addr::new(127, 1, 0, 2), &first, SHAPE).await;
+    let (mut cluster, root) = create_to_store(&first, SHAPE).await;
     let old = marked(OF_0_1_0);
     deliver(&cluster, &INDEXES, &old).await;
     // Enough for a codebook. They lie close together, so a marked vector that seeds a cell stays alone in it.

@@ -56,34 +56,46 @@ fn corrections_file(archive: &Path) -> PathBuf {
 }
 
 #[tokio::test]
-async fn holds_around_a_codebooks_move_replay_bit_for_bit() {
-    for archive in fs::read_dir(archives()).unwrap() {
-        let archive = archive.unwrap().path();
-        let (mut cluster, _turn) = unpack(&archive).await;
-        let mut record = recorded(&mut cluster);
-        assert!(record.len() > 300);
-        if let Ok(file) = fs::File::open(corrections_file(&archive)) {
-            let corrections: Vec<(usize, Value)> =
-                serde_json::from_reader(zstd::Decoder::new(file).unwrap()).unwrap();
-            corrections.into_iter().for_each(|(place, answer)| record[place].2 = answer);
-        }
-        // The second time, the files have been written by this version.
-        for _ in 0..2 {
-            cluster.start_stopped().await;
-            for (path, body, expected) in &record {
-                let mut answer = answer(&cluster, path, body).await;
-                // The recorded counts lack the documents that `same_revision` left out.
-                if body["same_revision"] == true {
-                    assert!(
-                        counts(&answer).into_iter().zip(counts(expected)).all(|(new, old)| new >= old),
-                        "{body}"
-                    );
-                    answer["left_out"] = expected["left_out"].clone();
-                }
-                assert_eq!(answer, *expected, "{path} {body}");
+async fn holds_of_0_1_0_replay_bit_for_bit() {
+    replay_holds("2dc3b9e").await;
+}
+
+#[tokio::test]
+async fn holds_of_0_2_0_replay_bit_for_bit() {
+    replay_holds("a9b040c").await;
+}
+
+#[tokio::test]
+async fn holds_of_0_3_0_replay_bit_for_bit() {
+    replay_holds("34e5082").await;
+}
+
+async fn replay_holds(release: &str) {
+    let archive = archives().join(format!("{release}.tar.zst"));
+    let (mut cluster, _turn) = unpack(&archive).await;
+    let mut record = recorded(&mut cluster);
+    assert!(record.len() > 300);
+    if let Ok(file) = fs::File::open(corrections_file(&archive)) {
+        let corrections: Vec<(usize, Value)> =
+            serde_json::from_reader(zstd::Decoder::new(file).unwrap()).unwrap();
+        corrections.into_iter().for_each(|(place, answer)| record[place].2 = answer);
+    }
+    // The second time, the files have been written by this version.
+    for _ in 0..2 {
+        cluster.start_stopped().await;
+        for (path, body, expected) in &record {
+            let mut answer = answer(&cluster, path, body).await;
+            // The recorded counts lack the documents that `same_revision` left out.
+            if body["same_revision"] == true {
+                assert!(
+                    counts(&answer).into_iter().zip(counts(expected)).all(|(new, old)| new >= old),
+                    "{body}"
+                );
+                answer["left_out"] = expected["left_out"].clone();
             }
-            cluster.local.stop().await;
+            assert_eq!(answer, *expected, "{path} {body}");
         }
+        cluster.local.stop().await;
     }
 }
 

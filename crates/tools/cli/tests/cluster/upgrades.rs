@@ -3,7 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     fs,
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{SocketAddr, TcpListener},
     path::{Path, PathBuf},
 };
 
@@ -135,24 +135,18 @@ async fn a_node_refuses_files_of_a_newer_format_and_leaves_them_intact() {
     }
 }
 
-/// A node's address is its name, so a stored cluster can run only here.
-const STORED_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const ANSWERS: &str = "answers.json";
 
 fn stored(version: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stored/{version}.tar.zst"))
 }
 
-/// A new cluster that runs `program` at the stored addresses, and its folder.
+/// A new cluster that runs `program`, and its folder. A node's address is its name, so the cluster can only ever run
+/// at the loopback address that it is given here.
 pub async fn create_to_store(program: &str, settings: Settings) -> (Cluster, PathBuf) {
-    create_at(STORED_HOST, program, settings).await
-}
-
-/// The same on another host, for a cluster whose test is too long for others to wait for.
-pub async fn create_at(host: Ipv4Addr, program: &str, settings: Settings) -> (Cluster, PathBuf) {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path().to_owned();
-    let mut layout = Layout::new(Shape { host: host.into(), log_nodes: 3, gateways: 1 }, settings).unwrap();
+    let mut layout = Layout::new(Shape { gateways: 1, ..shape() }, settings).unwrap();
     layout.created = true;
     layout.save(&root).unwrap();
     let mut cluster = Cluster::stopped(folder, layout.clone());
