@@ -149,6 +149,8 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreTerms {
     pub backup: String,
+    /// The ids of its cluster, and of those that that one was restored from.
+    pub ancestors: BTreeSet<u128>,
     /// See [`tidemark_core::Numbering`]. Only the first that a cluster gets count.
     pub offsets: PerIndex<u64>,
     /// The index counts as complete only through this time, until `awaited` ends that.
@@ -347,6 +349,8 @@ pub struct SequencerStatus {
     pub stand_ins: Vec<(StandIn, Timestamp)>,
     /// The writers of a restored index that have not sent a watermark since.
     pub awaited: BTreeSet<String>,
+    /// The clusters that this one was restored from, directly or not.
+    pub ancestors: BTreeSet<u128>,
     pub followers: Vec<(String, Commit)>,
 }
 

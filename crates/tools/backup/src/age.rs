@@ -110,7 +110,14 @@ impl Backup {
         });
         for (index, &complete_through) in self.complete_through().iter() {
             let backup = self.manifest.id.clone();
-            let terms = RestoreTerms { backup, offsets, complete_through, awaited: awaited[index].clone() };
+            let ancestors = self.manifest.ancestors.iter().copied().chain([self.manifest.cluster]).collect();
+            let terms = RestoreTerms {
+                backup,
+                ancestors,
+                offsets,
+                complete_through,
+                awaited: awaited[index].clone(),
+            };
             let begin =
                 async |deadline| Ok(cluster.log.begin_restore(index, terms.clone(), deadline).await?);
             cluster.retry("begin the restore", begin).await?;

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Also covers the encoding of the puts' contents.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -158,15 +158,17 @@ impl Archive {
         self.decode(name, FORMAT_VERSION, &self.fetch(name).await?)
     }
 
-    /// Reads a file whose contents were an `Old` in format 1.
-    pub(crate) async fn read_either<Old: DeserializeOwned + Into<T>, T: DeserializeOwned>(
+    /// Reads a file whose contents were an `Old` up to the format `last_old`.
+    pub(crate) async fn read_either<Old: DeserializeOwned, T: DeserializeOwned>(
         &self,
         name: &str,
+        last_old: u32,
+        upgrade: impl FnOnce(Old) -> T,
     ) -> Result<T> {
         let bytes = self.fetch(name).await?;
-        match self.decode::<Old>(name, 1, &bytes) {
+        match self.decode::<Old>(name, last_old, &bytes) {
             Err(Error::Unreadable(StateFileError::Newer { .. })) => self.decode(name, FORMAT_VERSION, &bytes),
-            old => old.map(Into::into),
+            old => old.map(upgrade),
         }
     }
 

@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, PerIndex, PutStamp, Timestamp,
+    Commit, CommitStamp, Commits, Index, Numbering, PerIndex, PutStamp, Timestamp,
     record::{Delete, Put, UnstampedPut},
     stored::or_default,
 };
@@ -35,6 +35,12 @@ pub struct Manifest {
     pub settings: Settings,
     pub at: PerIndex<CommitStamp>,
     pub(crate) puts: Vec<Series>,
+    /// The commits in `at`, as clients saw them. Format 4 ends before this field.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) outer_at: Option<Commits>,
+    /// The clusters that `cluster` was restored from, directly or not.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) ancestors: BTreeSet<u128>,
 }
 
 /// Every delete up to some commits: the tombstones at the manifest's, and what a follower has added.
@@ -46,7 +52,7 @@ pub struct Seals {
     pub(crate) recent: PerIndex<Vec<Delete>>,
     /// Absent if the cluster has never had a rule.
     pub(crate) rules: Option<RulesFile>,
-    /// What the cluster's clients saw added to its commit numbers, if it was itself restored.
+    /// Up to format 4, what the cluster's clients saw added to its commit numbers.
     pub(crate) commit_offset: u64,
     /// They open the cluster's receipts, also those made after the backup.
     pub(crate) receipt_keys: Vec<ReceiptKey>,
@@ -67,6 +73,9 @@ pub struct Seals {
     /// The cluster was closed when it was last read, so it lacked seals from before that.
     #[serde(deserialize_with = "or_default")]
     pub is_of_closed_cluster: bool,
+    /// The commits in `through`, as clients saw them. Format 4 ends before this field.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) outer_through: Option<Commits>,
 }
 
 #[derive(Deserialize)]
@@ -147,7 +156,12 @@ impl Seals {
         self.rules.as_ref().map_or(0, |file| file.rules)
     }
 
-    /// Commits of the cluster, by the numbers that its clients saw.
+    /// The commits that they reach, as the cluster's clients saw them.
+    pub fn commits(&self) -> Commits {
+        self.outer_through.unwrap_or_else(|| self.as_clients_saw(&self.through))
+    }
+
+    /// For the commits of a file of format 4 or earlier.
     pub fn as_clients_saw(&self, stamps: &PerIndex<CommitStamp>) -> Commits {
         stamps.map(|stamp| Commit(stamp.commit.0 + self.commit_offset))
     }
@@ -169,9 +183,14 @@ impl Backup {
     pub async fn open(mut archive: Archive) -> Result<Self> {
         let manifest =
             Self::manifest(&archive).await?.ok_or_else(|| Error::NoManifest(archive.to_string()))?;
-        let seals = archive.read_either::<SealsOfFormat1, _>(&seals_name(&manifest)).await?;
+        let seals = archive.read_either(&seals_name(&manifest), 1, |old: SealsOfFormat1| old.into()).await?;
         archive.continue_backup(&manifest.id);
         Ok(Self { archive, manifest, seals })
+    }
+
+    /// The commits that it is a copy of, as the cluster's clients saw them.
+    pub fn commits(&self) -> Commits {
+        self.manifest.outer_at.unwrap_or_else(|| self.seals.as_clients_saw(&self.manifest.at))
     }
 
     /// Reads every file, and checks it.
@@ -213,36 +232,44 @@ impl Backup {
 
     pub(crate) fn deletes(&self) -> impl Stream<Item = Result<(Index, Vec<Delete>)>> {
         let recent = self.seals.recent.iter().map(|(index, deletes)| Ok((index, deletes.clone())));
-        self.read(&self.seals.deletes).chain(stream::iter(recent))
+        read_files(self.seals.deletes.iter(), async |name| self.archive.read(&name).await)
+            .chain(stream::iter(recent))
     }
 
     pub(crate) fn puts(&self) -> impl Stream<Item = Result<(Index, Vec<Put>)>> {
-        self.read(&self.manifest.puts).map_ok(|(index, puts)| (index, stamped(puts)))
+        read_files(self.manifest.puts.iter(), async |name| self.read_puts(&name).await)
     }
 
     pub(crate) fn keyword_puts(&self) -> impl Stream<Item = Result<Vec<Put>>> {
         let series = self.manifest.puts.iter().filter(|series| series.index == Index::Keyword);
-        stream::iter(series)
-            .flat_map(|series| self.read(std::slice::from_ref(series)))
-            .map_ok(|(_, puts)| stamped(puts))
+        read_files(series, async |name| self.read_puts(&name).await).map_ok(|(_, puts)| puts)
     }
 
-    /// Takes a file from each series in turn, so that a restore keeps all indexes and partitions busy.
-    fn read<T: DeserializeOwned>(&self, all: &[Series]) -> impl Stream<Item = Result<(Index, Vec<T>)>> {
-        let longest = all.iter().map(|series| series.files).max().unwrap_or(0);
-        let files = (0..longest).flat_map(move |file| {
-            all.iter().filter(move |series| file < series.files).map(move |series| (series, file))
-        });
-        let read = move |(series, file): (&Series, u64)| {
-            let (index, name) = (series.index, series.name(file));
-            async move { Ok((index, self.archive.read(&name).await?)) }
-        };
-        stream::iter(files).map(read).buffer_unordered(FILES_AT_ONCE)
+    /// Format 4 has no stamps, so its puts lose to any that a writer sends under the same revision.
+    async fn read_puts(&self, name: &str) -> Result<Vec<Put>> {
+        let stamped =
+            |puts: Vec<UnstampedPut>| puts.into_iter().map(|put| put.stamped(PutStamp::ZERO)).collect();
+        self.archive.read_either(name, 4, stamped).await
     }
 }
 
-fn stamped(puts: Vec<UnstampedPut>) -> Vec<Put> {
-    puts.into_iter().map(|put| put.stamped(PutStamp::ZERO)).collect()
+/// Takes a file from each series in turn, so that a restore keeps all indexes and partitions busy.
+fn read_files<'a, T>(
+    all: impl Iterator<Item = &'a Series> + Clone,
+    read: impl AsyncFn(String) -> Result<T> + Copy,
+) -> impl Stream<Item = Result<(Index, T)>> {
+    let longest = all.clone().map(|series| series.files).max().unwrap_or(0);
+    let files = (0..longest).flat_map(move |file| {
+        all.clone().filter(move |series| file < series.files).map(move |series| (series, file))
+    });
+    let read = move |(series, file): (&'a Series, u64)| async move {
+        Ok((series.index, read(series.name(file)).await?))
+    };
+    stream::iter(files).map(read).buffer_unordered(FILES_AT_ONCE)
+}
+
+pub(crate) fn outer(numbering: &Numbering, stamps: &PerIndex<CommitStamp>) -> Commits {
+    numbering.outer_commits(stamps.map(|stamp| stamp.commit))
 }
 
 fn seals_name(manifest: &Manifest) -> String {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Archive, Backup, Cluster, Manifest, Seals,
-    contents::{FILES_AT_ONCE, Series},
+    contents::{FILES_AT_ONCE, Series, outer},
     error::{Error, Result},
 };
 
@@ -43,15 +43,24 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     let (Copied { at, puts, deletes }, mut age) = copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
     age.await_also(cluster.writers().await?);
-    let commit_offset = cluster.passed().await?.terms.numbering.offsets.keyword;
+    let outer_at = Some(outer(&cluster.passed().await?.terms.numbering, &at));
+    let ancestors = cluster.sequencer(Index::Keyword).await?.ancestors;
     let receipt_keys = cluster.receipt_keys(&[]).await?;
     let mut backup = Backup {
         archive,
-        manifest: Manifest { id, cluster: cluster.id, settings: cluster.settings.clone(), at, puts },
+        manifest: Manifest {
+            id,
+            cluster: cluster.id,
+            settings: cluster.settings.clone(),
+            at,
+            puts,
+            outer_at,
+            ancestors,
+        },
         seals: Seals {
             through: at,
             deletes,
-            commit_offset,
+            outer_through: outer_at,
             receipt_keys,
             writers: Some(age.awaited),
             complete_through: Some(age.complete_through),
@@ -157,9 +166,7 @@ impl Copier<'_> {
                 let keys = rest[..rest.len().min(MAX_BATCH_OPS)].to_vec();
                 let rows =
                     self.cluster.ask(partition, at, ExportPuts { index, at: request.at, keys }).await?;
-                let unstamped =
-                    Vec::from_iter(rows.iter().map(|put| (put.key, &put.id, put.revision, &put.content)));
-                puts.append(self.archive, &unstamped).await?;
+                puts.append(self.archive, &rows).await?;
                 self.progress.inc(rows.len() as u64);
                 rest = &rest[rows.len()..];
             }

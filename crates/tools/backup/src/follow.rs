@@ -21,7 +21,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use crate::{
     Backup, Cluster,
     cluster::Failure,
-    contents::Series,
+    contents::{Series, outer},
     copy::{Copied, Copier},
     error::{Error, Result},
 };
@@ -110,6 +110,8 @@ impl<'a> Follower<'a> {
         }
         self.backup.copy_rules(self.cluster).await?;
         self.backup.await_later_writers(self.cluster).await?;
+        let numbering = &self.cluster.passed().await?.terms.numbering;
+        self.backup.seals.outer_through = Some(outer(numbering, &self.backup.seals.through));
         self.backup.seals.asked = Some(asked);
         self.backup.seals.is_of_closed_cluster = was_closed || self.cluster.is_closed().await?;
         self.backup.save_seals().await?;

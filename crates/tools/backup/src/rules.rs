@@ -171,7 +171,7 @@ impl Backup {
             past.into_iter().partition(|seal| Some(made) < seal.swept_before);
         // Seals of one filter share a record, whose sweep may be an earlier one's. Its reach then shows the later seal.
         // `ended` would not do, since an inherited seal has it by another cluster's clock.
-        let commit = self.seals.as_clients_saw(&self.manifest.at).keyword;
+        let commit = self.commits().keyword;
         let is_used_since = |seal: &PastSeal| match seal.through == Revision(MAX_REVISION) {
             // A lifting that is repeated after a recovery has a later commit than the rule stood for.
             true => seal.reach.with_commit(None).includes(commit, made),

@@ -241,6 +241,7 @@ impl State {
                 if index == Index::Keyword {
                     self.offset_commits(restore.offsets, record);
                 }
+                self.provenance.ancestors.extend(&restore.ancestors);
                 self.provenance.restoring.insert(restore.backup.clone());
                 self.provenance.note_backup(
                     restore.complete_through,
@@ -510,6 +511,7 @@ impl State {
             writers: self.writers.clone().into_iter().collect(),
             stand_ins: self.provenance.stand_ins().collect(),
             awaited: self.provenance.restored.awaited_writers(),
+            ancestors: self.provenance.ancestors.clone(),
             followers: self.history.followers(),
         }
     }

@@ -237,12 +237,13 @@ fn progress() -> ProgressBar {
     progress_bar("{msg} {wide_bar} {human_pos}/{human_len} rows, {eta} left", 0)
 }
 
-fn contents(Backup { manifest, seals, .. }: &Backup) -> String {
+fn contents(backup: &Backup) -> String {
+    let Backup { manifest, seals, .. } = backup;
     let documents = manifest.documents();
     format!(
         "Backup {} is of commits {}, at {}. It has {} keyword, {} dense and {} token documents, {} and {}.",
         manifest.id,
-        seals.as_clients_saw(&manifest.at),
+        backup.commits(),
         manifest.at.keyword.time,
         documents.keyword,
         documents.dense,
@@ -267,7 +268,7 @@ fn reach(backup: &Backup) -> String {
     };
     format!(
         "Its seals reach commits {}, at {} ({} ago).{closed}{warning}",
-        backup.seals.as_clients_saw(&backup.seals.through),
+        backup.seals.commits(),
         backup.seals.reach(),
         humantime::format_duration(Duration::from_secs(age(backup).as_secs()))
     )

@@ -124,8 +124,13 @@ async fn a_seal_binds_every_inherited_receipt_and_no_later_one_though_the_old_cl
     let map = watch::channel(Arc::new(new.map().await.unwrap()));
     let log = LogClient::new(env.clone(), new.operator.clone(), map.1);
     let offsets = PerIndex::from_fn(|_| 1 << 40);
-    let terms =
-        RestoreTerms { backup: "old".into(), offsets, complete_through: env.now(), awaited: Awaited::Admin };
+    let terms = RestoreTerms {
+        backup: "old".into(),
+        ancestors: [].into(),
+        offsets,
+        complete_through: env.now(),
+        awaited: Awaited::Admin,
+    };
     log.begin_restore(Index::Keyword, terms, deadline).await.unwrap();
     log.end_restore(Index::Keyword, "old", deadline).await.unwrap();
     let logs = new.with_role(Role::Log);

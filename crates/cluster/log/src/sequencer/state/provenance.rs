@@ -20,6 +20,8 @@ pub use self::{door::Door, loss::Loss, restored::Restored};
 pub struct Provenance {
     /// What a restore has added to the commit numbers that clients see. The keyword index keeps those of all three.
     pub offsets: PerIndex<u64>,
+    /// The ids of the clusters that this one was restored from, directly or not.
+    pub ancestors: BTreeSet<u128>,
     /// The ids of the backups whose restore has begun and not ended.
     pub restoring: BTreeSet<String>,
     pub restored: Restored,
