@@ -1,4 +1,4 @@
-"""The known issues that take real processes to show. Each test is expected to fail.
+"""Bugs that take real processes to show. The scripts in `open` are expected to fail, and those in `fixed` must pass.
 
 A script exits 1 if its bug shows, 0 if the product behaves, and 2 if its set-up failed. With `--control` it
 leaves the trigger out.
@@ -18,15 +18,16 @@ import pytest
 HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parents[1]
 PROGRAM = os.environ.get("TIDEMARK_PROGRAM", str(CHECKOUT / "target/debug/tidemark"))
-NAMES = sorted(path.stem for path in (HERE / "scripts").glob("*.py"))
+OPEN = sorted(f"open/{path.stem}" for path in HERE.glob("open/*.py"))
+FIXED = sorted(f"fixed/{path.stem}" for path in HERE.glob("fixed/*.py"))
 # `tidemark up` takes its ports from above 10,000.
-FIRST_PORT, PORTS_EACH = 5000, 100
+FIRST_PORT = int(os.environ.get("PORT_BASE", 5000))
+PORTS_EACH = 100
 LONGEST_SECONDS = 240
 
 
-def run(name):
+def run(name, port):
     """The script's exit status, or None if it took too long, and what it printed."""
-    port = FIRST_PORT + PORTS_EACH * NAMES.index(name)
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
         tempfile.TemporaryFile("w+") as said,
@@ -37,9 +38,9 @@ def run(name):
             "TMPDIR": folder,
             "PORT_BASE": str(port),
             "CASE_PORTS": f"{port}-{port + PORTS_EACH - 1}",
-            "PYTHONPATH": str(HERE / "scripts/lib"),
+            "PYTHONPATH": str(HERE / "lib"),
         }
-        command = [sys.executable, HERE / "scripts" / f"{name}.py"]
+        command = [sys.executable, HERE / f"{name}.py"]
         streams = {"stdin": subprocess.DEVNULL, "stdout": said, "stderr": said}
         script = subprocess.Popen(command, cwd=folder, env=environment, start_new_session=True, **streams)
         try:
@@ -60,13 +61,23 @@ def runs(request):
     """The scripts mostly wait, so those that were chosen run side by side."""
     chosen = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 2)) as pool:
-        yield {name: pool.submit(run, name) for name in chosen}
+        yield {
+            name: pool.submit(run, name, FIRST_PORT + PORTS_EACH * place) for place, name in enumerate(chosen)
+        }
+
+
+@pytest.mark.parametrize("name", FIXED)
+def test_a_fixed_bug_stays_fixed(runs, name):
+    status, said = runs[name].result()
+    if "libfaketime is not installed" in said and "CI" not in os.environ:
+        pytest.skip(f"{name} needs libfaketime")
+    assert status == 0, said
 
 
 # Several turn on a race or a timing, so a pass does not prove a fix.
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue")
-@pytest.mark.parametrize("name", NAMES)
-def test_the_product_behaves(runs, name):
+@pytest.mark.parametrize("name", OPEN)
+def test_an_open_bug_is_gone(runs, name):
     status, said = runs[name].result()
     if status not in (0, 1) or "Traceback (most recent call last)" in said:
         pytest.skip(f"{name} gave no verdict: {said[-300:]}")
