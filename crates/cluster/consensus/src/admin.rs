@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     AdminError, GroupId,
-    messages::{ChangeVoters, Envelope, Force, Found, Message, RollCall},
+    messages::{ChangeVoters, Envelope, Force, Found, Message, RollCall, Vouch},
     raft::{Ballot, LEASE, Name},
     recovery::Holding,
+    roster::Roster,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -60,6 +61,37 @@ pub async fn create(
         }
     }
     Ok(cluster)
+}
+
+/// Tells the voters that wait for absent ones that their disks are those which they last ran on, and returns them. They
+/// then go on as in plain Raft. `nodes` need only lead to the voters.
+///
+/// It is refused unless the voters that run with a whole log make a majority of every group.
+pub async fn vouch_for_disks(
+    rpc: &Rpc,
+    nodes: &BTreeSet<Address>,
+    deadline: Instant,
+) -> Result<BTreeSet<Address>, AdminError> {
+    let named = join_all(GroupId::ALL.map(|group| ask_all(rpc, group, nodes, deadline, |_| false))).await;
+    if named.iter().any(Answers::is_empty) {
+        return Err(AdminError::Absent(nodes.clone()));
+    }
+    sole_cluster(&named)?;
+    let widen = |(group, named)| ask_all_known(rpc, group, named, deadline);
+    let known = join_all(GroupId::ALL.into_iter().zip(&named).map(widen)).await;
+    let mut waiting = Vec::new();
+    for (group, answers) in GroupId::ALL.into_iter().zip(&known).filter(|(_, answers)| !can_elect(answers)) {
+        let is_whole = |voter: &Address| answers.get(voter).is_some_and(|held| held.whole);
+        let roster = newest_roster(answers).filter(|roster| roster.is_quorum(is_whole));
+        let voters = roster.ok_or(AdminError::NoMajority)?.voters().into_iter().filter(is_whole);
+        waiting.extend(
+            voters.filter(|voter| !answers[voter].ready).map(|it| (group, answers[&it].incarnation, it)),
+        );
+    }
+    for &(group, incarnation, ref voter) in &waiting {
+        insist(rpc, voter, group, Vouch { incarnation }, deadline).await?;
+    }
+    Ok(waiting.into_iter().map(|(.., voter)| voter).collect())
 }
 
 /// Restarts each leaderless group from the most advanced log among the survivors, and makes them its voters.
@@ -199,8 +231,12 @@ fn works(answers: &Answers) -> bool {
 
 fn can_elect(answers: &Answers) -> bool {
     let votes = |voter: &Address| answers.get(voter).is_some_and(|held| held.ready);
-    let best = answers.values().max_by_key(|held| &held.last).and_then(|held| held.rosters.last());
-    best.is_some_and(|roster| roster.is_quorum(votes))
+    newest_roster(answers).is_some_and(|roster| roster.is_quorum(votes))
+}
+
+/// The last roster in the most advanced log.
+fn newest_roster(answers: &Answers) -> Option<&Roster> {
+    answers.values().max_by_key(|held| &held.last)?.rosters.last()
 }
 
 /// Whether an earlier call forced a recovery, and was cut short while one survivor was the only voter.

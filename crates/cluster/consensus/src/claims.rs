@@ -47,6 +47,8 @@ pub(crate) struct Claims {
     pub own: watch::Sender<Claim>,
     /// Each was seen to answer at its address, here or by another voter.
     highest: Mutex<BTreeMap<Address, Claim>>,
+    /// The claim that each of `highest` has replaced. It is locked only while that is.
+    previous: Mutex<BTreeMap<Address, Claim>>,
     /// Set for good once this process is found not to be the one that answers at its address.
     pub address_is_taken: watch::Sender<bool>,
 }
@@ -58,12 +60,19 @@ impl Claims {
             me,
             own: watch::Sender::new(own),
             highest: Mutex::default(),
+            previous: Mutex::default(),
             address_is_taken: watch::Sender::new(false),
         }
     }
 
     pub fn highest(&self, address: &Address) -> Option<Claim> {
         self.highest.lock().get(address).copied()
+    }
+
+    /// Whether `later` is the highest claim to the address, and no other is known between `earlier` and it.
+    pub fn is_next(&self, address: &Address, earlier: Claim, later: Claim) -> bool {
+        let highest = self.highest.lock();
+        highest.get(address) == Some(&later) && self.previous.lock().get(address) == Some(&earlier)
     }
 
     pub fn about<'a>(&self, addresses: impl IntoIterator<Item = &'a Address>) -> Known {
@@ -95,7 +104,9 @@ impl Claims {
         }
         let mut highest = self.highest.lock();
         let highest = highest.entry(address.clone()).or_insert(claim);
-        *highest = claim.max(*highest);
+        if claim > *highest {
+            self.previous.lock().insert(address.clone(), std::mem::replace(highest, claim));
+        }
         *highest == claim
     }
 

@@ -75,6 +75,11 @@ pub enum AdminError {
          by itself, and `tidemark admin voters` changes their number"
     )]
     Healthy,
+    #[error(
+        "the voters that run with a whole log are no majority, so nothing was changed; start more of them, or if \
+         they are lost for good run `tidemark admin force-recovery`"
+    )]
+    NoMajority,
     #[error("{node} refused: {reason}")]
     Refused { node: Address, reason: String },
     /// Repeating the call goes on from where it stopped.

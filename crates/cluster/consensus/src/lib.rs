@@ -17,14 +17,16 @@ mod format;
 mod group;
 mod messages;
 mod network;
+mod parts;
 mod raft;
 mod recovery;
 mod replica;
 mod roster;
+mod round_trips;
 mod storage;
 mod voter;
 
-pub use admin::{ForcedRecovery, create};
+pub use admin::{ForcedRecovery, create, vouch_for_disks};
 pub use barrier::{Barrier, Mandate, Passed, SeenRosters};
 pub use clock::VoterClocks;
 pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError};

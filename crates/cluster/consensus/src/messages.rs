@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -17,8 +16,9 @@ use crate::{
     GroupId,
     barrier::Knowledge,
     claims::{Claim, Known},
+    parts::Part,
     raft::{Ballot, LogId, SnapshotMeta, Types, Vote},
-    recovery::Holding,
+    recovery::{Holding, farewell::Farewell},
 };
 
 /// Names one history. Log ids mean nothing across two lineages.
@@ -99,14 +99,18 @@ messages! {
     110: RollCall => Holding,
     111: Admit => (Lineage, LogId),
     112: Confirm => (),
+    113: Farewell => (),
     120: Found => Lineage,
     121: ChangeVoters => (),
     122: Force => (),
+    123: Vouch => (),
 }
+
+pub(crate) type Appended = Result<Option<LogId>, Rejection>;
 
 impl Message for AppendEntriesRequest<Types> {
     const METHOD: u16 = 100;
-    type Reply = Result<Option<LogId>, Rejection>;
+    type Reply = Appended;
 
     fn may_be_long(&self) -> bool {
         !self.entries.is_empty()
@@ -153,11 +157,22 @@ pub(crate) struct Canvass {
 pub(crate) struct SnapshotPart {
     pub vote: Vote,
     pub meta: SnapshotMeta,
-    /// Of the whole snapshot, so that parts of two are never joined.
-    pub checksum: u32,
-    pub offset: u64,
-    pub bytes: Bytes,
-    pub last: bool,
+    pub part: Part,
+}
+
+/// A part of an encoded [`AppendEntriesRequest`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendPart(pub Part);
+
+impl Message for AppendPart {
+    const METHOD: u16 = 104;
+    const LINK: Link = Link::Bulk;
+    /// Only the last part gets a response.
+    type Reply = Option<Appended>;
+
+    fn may_be_long(&self) -> bool {
+        true
+    }
 }
 
 impl Message for SnapshotPart {
@@ -205,6 +220,12 @@ pub(crate) struct Force {
     pub survivors: BTreeSet<Address>,
 }
 
+/// An operator's word that the replica, in this incarnation, has the disk which it last ran on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Vouch {
+    pub incarnation: u64,
+}
+
 /// The rosters that a shard or a gateway has seen.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Remind(pub crate::SeenRosters);
@@ -248,6 +269,8 @@ pub(crate) struct Greeting {
     pub claims: Known,
     /// How long ago it was in touch with a gateway, if that was lately.
     pub gateway_contact: Option<Duration>,
+    /// How long a majority takes to answer it, if it is fit to lead.
+    pub majority_round_trip: Option<Duration>,
 }
 
 impl Call for Greet {

@@ -51,6 +51,7 @@ impl Voter {
             claims,
             greetings: Arc::default(),
             contact: Arc::default(),
+            round_trips: Arc::default(),
             retention,
             acquaintances: Arc::default(),
             possible_voters: Arc::default(),
@@ -220,7 +221,7 @@ impl Voter {
     }
 
     async fn greet(self, voter: Address) {
-        let Parts { host: Host { rpc, me, claims, contact, .. }, clocks, .. } = &*self.0;
+        let Parts { host: Host { rpc, me, claims, contact, round_trips, .. }, clocks, .. } = &*self.0;
         let asked = Instant::now();
         let deadline = asked + clock::TIMEOUT;
         if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
@@ -228,6 +229,7 @@ impl Voter {
             if let Some(ago) = greeting.gateway_contact {
                 contact.note(&voter, ago);
             }
+            round_trips.note(&voter, asked, greeting.majority_round_trip);
             clocks.note(voter, greeting.clock, asked);
         }
     }
@@ -261,8 +263,9 @@ impl Voter {
     }
 
     fn greeted(&self, from: Address) -> Greeting {
-        let Host { env, me, claims, greetings, contact, .. } = &self.0.host;
+        let Host { env, me, claims, greetings, contact, round_trips, .. } = &self.0.host;
         let voters = self.voters();
+        let is_fit_to_lead = self.is_ready() && self.disk_works();
         let mut greetings = greetings.lock();
         greetings.retain(|node, _| voters.contains(node));
         greetings.insert(from, Instant::now());
@@ -271,6 +274,7 @@ impl Voter {
             claim: *claims.own.borrow(),
             claims: claims.about(&voters),
             gateway_contact: contact.ago(me),
+            majority_round_trip: round_trips.to_majority(&voters, me).filter(|_| is_fit_to_lead),
         }
     }
 }

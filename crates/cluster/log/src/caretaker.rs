@@ -2,6 +2,7 @@
 //! this node should have. Every log node follows the records, voter or not, and looks after only itself.
 
 mod ledger;
+mod own_replica;
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,6 +24,7 @@ use tokio::{
 };
 
 use self::ledger::Ledger;
+pub use self::own_replica::OwnReplica;
 use crate::{LogClient, placement, sequencer::one_reply, store::BatchStore};
 
 /// Ample for the largest batch on a slow link. A call that runs out of it is made again.
@@ -50,15 +52,15 @@ impl Caretaker {
     pub fn start(
         env: &Env,
         index: Index,
-        me: Address,
+        own: OwnReplica,
         store: BatchStore,
         client: LogClient,
         map: watch::Receiver<Arc<ClusterMap>>,
         trim_point: watch::Receiver<TrimPoint>,
     ) -> Self {
         let caretaker = Self { index, store, client, trim_point, ledger: Arc::default() };
-        env.spawn(caretaker.clone().collect());
-        env.spawn(caretaker.clone().repair(me, map));
+        env.spawn(caretaker.clone().collect(own.clone(), map.clone()));
+        env.spawn(caretaker.clone().repair(own.me, map));
         caretaker
     }
 
@@ -82,11 +84,18 @@ impl Caretaker {
     /// A batch goes when its commit is trimmed, or when it has expired and no untrimmed record names it. The
     /// second is safe because the ledger has every untrimmed record up to the commit that it is judged by,
     /// and the sequencer orders no batch past its expiry.
-    async fn collect(self) {
+    async fn collect(self, own: OwnReplica, map: watch::Receiver<Arc<ClusterMap>>) {
+        let mut has_own_failed = false;
         loop {
             let after = self.ledger.lock().followed();
-            let reply = self.client.kept_records(self.index, after, Instant::now() + CALL_TIME).await;
+            let own_reply = if has_own_failed { None } else { own.records(&map, after).await };
+            has_own_failed = own_reply.is_none();
+            let reply = match own_reply {
+                Some(reply) => reply,
+                None => self.client.kept_records(self.index, after, Instant::now() + CALL_TIME).await,
+            };
             if self.take_in(reply).await {
+                has_own_failed = false;
                 sleep(FOLLOW_PAUSE).await;
             }
         }

@@ -24,7 +24,7 @@ use tokio::{sync::watch, time::sleep};
 use crate::{
     ForLeader, LogClient,
     archive::{self, Archive},
-    caretaker::Caretaker,
+    caretaker::{Caretaker, OwnReplica},
     erasure::{self, Cleaner, DEFAULT_ERASURE_INTERVAL},
     health::Health,
     readiness::Readiness,
@@ -159,7 +159,8 @@ impl LogNode {
             self.env.spawn(driver.run());
             self.env.spawn(sequencers[index].clone().watch_untrimmed_deletes());
             let (store, trim_point) = (stores[index].clone(), self.map.trim_point());
-            Caretaker::start(&self.env, index, me.clone(), store, client.clone(), map.clone(), trim_point)
+            let own = OwnReplica { me: me.clone(), sequencer: sequencers[index].clone() };
+            Caretaker::start(&self.env, index, own, store, client.clone(), map.clone(), trim_point)
         });
         route(&router, &caretakers, |call: &GetCopies| call.index, |it, _| async move { Ok(it.status()) });
         route(

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use tidemark_consensus::{Barrier, ForcedRecovery};
+use tidemark_consensus::{Barrier, ForcedRecovery, GroupId};
 use tidemark_core::{Index, SLOTS, limits::MAX_DIMS};
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
@@ -128,6 +128,25 @@ pub async fn set_voter_count(
     deadline: Instant,
 ) -> Result<(), AdminError> {
     ask_leader(rpc, log_nodes, &SetVoterCount(count), deadline).await
+}
+
+/// Lets a majority of the voters go on without the others, on the operator's word that none of their disks was set back.
+/// Returns the voters that were waiting, once the log answers again.
+pub async fn trust_disks(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    deadline: Instant,
+) -> Result<BTreeSet<Address>, AdminError> {
+    let waiting =
+        tidemark_consensus::vouch_for_disks(rpc, &log_nodes.iter().cloned().collect(), deadline).await?;
+    if !waiting.is_empty() {
+        let passed = Barrier::start(rpc.clone(), waiting.iter().cloned().collect()).pass_now(deadline).await;
+        passed.map_err(|error| tidemark_consensus::AdminError::Unfinished {
+            group: GroupId::Sequencer(error.index),
+            cause: error.to_string(),
+        })?;
+    }
+    Ok(waiting)
 }
 
 /// Carries on with only these log nodes. If it is cut short, running it again finishes the job.

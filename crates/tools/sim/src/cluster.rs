@@ -274,7 +274,7 @@ impl Cluster {
             && let Some(node) = process.log.get().cloned()
         {
             let handover = process.env.spawn(async move { node.stop().await });
-            let _ = tokio::time::timeout(Duration::from_secs(2), handover).await;
+            let _ = tokio::time::timeout(Duration::from_secs(3), handover).await;
         }
         self.kill(address);
     }
@@ -286,6 +286,20 @@ impl Cluster {
         if self.seeds.lock().contains(address) {
             *self.seeds.lock() = self.with_role(Role::Log);
         }
+    }
+
+    /// Every machine of the zone goes silent at once, and never returns.
+    pub fn destroy_zone(&self, zone: &str) {
+        for address in self.in_zone(zone) {
+            self.bed.network.isolate(&address);
+            self.retire(&address);
+        }
+    }
+
+    pub fn in_zone(&self, zone: &str) -> Vec<Address> {
+        let is_inside =
+            |address: &Address| self.machines.lock()[address].identity.zone.as_deref() == Some(zone);
+        self.all().into_iter().filter(is_inside).collect()
     }
 
     pub(crate) fn process(&self, address: &Address) -> Option<Process> {

@@ -48,7 +48,7 @@ pub enum Load {
     Rules,
     /// Filings that are sealed, and an erasure of them
     Erasure,
-    /// A stray command, a disk from an earlier roster, a forced recovery, a bad sector or a trade, before the faults
+    /// A stray command, a disk from an earlier roster, a forced recovery, a bad sector, a trade or a lost zone, before the faults
     Mishaps,
 }
 

@@ -24,6 +24,10 @@ use crate::{
 /// How soon a node that was down or recovering is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
+/// How soon a node that has answered for every index is asked again. Barriers overlap while they are slow, so asking
+/// sooner would add to the congestion that slows them.
+const REFRESH_PAUSE: Duration = Duration::from_millis(400);
+
 /// How long the known voters have before the seeds are asked too, in case all were replaced.
 const PATIENCE: Duration = Duration::from_millis(100);
 
@@ -159,7 +163,9 @@ impl Barrier {
             calls.extend(fresh.map(|node| ask(node, None)));
             match timeout_at(wake.min(deadline), calls.next()).await {
                 Ok(Some((answer, node))) => {
-                    calls.push(ask(node.clone(), Some(Instant::now() + RETRY_PAUSE)));
+                    let is_whole = answer.as_ref().is_some_and(|it| it.indexes.values().all(Option::is_some));
+                    let pause = if is_whole { REFRESH_PAUSE } else { RETRY_PAUSE };
+                    calls.push(ask(node.clone(), Some(Instant::now() + pause)));
                     if let Some(answer) = answer {
                         let rosters = answer.indexes.values().flatten().map(|known| &known.roster);
                         to_ask.extend(rosters.flat_map(|roster| roster.halves.iter().flatten()).cloned());

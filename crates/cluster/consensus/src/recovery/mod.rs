@@ -6,7 +6,7 @@
 //! included. That is at least as strict as a replica that forgot nothing. Once it has applied the floor it
 //! knows of every commit that it once knew of, and is *ready*: it answers barriers and confirms entries.
 //!
-//! There are two ways to get bounds, and the first to succeed is used.
+//! There are four ways to get bounds, and the first to succeed is used.
 //!
 //! **Admission.** The leader commits a new entry while this replica is silent, so a quorum of the others
 //! holds it. That entry follows all that the replica helped to commit. And a candidate that holds one of its
@@ -18,11 +18,18 @@
 //! is among those asked. A mere quorum of answers would not do, since it could miss that candidate. The roll is
 //! called twice and nobody may restart in between, so that "a minority" is true of one instant.
 //!
+//! **Farewell.** A voter that was stopped in good order has left its bounds [with the others](farewell).
+//!
+//! **An operator's word** that the disk is the one which the voter last ran on. Its own vote and log are then the bounds,
+//! as in plain Raft. Nothing else can help a voter that crashed while it was needed for a majority: it may have committed
+//! an entry with just those who are now away. `journal/restart-without-a-zone.md` has the proof.
+//!
 //! **A sole voter** has no member to ask, and its disk may be from before the group grew. So it listens for callers
 //! first, and asks every log node that it knows of. It waits for those that were up when it last knew, since they
 //! may have been made voters. Nodes that joined later it can't know of, but shards and gateways remind it, and it then
 //! waits for those too. It keeps asking those who call, and sets its files aside once one of them has a later roster.
 
+pub(crate) mod farewell;
 mod rule;
 
 use std::{
@@ -75,7 +82,7 @@ async fn call_the_roll_as_sole_voter(replica: &Replica) -> Bounds {
             tokio::join!(sleep(LISTENING_TIME), replica.look_up_acquaintances(ROLL_CALL_TIMEOUT));
         // Called even if some are silent: one answer may be enough to show that the disk is old.
         let bounds = call_the_roll(replica).await;
-        if silent.is_empty() {
+        if silent.is_empty() || replica.holding().is_vouched_for {
             return bounds;
         }
         replica.report_waiting(&Wait::MayHaveGrown(silent));
@@ -155,6 +162,9 @@ async fn collect_answers(replica: &Replica) -> BTreeMap<Address, Holding> {
     // Those who know better must not be forgotten while this replica waits.
     for (other, _) in answers.iter().filter(|(_, answer)| is_alone && answer.lineage.is_some()) {
         replica.note_contact(other);
+    }
+    if replica.has_taken_part() {
+        answers.values_mut().for_each(|answer| answer.farewell = None);
     }
     answers.insert(replica.me.clone(), own);
     answers

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::Timestamp;
 use tidemark_wire::Address;
 
+use super::farewell::Farewell;
 use crate::{
     messages::Lineage,
     raft::{Ballot, LogId},
@@ -42,6 +43,10 @@ pub(crate) struct Holding {
     pub leading: bool,
     /// It has recovered, and votes.
     pub ready: bool,
+    /// An operator has said that its disk is the one which it last ran on, and it has yet to go on from that.
+    pub is_vouched_for: bool,
+    /// The farewell of the asker's predecessor, if this replica keeps and honours it.
+    pub farewell: Option<Farewell>,
 }
 
 impl Holding {
@@ -69,7 +74,7 @@ impl Holding {
 }
 
 /// Bounds on all that a replica may have forgotten.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Bounds {
     pub lineage: Lineage,
     /// No vote of its that can still count is higher.
@@ -97,7 +102,11 @@ pub(crate) enum Wait {
     NotListed(BTreeSet<Address>),
     #[error("most voters have no log yet; if `tidemark init` was cut short, run it again")]
     HalfCreated,
-    #[error("waiting for a leader, or else for {} to start (an empty data folder will do)", listed(.0))]
+    #[error(
+        "waiting for a leader, or else for {} to start (an empty data folder will do); if that is impossible, and \
+         most voters run on the disks that they last had, run `tidemark admin trust-disks`",
+        listed(.0)
+    )]
     Absent(BTreeSet<Address>),
     #[error(
         "this node's disk has it as the only voter, but may be an old one; waiting for {} to start \
@@ -114,7 +123,7 @@ pub(crate) enum Wait {
     Superseded(Lineage),
 }
 
-/// Judges the answers, among them `me`'s own. Also returns whose answers the result rests on.
+/// Judges the answers, among them `me`'s own. Also returns whose answers must be true of one instant.
 pub(crate) fn judge(
     me: &Address,
     answers: &BTreeMap<Address, Holding>,
@@ -149,7 +158,8 @@ pub(crate) fn judge(
     };
     let absent: BTreeSet<Address> = members.iter().filter(|member| !is_present(member)).cloned().collect();
     if !absent.is_empty() {
-        return Err(Wait::Absent(absent));
+        let bounds = without_the_absent(me, answers, lineage).ok_or(Wait::Absent(absent))?;
+        return Ok((bounds, BTreeSet::new()));
     }
 
     let is_lost = |voter: &Address| !answers[voter].whole || answers[voter].lineage != Some(lineage);
@@ -170,6 +180,24 @@ pub(crate) fn judge(
     }
     let ballot = related().filter_map(|answer| answer.ballot.clone()).max();
     Ok((Bounds { lineage, ballot, floor, committed }, members))
+}
+
+/// The bounds that need no answer from every member: those of a farewell, or of a disk that is vouched for.
+fn without_the_absent(
+    me: &Address,
+    answers: &BTreeMap<Address, Holding>,
+    lineage: Lineage,
+) -> Option<Bounds> {
+    let is_honoured = |farewell: &&Farewell| {
+        let honours = |keeper| answers.get(keeper).is_some_and(|it| it.farewell.as_ref() == Some(*farewell));
+        farewell.bounds.lineage == lineage && farewell.keepers.keys().all(honours)
+    };
+    if let Some(farewell) = answers.values().flat_map(|answer| &answer.farewell).find(is_honoured) {
+        return Some(farewell.bounds.clone());
+    }
+    let own =
+        Some(&answers[me]).filter(|own| own.is_vouched_for && own.whole && own.lineage == Some(lineage))?;
+    Some(Bounds { lineage, ballot: own.ballot.clone(), floor: own.last.clone()?, committed: None })
 }
 
 #[cfg(test)]

@@ -15,22 +15,26 @@ use tokio::time::Instant;
 use super::{Replica, Running, lifecycle::Order, speaking::Unheard};
 use crate::{
     GroupId, Voter, admin,
+    claims::Claim,
     messages::{
-        Admit, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage, Message, Rejection, Response,
-        RollCall, SnapshotPart,
+        Admit, AppendPart, Appended, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage,
+        Message, Rejection, Response, RollCall, SnapshotPart, Vouch,
     },
     raft::{self, LogId, Snapshot, Types},
-    recovery::Holding,
+    recovery::{Holding, farewell::Farewell},
 };
 
 pub(crate) fn routes(voter: &Voter, router: &Router) {
     route(voter, router, Request::append);
+    route(voter, router, Request::append_part);
     route(voter, router, Request::canvass);
     route(voter, router, Request::transfer_leader);
     route(voter, router, Request::snapshot_part);
     route(voter, router, Request::roll_call);
     route(voter, router, Request::admit);
     route(voter, router, Request::confirm);
+    route(voter, router, Request::keep_farewell);
+    route(voter, router, Request::vouch);
     route(voter, router, Request::found);
     route(voter, router, Request::change_voters);
     route(voter, router, Request::force);
@@ -54,6 +58,7 @@ where
                 Some((sender, claim)) => replica.check_claim(sender, *claim, deadline).await,
                 None => Ok(()),
             };
+            let senders_claim = from.as_ref().map(|(_, claim)| *claim).unwrap_or_default();
             let (from, found_rival) = (from.map(|(sender, _)| sender), heard == Err(Unheard::Rival));
             let reply = async {
                 heard?;
@@ -63,6 +68,7 @@ where
                     Request {
                         replica: replica.clone(),
                         from: from.clone(),
+                        senders_claim,
                         lineage,
                         has_outdated_claims,
                         deadline,
@@ -81,15 +87,10 @@ fn not_ready(reason: impl ToString) -> Refusal {
     Refusal::NotReady(reason.to_string())
 }
 
-/// The parts of a snapshot received so far.
-pub(super) struct ArrivingSnapshot {
-    checksum: u32,
-    data: Vec<u8>,
-}
-
 struct Request {
     replica: Arc<Replica>,
     from: Option<Address>,
+    senders_claim: Claim,
     lineage: Option<Lineage>,
     has_outdated_claims: bool,
     deadline: Instant,
@@ -116,10 +117,7 @@ impl Request {
         })
     }
 
-    async fn append(
-        self,
-        request: AppendEntriesRequest<Types>,
-    ) -> Result<Result<Option<LogId>, Rejection>, Refusal> {
+    async fn append(self, request: AppendEntriesRequest<Types>) -> Result<Appended, Refusal> {
         let own_command = request.entries.last().filter(|entry| {
             matches!(entry.payload, EntryPayload::Normal(_))
                 && entry.log_id.leader_id == request.vote.leader_id
@@ -131,6 +129,12 @@ impl Request {
             self.replica.state.lock().since_roll_call = own_command;
         }
         Ok(outcome.map_err(Rejection::from))
+    }
+
+    async fn append_part(self, AppendPart(part): AppendPart) -> Result<Option<Appended>, Refusal> {
+        self.running_for_leader().await?;
+        let Some(whole) = self.replica.arriving.lock().add(part).map_err(not_ready)? else { return Ok(None) };
+        self.append(postcard::from_bytes(&whole).map_err(not_ready)?).await.map(Some)
     }
 
     async fn canvass(self, Canvass { request, trial }: Canvass) -> Result<VoteResponse<Types>, Refusal> {
@@ -158,21 +162,8 @@ impl Request {
 
     async fn snapshot_part(self, part: SnapshotPart) -> Result<Option<SnapshotResponse<Types>>, Refusal> {
         let raft = self.running_for_leader().await?.raft;
-        let SnapshotPart { vote, meta, checksum, offset, bytes, last } = part;
-        let whole = {
-            let mut arriving = self.replica.arriving_snapshot.lock();
-            if offset == 0 {
-                *arriving = Some(ArrivingSnapshot { checksum, data: Vec::new() });
-            }
-            let continues = |so_far: &&mut ArrivingSnapshot| {
-                so_far.checksum == checksum && so_far.data.len() as u64 == offset
-            };
-            let so_far =
-                arriving.as_mut().filter(continues).ok_or_else(|| not_ready("a snapshot part is missing"))?;
-            so_far.data.extend_from_slice(&bytes);
-            arriving.take_if(|_| last)
-        };
-        let Some(ArrivingSnapshot { data, .. }) = whole else { return Ok(None) };
+        let SnapshotPart { vote, meta, part } = part;
+        let Some(data) = self.replica.arriving.lock().add(part).map_err(not_ready)? else { return Ok(None) };
         raft.install_full_snapshot(vote, Snapshot { meta, snapshot: data.into() })
             .await
             .map(Some)
@@ -180,10 +171,39 @@ impl Request {
     }
 
     async fn roll_call(self, _: RollCall) -> Result<Holding, Refusal> {
-        if self.from.is_some() {
-            self.replica.state.lock().since_roll_call = None;
+        let mut holding = self.replica.holding();
+        if let Some(asker) = &self.from {
+            let mut state = self.replica.state.lock();
+            state.since_roll_call = None;
+            let is_honoured = |(leaver, farewell): &&(Claim, Farewell)| {
+                self.replica.host.claims.is_next(asker, *leaver, self.senders_claim)
+                    && farewell.keepers.get(&self.replica.me) == Some(&holding.incarnation)
+                    && farewell.roster == holding.newest_roster
+            };
+            holding.farewell = state.farewells.get(asker).filter(is_honoured).map(|(_, it)| it.clone());
         }
-        Ok(self.replica.holding())
+        Ok(holding)
+    }
+
+    async fn keep_farewell(self, farewell: Farewell) -> Result<(), Refusal> {
+        self.replica
+            .state
+            .lock()
+            .farewells
+            .extend(self.from.map(|from| (from, (self.senders_claim, farewell))));
+        Ok(())
+    }
+
+    async fn vouch(self, Vouch { incarnation }: Vouch) -> Result<(), Refusal> {
+        let mut state = self.replica.state.lock();
+        if state.incarnation != incarnation {
+            return Err(Refusal::Invalid("it has restarted meanwhile; run the command again".into()));
+        }
+        if state.running.is_none() {
+            tracing::warn!(target: "audit", group = %self.replica.group, "an operator has vouched for this node's disk");
+            state.vouched_for = Some(incarnation);
+        }
+        Ok(())
     }
 
     async fn admit(self, _: Admit) -> Result<(Lineage, LogId), Refusal> {
@@ -242,7 +262,6 @@ mod tests {
 
     use super::*;
     use crate::{
-        claims::Claim,
         raft::{Ballot, Name, Vote},
         storage::tests::Nothing,
     };

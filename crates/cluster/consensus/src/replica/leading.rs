@@ -33,6 +33,10 @@ const ABANDONED_CHANGE: Duration = Duration::from_secs(5);
 /// pause of its own is not taken for that.
 const UNCALLED_ROUNDS: u32 = 10;
 
+/// A leader hands over once another voter has been far quicker for this many heartbeats. When all links slow down at
+/// once, the others' figures are behind its own for a fraction of that time.
+const SLOW_ROUNDS: u32 = 20;
+
 type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteError<Types>>>;
 
 /// A change of voters counts as asked for until the call ends, however it ends.
@@ -176,6 +180,7 @@ impl Replica {
     /// The upkeep that openraft leaves to its user.
     pub(super) async fn tend(&self, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
         let mut uncalled_rounds = 0;
+        let mut slow_rounds = 0;
         loop {
             sleep(HEARTBEAT).await;
             let is_reached = self.is_called_by_quorum() && !self.is_cut_off_from_gateways();
@@ -186,10 +191,17 @@ impl Replica {
                 raft.trigger().purge_log(applied.map_or(0, |log_id| log_id.index)).await?;
             }
             if self.status.borrow().leading.is_none() {
+                slow_rounds = 0;
                 continue;
             }
+            let quicker = self.quicker_voters();
+            slow_rounds = if quicker.is_empty() { 0 } else { slow_rounds + 1 };
             if self.storage.log.is_stalled() || uncalled_rounds >= UNCALLED_ROUNDS {
-                let _ = timeout(2 * LEASE, self.hand_over()).await;
+                let _ = timeout(2 * LEASE, self.hand_over(|_| true)).await;
+            } else if slow_rounds >= SLOW_ROUNDS {
+                slow_rounds = 0;
+                tracing::warn!(group = %self.group, "this node's links are slow, so it hands over the lead");
+                let _ = timeout(2 * LEASE, self.hand_over(|voter| quicker.contains(voter))).await;
             } else if let Ok(last_asked) = self.changing_voters.try_lock()
                 && let roster = self.roster()
                 && let Some(voters) = roster.halves.last()
@@ -215,15 +227,27 @@ impl Replica {
             && self.roster().voters().iter().any(|voter| self.host.contact.is_in_touch(voter))
     }
 
-    /// Asks the voter that is furthest along, among those that gateways reach, to lead. Waits until another node does.
-    pub(super) async fn hand_over(&self) {
+    /// The voters that would commit far sooner. One that no gateway reaches is left out, since it would hand back.
+    fn quicker_voters(&self) -> BTreeSet<Address> {
+        let contact = &self.host.contact;
+        let voters = self.roster().voters();
+        let has_gateways = voters.iter().any(|voter| contact.is_in_touch(voter));
+        let mut quicker = self.host.round_trips.far_quicker(&voters, &self.me);
+        quicker.retain(|voter| !has_gateways || contact.is_in_touch(voter));
+        quicker
+    }
+
+    /// Asks a voter that `may_inherit` to lead: the one that is furthest along among those that gateways reach. Waits
+    /// until another node leads.
+    pub(super) async fn hand_over(&self, may_inherit: impl Fn(&Address) -> bool) {
         let Ok(raft) = self.raft() else { return };
         let metrics = raft.metrics().borrow_watched().clone();
         let is_alive = |voter: &_| {
             let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(voter)?);
             heard.is_some_and(|heard| heard.elapsed() < LEASE)
         };
-        let others = metrics.membership_config.voter_ids().filter(|voter| voter.0 != self.me);
+        let others =
+            metrics.membership_config.voter_ids().filter(|voter| voter.0 != self.me && may_inherit(&voter.0));
         let heir = others.filter(is_alive).max_by_key(|voter| {
             (
                 self.host.contact.is_in_touch(&voter.0),

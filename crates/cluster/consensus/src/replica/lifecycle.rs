@@ -19,7 +19,10 @@ use crate::{
     messages::{Force, Found, Lineage},
     network::Network,
     raft::{self, Ballot, Encoded, Entry, HEARTBEAT, LEASE, LogId, Metrics, Name, Raft, Types, Vote},
-    recovery::{self, Bounds},
+    recovery::{
+        self, Bounds,
+        farewell::{self, Keepers},
+    },
     roster::Roster,
     storage::{Change, Head},
 };
@@ -40,7 +43,7 @@ pub(super) enum Order {
     },
     /// Another process may have spoken for this address, so the replica may lack what was promised in its name.
     Recover,
-    Stop,
+    Stop(Keepers),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -77,7 +80,8 @@ impl Replica {
                     None
                 }
             };
-            if let Some(running) = self.close() {
+            let running = self.close();
+            if let Some(running) = &running {
                 let _ = running.raft.shutdown().await;
             }
             self.storage.machine.until_returned().await;
@@ -92,7 +96,15 @@ impl Replica {
                     self.set_aside(lineage, incarnation, reason).await
                 }
                 Order::Recover => Ok(()),
-                Order::Stop => return,
+                Order::Stop(keepers) => {
+                    // The disk must have the floor, or no voter that is left may be able to reach it.
+                    if let Some(running) = running
+                        && self.storage.log.flush().await.is_ok()
+                    {
+                        farewell::bid(&self, running.floor, keepers).await;
+                    }
+                    return;
+                }
             };
             if let Err(error) = outcome {
                 return tracing::error!(group = %self.group, %error, "the Raft log has closed");
@@ -114,11 +126,12 @@ impl Replica {
         self.orders.send((order, done)).await.is_ok() && finished.await.is_ok()
     }
 
-    /// Hands over the lead, if this replica has it, and stops for good.
+    /// Hands over the lead, if this replica has it, stops for good, and bids the others farewell.
     pub async fn stop(&self) {
-        let _ = timeout(2 * LEASE, self.hand_over()).await;
+        let (_, keepers) =
+            tokio::join!(timeout(2 * LEASE, self.hand_over(|_| true)), farewell::find_keepers(self));
         // A stalled disk can hold Raft up for ever.
-        let _ = timeout(LEASE, self.order(Order::Stop)).await;
+        let _ = timeout(2 * LEASE, self.order(Order::Stop(keepers))).await;
     }
 
     fn close(&self) -> Option<Running> {
@@ -132,6 +145,7 @@ impl Replica {
     async fn take_part(self: &Arc<Self>) -> Result<Infallible, Failure> {
         let Bounds { lineage, ballot, floor, committed } = recovery::find_bounds(self).await;
         tracing::info!(group = %self.group, %floor, "rejoining a Raft group");
+        self.state.lock().has_taken_part = true;
         self.adopt(lineage, ballot).await?;
         let raft = Raft::new(
             Name(self.me.clone()),
@@ -142,6 +156,7 @@ impl Replica {
         )
         .await?;
         self.state.lock().running = Some(Running { raft: raft.clone(), floor: floor.clone() });
+        self.state.lock().vouched_for = None;
         self.set_floor(floor, committed);
         tokio::select! {
             biased;

@@ -25,16 +25,18 @@ use tokio::{
     time::Instant,
 };
 
-use self::{handlers::ArrivingSnapshot, lifecycle::Order};
+use self::lifecycle::Order;
 use crate::{
     GroupId, Mandate, Retention, Status,
     barrier::{Knowledge, SeenRoster},
     claims::{Claim, Claims},
     contact::Contact,
     messages::Lineage,
+    parts::Arriving,
     raft::{LogId, Raft},
-    recovery::{self, Holding, Wait},
+    recovery::{self, Holding, Wait, farewell::Farewell},
     roster::Roster,
+    round_trips::RoundTrips,
     storage::Storage,
 };
 
@@ -50,6 +52,7 @@ pub(crate) struct Host {
     pub claims: Arc<Claims>,
     pub greetings: Arc<Greetings>,
     pub contact: Arc<Contact>,
+    pub round_trips: Arc<RoundTrips>,
     pub retention: Retention,
     /// See [`crate::Voter::set_acquaintances`].
     pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
@@ -80,7 +83,8 @@ pub(crate) struct Replica {
     leader_heard: watch::Sender<Option<Address>>,
     /// Held during a change of voters. It says when the last call for one ended.
     changing_voters: tokio::sync::Mutex<Instant>,
-    arriving_snapshot: Mutex<Option<ArrivingSnapshot>>,
+    /// The snapshot or the entries that the leader is sending in parts.
+    arriving: Mutex<Arriving>,
     /// The commit that a [`Draft`](crate::Draft) may make, or zero.
     pub drafted: Mutex<Commit>,
 }
@@ -97,6 +101,12 @@ struct State {
     began_lineage: bool,
     /// A command that a living leader made after the last roll call, which shows that its log did not go back then.
     since_roll_call: Option<LogId>,
+    /// Raft has run in this process, so its predecessor's farewell no longer bounds what it may forget.
+    has_taken_part: bool,
+    /// The incarnation whose disk an operator has vouched for, until Raft runs.
+    vouched_for: Option<u64>,
+    /// The last farewell of each other voter, with the claim of the process that left it.
+    farewells: BTreeMap<Address, (Claim, Farewell)>,
 }
 
 #[derive(Clone)]
@@ -118,6 +128,9 @@ impl Replica {
             contacts: BTreeMap::new(),
             began_lineage: false,
             since_roll_call: None,
+            has_taken_part: false,
+            vouched_for: None,
+            farewells: BTreeMap::new(),
         };
         let replica = Arc::new(Self {
             group,
@@ -129,7 +142,7 @@ impl Replica {
             orders,
             leader_heard: watch::Sender::default(),
             changing_voters: tokio::sync::Mutex::new(Instant::now()),
-            arriving_snapshot: Mutex::default(),
+            arriving: Mutex::default(),
             drafted: Mutex::default(),
         });
         replica.host.env.spawn(replica.clone().live(queue));
@@ -144,6 +157,18 @@ impl Replica {
     /// The roster as of the last applied entry.
     pub fn roster(&self) -> Arc<Roster> {
         self.storage.machine.applied().roster.clone()
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.host.rpc
+    }
+
+    pub fn round_trip_to(&self, voter: &Address) -> Option<Duration> {
+        self.host.round_trips.to(voter)
+    }
+
+    pub fn has_taken_part(&self) -> bool {
+        self.state.lock().has_taken_part
     }
 
     fn running(&self) -> Option<Running> {
@@ -190,6 +215,8 @@ impl Replica {
             elected,
             leading: leading.is_some(),
             ready,
+            is_vouched_for: state.vouched_for == Some(state.incarnation),
+            farewell: None,
         }
     }
 

@@ -27,6 +27,7 @@ fn group(voters: Nodes) -> Protocol {
         restarts: 1,
         restartable: voters,
         barriers: true,
+        farewells: false,
         flaw: None,
     }
 }
@@ -79,6 +80,41 @@ fn replacing_a_voter_is_safe() {
     }
     assert_holds(Protocol { writes: 1, barriers: false, ..leader_leaving(2..=3) });
     assert_holds(leader_leaving(3..=4));
+}
+
+/// A follower restarts twice, and may be stopped in good order.
+fn with_farewells(protocol: Protocol) -> Protocol {
+    Protocol { farewells: true, restarts: 2, restartable: 0b10, ..protocol }
+}
+
+#[test]
+fn farewells_are_safe() {
+    assert_holds(Protocol { restartable: THREE, ..with_farewells(group(THREE)) });
+    assert_holds(Protocol { elections: 0, ..with_farewells(replacement(0..=4)) });
+}
+
+#[test]
+fn a_weaker_farewell_loses_a_write() {
+    assert_breaks(with_farewells(group(THREE)), Flaw::FarewellUsedLate, NOTHING_LOST);
+    let five = Protocol { elections: 0, writes: 2, ..with_farewells(group(FIVE)) };
+    assert_breaks(five, Flaw::FarewellToAMinority, BARRIERS_COVER);
+}
+
+/// This is why a voter that has crashed waits for one that is away, though the two that run are a majority.
+#[test]
+fn a_majority_that_counts_a_restarted_voter_loses_a_write() {
+    assert_breaks(group(THREE), Flaw::RollCallOfAMajority, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn farewells_are_safe_at_larger_sizes() {
+    assert_holds(Protocol { restarts: 3, restartable: 0b11, ..with_farewells(group(THREE)) });
+    assert_holds(Protocol { writes: 2, ..with_farewells(group(THREE)) });
+    assert_holds(Protocol { barriers: false, ..with_farewells(group(FIVE)) });
+    for step in 0..4 {
+        assert_holds(with_farewells(replacement(step..=step + 1)));
+    }
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use stateright::{Model, Property};
 
-use crate::state::{Entry, Gate, Log, LogId, MAX_NODES, Node, Nodes, Role, Roster, State, has, nodes_where};
+use crate::state::{
+    Entry, Farewell, Gate, Log, LogId, MAX_NODES, Node, Nodes, Role, Roster, State, has, nodes_where,
+};
 
 /// One rule of the protocol, left out to show that it is needed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,6 +19,11 @@ pub enum Flaw {
     AnswerBeforeReady,
     AcknowledgeAtCommit,
     ChangeWithoutConfirming,
+    /// A node that restarts counts itself towards a majority, and goes on without the others.
+    RollCallOfAMajority,
+    FarewellToAMinority,
+    /// Keepers honour a farewell though a later process at its address has taken part.
+    FarewellUsedLate,
 }
 
 #[derive(Clone, Debug)]
@@ -30,6 +37,8 @@ pub struct Protocol {
     /// Whether followers learn of commits in steps of their own, which the barrier's check needs. Otherwise
     /// only a recovering node does, and there are far fewer states.
     pub barriers: bool,
+    /// Whether a node may be stopped in good order.
+    pub farewells: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -51,6 +60,12 @@ pub enum Action {
     Apply(usize),
     /// Loses the role, and the knowledge of commits that was only in memory.
     Restart(usize),
+    /// Bids farewell, and restarts.
+    Stop {
+        node: usize,
+        keepers: Nodes,
+    },
+    TakeFarewell,
     /// Comes back with this many entries, and no later vote.
     LoseDisk {
         node: usize,
@@ -104,6 +119,7 @@ impl Protocol {
 
     fn restart(&self, state: &mut State, node: usize) {
         state.restarts += 1;
+        state.farewell.take_if(|farewell| has(farewell.keepers, node));
         let gate =
             if self.flaw == Some(Flaw::TrustTheDisk) { Gate::Ready } else { Gate::Closed(state.restarts) };
         (state.nodes[node].role, state.nodes[node].gate) = (Role::Follower, gate);
@@ -115,6 +131,13 @@ impl Protocol {
             node.follow(ballot);
         }
         node.gate = Gate::Open { floor };
+    }
+
+    /// The `hearers` learn that a new process at the node's address takes part.
+    fn hear_claim(&self, state: &mut State, node: usize, hearers: Nodes) {
+        if self.flaw != Some(Flaw::FarewellUsedLate) {
+            state.farewell.take_if(|farewell| farewell.node == node && farewell.keepers & hearers != 0);
+        }
     }
 
     fn elect(&self, state: &mut State, action: Action) -> Option<()> {
@@ -207,6 +230,30 @@ impl Protocol {
                 state.nodes[node].applied = state.nodes[node].applied.min(1);
                 self.restart(state, node);
             }
+            Action::Stop { node, keepers } => {
+                let Node { ballot, log, gate, .. } = state.nodes[node];
+                let floor = match gate {
+                    Gate::Closed(_) => return None,
+                    Gate::Open { floor } => floor.max(log.last()),
+                    Gate::Ready => log.last(),
+                };
+                let [roster] = self.open_rosters(&state.nodes[node]) else { return None };
+                let fit =
+                    roster.voters() & nodes_where(|it| it != node && state.nodes[it].gate == Gate::Ready);
+                require(keepers & !fit == 0)?;
+                require(
+                    roster.is_quorum(keepers | 1 << node) || self.flaw == Some(Flaw::FarewellToAMinority),
+                )?;
+                self.recover(state, Action::Restart(node))?;
+                state.farewell = Some(Farewell { node, keepers, ballot, floor, roster: log.roster() });
+            }
+            Action::TakeFarewell => {
+                let Farewell { node, keepers, ballot, floor, roster } = state.farewell?;
+                let honouring = nodes_where(|keeper| state.nodes[keeper].log.roster() == roster);
+                require(state.nodes[node].is_closed() && keepers & !honouring == 0)?;
+                self.open(&mut state.nodes[node], ballot, floor);
+                self.hear_claim(state, node, keepers);
+            }
             Action::LoseDisk { node, kept } => {
                 state.lost |= 1 << node;
                 let mut halves = self.rosters.iter().flat_map(|roster| roster.halves);
@@ -226,6 +273,8 @@ impl Protocol {
                     log.entry(applied).restarts >= restart || self.flaw == Some(Flaw::AdmitOnAnOldEntry);
                 require(is_new && log.entry(applied).ballot == ballot)?;
                 self.open(&mut state.nodes[node], ballot, log.id(applied));
+                let holders = nodes_where(|other| state.nodes[other].log.shared_with(&log) >= applied);
+                self.hear_claim(state, node, holders);
             }
             Action::RollCall { node, present } => {
                 let answers =
@@ -233,6 +282,7 @@ impl Protocol {
                 let best = answers().max_by_key(|answer| (answer.log.last(), answer.applied))?;
                 let is_complete = |roster: &Roster| match self.flaw {
                     Some(Flaw::RollCallOfAQuorum) => roster.is_quorum(present & !(1 << node)),
+                    Some(Flaw::RollCallOfAMajority) => roster.is_quorum(present),
                     _ => roster.members & !present == 0,
                 };
                 require(
@@ -249,6 +299,7 @@ impl Protocol {
                 let floor = contenders.map(|other| state.nodes[other].log.last()).max()?;
                 let ballot = answers().map(|answer| answer.ballot).max()?;
                 self.open(&mut state.nodes[node], ballot, floor);
+                self.hear_claim(state, node, present);
             }
             _ => unreachable!("{action:?} is no step of recovery"),
         }
@@ -304,6 +355,7 @@ impl Model for Protocol {
             writes: 0,
             restarts: 0,
             lost: 0,
+            farewell: None,
             committed: log,
             confirmed,
             diverged: false,
@@ -311,6 +363,7 @@ impl Model for Protocol {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.extend(state.farewell.map(|_| Action::TakeFarewell));
         for node in self.each_node() {
             let Node { role, gate, log, .. } = state.nodes[node];
             let others = self.each_node().filter(|&other| other != node);
@@ -335,6 +388,9 @@ impl Model for Protocol {
             if state.restarts < self.restarts && has(self.restartable, node) {
                 actions.push(Action::Restart(node));
                 actions.extend((0..=log.length).map(|kept| Action::LoseDisk { node, kept }));
+                if self.farewells {
+                    actions.extend((1..=self.everyone()).map(|keepers| Action::Stop { node, keepers }));
+                }
             }
             if gate != Gate::Ready {
                 actions.extend((1..=self.everyone()).map(|present| Action::RollCall { node, present }));
@@ -346,7 +402,12 @@ impl Model for Protocol {
         let mut state = *before;
         match action {
             Action::Campaign(_) | Action::Vote { .. } | Action::Win(_) => self.elect(&mut state, action)?,
-            Action::Restart(_) | Action::LoseDisk { .. } | Action::Admit { .. } | Action::RollCall { .. } => {
+            Action::Restart(_)
+            | Action::Stop { .. }
+            | Action::TakeFarewell
+            | Action::LoseDisk { .. }
+            | Action::Admit { .. }
+            | Action::RollCall { .. } => {
                 self.recover(&mut state, action)?;
             }
             _ => self.replicate(&mut state, action)?,

@@ -159,6 +159,16 @@ impl Node {
     }
 }
 
+/// What a node that was stopped in good order has left with its keepers, while all of them honour it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Farewell {
+    pub node: usize,
+    pub keepers: Nodes,
+    pub ballot: Ballot,
+    pub floor: LogId,
+    pub roster: u8,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct State {
     pub nodes: [Node; MAX_NODES],
@@ -167,6 +177,7 @@ pub struct State {
     pub restarts: u8,
     /// Nodes that have not been ready since they forgot something.
     pub lost: Nodes,
+    pub farewell: Option<Farewell>,
     pub committed: Log,
     /// The most that each node has ever applied while ready, and so may have confirmed.
     pub confirmed: [u8; MAX_NODES],

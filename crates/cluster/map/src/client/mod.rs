@@ -241,8 +241,8 @@ impl MapClient {
 impl Shared {
     fn remedy(&self) -> &'static str {
         if self.membership.lock().is_some() {
-            "no majority of the cluster's voters is working; start those that are down, at their old addresses, or \
-             if most are lost for good run `tidemark admin force-recovery`"
+            "no majority of the cluster's voters is working; start those that are down, at their old addresses. If \
+             most are running and wait for the rest, run `tidemark admin trust-disks`, or if most are lost for good run `tidemark admin force-recovery`"
         } else {
             "check that the log nodes in --join are up; a new cluster needs `tidemark init`"
         }

@@ -25,6 +25,15 @@ pub enum Command {
         #[command(flatten)]
         caller: CallerArgs,
     },
+    /// Let a majority of the voters go on without the others, after one of that majority has crashed or lost power
+    ///
+    /// Such a voter waits for the absent ones, because it can't tell its own disk from an older copy. This command says
+    /// that every running voter has the disk which it last ran on. If that is true, nothing is lost. Don't run it after
+    /// restoring a log node from a snapshot.
+    TrustDisks {
+        #[command(flatten)]
+        caller: CallerArgs,
+    },
     /// Carry on with only the log nodes in --join, when the others are lost for good
     ForceRecovery {
         /// Confirms that writes which only the lost nodes had are gone, deletes among them
@@ -53,6 +62,14 @@ pub async fn run(command: Command) -> Result<()> {
             let (_env, rpc, deadline) = caller.connect()?;
             tidemark_map::set_voter_count(&rpc, &caller.link.join, count, deadline).await?;
             print("Saved. `tidemark status` shows which log nodes vote.")
+        }
+        Command::TrustDisks { caller } => {
+            let (_env, rpc, deadline) = caller.connect()?;
+            let waiting = Vec::from_iter(tidemark_map::trust_disks(&rpc, &caller.link.join, deadline).await?);
+            if waiting.is_empty() {
+                return print("A majority of the voters works already, so nothing was changed.");
+            }
+            print(format!("The log works again, with the disk of {}.", waiting.join(" and of ")))
         }
         Command::ForceRecovery { accept_data_loss, caller } => {
             ensure!(

@@ -29,7 +29,7 @@ use super::{
 use crate::models::ModelFolders;
 
 /// A log node hands over its leaderships before it stops, if that takes no longer than this.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a node that stops waits for its last lines to be written.
 const LOG_PATIENCE: Duration = Duration::from_secs(2);
 

@@ -34,8 +34,8 @@ fn seal_rules_hold_under_the_faults() {
 
 #[test]
 fn the_cluster_comes_through_each_mishap() {
-    let summary = simulator(&["seeds", "0..6", "--load", "mishaps"]);
-    assert_eq!(summary.matches(" mishap ").count(), 6 * 2, "each should begin and end:\n{summary}");
+    let summary = simulator(&["seeds", "0..7", "--load", "mishaps"]);
+    assert_eq!(summary.matches(" mishap ").count(), 7 * 2, "each should begin and end:\n{summary}");
     assert!(summary.contains("reads repeated") && summary.contains("read with their sessions"), "{summary}");
 }
 

@@ -115,9 +115,7 @@ async fn voters_that_are_called_back_show_as_ready_only_once_a_disk_may_be_lost(
     delete(&client, 0).await.unwrap();
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the refill stalls writes")]
 async fn a_refill_over_thin_links_leaves_writes_their_usual_pause() {
     let (cluster, client, logs) = start(0).await;
     add_history(&client, 4).await;

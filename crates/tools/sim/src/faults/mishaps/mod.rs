@@ -5,6 +5,7 @@ mod recovery;
 mod rosters;
 mod sectors;
 mod trades;
+mod zones;
 
 use std::{cell::Cell, time::Duration};
 
@@ -50,6 +51,7 @@ pub(crate) enum Mishap {
     UnreadableSector,
     ErasureInTrade,
     DrainInTrade,
+    LostZone,
 }
 
 impl Mishap {
@@ -69,6 +71,11 @@ impl Mishap {
                 Shape { voters, spare_logs: random.random_range(4..6) - voters, ..shape }
             }
             Self::ForcedRecovery => Shape { voters: if random.random() { 3 } else { 5 }, ..shape },
+            Self::LostZone => {
+                let (voters, spare_logs) = [(3, 0), (3, 3), (5, 0), (5, 1)][random.random_range(0..4)];
+                let replicas = shape.replicas.clamp(2, 4);
+                Shape { voters, spare_logs, replicas, gateways: 3, zones: 3, ..shape }
+            }
             Self::UnreadableSector => Shape { replicas: 2, voters: voters.max(3), ..shape },
             Self::ErasureInTrade | Self::DrainInTrade => Shape {
                 partitions: random.random_range(2..4),
@@ -93,6 +100,7 @@ impl Faults {
                 Mishap::UnreadableSector => self.spoil_sector().await?,
                 Mishap::ErasureInTrade => self.erase_in_trade().await?,
                 Mishap::DrainInTrade => self.drain_in_trade().await?,
+                Mishap::LostZone => self.destroy_zone().await?,
             }
             self.settle().await?;
             let leaders =

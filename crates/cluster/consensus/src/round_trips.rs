@@ -1,0 +1,76 @@
+//! How long each voter needs to reach a majority, so that a leader whose links are slow gives way to a quicker voter.
+//!
+//! Raft keeps a leader for as long as it is heard in time, but every write pays several of its round trips. Each voter
+//! times its greetings, and tells the others how long a majority takes to answer it. Only the quickest of the last few
+//! greetings counts: a busy machine or a lost packet makes some of them late, and a slow link makes all of them late.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidemark_wire::Address;
+use tokio::time::Instant;
+
+/// A greeting counts for this long, in which time there are about a dozen.
+const MEMORY: Duration = Duration::from_secs(3);
+
+/// Another voter must be quicker by this factor and by [`LEAST_GAIN`] more, so that two which are alike never swap.
+const LEAST_FACTOR: u32 = 2;
+const LEAST_GAIN: Duration = Duration::from_millis(50);
+
+struct Greeted {
+    answered: Instant,
+    round_trip: Duration,
+    /// What the other voter said that it needs to reach a majority.
+    its_majority: Option<Duration>,
+}
+
+/// The recent greetings of each other voter, oldest first.
+#[derive(Default)]
+pub(crate) struct RoundTrips(Mutex<BTreeMap<Address, VecDeque<Greeted>>>);
+
+impl RoundTrips {
+    pub fn note(&self, voter: &Address, asked: Instant, its_majority: Option<Duration>) {
+        let mut voters = self.0.lock();
+        voters.retain(|_, greetings| {
+            greetings.retain(|greeted| greeted.answered.elapsed() < MEMORY);
+            !greetings.is_empty()
+        });
+        let greeted = Greeted { answered: Instant::now(), round_trip: asked.elapsed(), its_majority };
+        voters.entry(voter.clone()).or_default().push_back(greeted);
+    }
+
+    /// The round trip to one voter, if it has answered lately.
+    pub fn to(&self, voter: &Address) -> Option<Duration> {
+        let all = self.0.lock();
+        let recent = all.get(voter)?.iter().filter(|greeted| greeted.answered.elapsed() < MEMORY);
+        recent.map(|greeted| greeted.round_trip).min()
+    }
+
+    /// The round trip within which a majority of `voters` answers `me`, if one has lately.
+    pub fn to_majority(&self, voters: &BTreeSet<Address>, me: &Address) -> Option<Duration> {
+        let mut times = Vec::from_iter(
+            voters.iter().filter_map(|it| if it == me { Some(Duration::ZERO) } else { self.to(it) }),
+        );
+        times.sort_unstable();
+        times.get(voters.len() / 2).copied()
+    }
+
+    /// Those of `voters` that have reached a majority far sooner than `me` does, in all their recent greetings.
+    pub fn far_quicker(&self, voters: &BTreeSet<Address>, me: &Address) -> BTreeSet<Address> {
+        let Some(own) = self.to_majority(voters, me) else { return BTreeSet::new() };
+        let is_quick = |greeted: &Greeted| {
+            greeted
+                .its_majority
+                .is_some_and(|its| its.saturating_mul(LEAST_FACTOR) < own.saturating_sub(LEAST_GAIN))
+        };
+        let all = self.0.lock();
+        let quicker = all.iter().filter(|(voter, greetings)| {
+            let is_heard = greetings.back().is_some_and(|last| last.answered.elapsed() < MEMORY);
+            voters.contains(*voter) && is_heard && greetings.iter().all(is_quick)
+        });
+        quicker.map(|(voter, _)| voter.clone()).collect()
+    }
+}

@@ -1,0 +1,62 @@
+//! A leader whose links are slow hands over, and one that is no slower than the others stays.
+
+use std::time::Duration;
+
+use tidemark_core::PerIndex;
+use tidemark_sim::{Client, Shape};
+use tidemark_wire::map::Role;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+const SLOW: Duration = Duration::from_millis(400);
+
+async fn leaders(client: &Client) -> PerIndex<String> {
+    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    status.indexes.map(|index| index.leader.clone().unwrap())
+}
+
+async fn assert_leaders_stay(client: &Client, expected: &PerIndex<String>, each_second: impl Fn(u32)) {
+    for second in 0..30 {
+        each_second(second);
+        sleep(seconds(1)).await;
+        assert_eq!(leaders(client).await, *expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_slow_links_hands_over_for_good() {
+    for voters in [3, 5] {
+        let (cluster, client) =
+            loaded(Shape { voters, partitions: 1, gateways: 1, ..Shape::default() }).await;
+        let slow = leaders(&client).await.keyword;
+        cluster.bed.network.set_extra_delay(&slow, SLOW);
+        sleep(seconds(10)).await;
+        delete(&client, 0).await.unwrap();
+        let sent = Instant::now();
+        delete(&client, 1).await.unwrap();
+        assert!(sent.elapsed() < SLOW / 4, "a write takes {:?}", sent.elapsed());
+        let heirs = leaders(&client).await;
+        assert!(heirs.values().all(|heir| *heir != slow));
+        assert_leaders_stay(&client, &heirs, |_| {}).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_stay_while_all_links_are_slow() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let before = leaders(&client).await;
+    let slow_down_and_recover = |second| {
+        let delay = if second < 20 { SLOW / 2 } else { Duration::ZERO };
+        cluster.with_role(Role::Log).iter().for_each(|log| cluster.bed.network.set_extra_delay(log, delay));
+    };
+    assert_leaders_stay(&client, &before, slow_down_and_recover).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_slow_only_in_spells_stays() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let before = leaders(&client).await;
+    let alternate = |second| cluster.bed.network.set_extra_delay(&before.keyword, SLOW * (second % 2));
+    assert_leaders_stay(&client, &before, alternate).await;
+}
