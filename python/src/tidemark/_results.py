@@ -82,6 +82,8 @@ class Page:
     facets: dict[str, dict[str, int]] | None = None
     facets_cut: list[str] | None = None
     """The fields of `facets` that have more values than the 1,000 that it lists."""
+    understood: str | None = None
+    """The search's text as it was read. Sent again with the same `syntax`, it gives the same answer."""
 
     @property
     def at(self) -> Commits:
@@ -93,7 +95,7 @@ class Page:
         hits = [Hit.from_json(hit) for hit in page["hits"]]
         oldest = datetime.fromisoformat(page["oldest_commit_time"])
         stages = stages_from(page["stages"])
-        asked = {key: page.get(key) for key in ("receipt", "total", "facets", "facets_cut")}
+        asked = {key: page.get(key) for key in ("receipt", "total", "facets", "facets_cut", "understood")}
         return cls(hits, stages, oldest, page["staleness_ms"], page["cursor"], page["cut_at"], **asked)
 
 

@@ -124,6 +124,10 @@ pub struct SearchResponse {
     /// The value of `candidates`, if a gathering stage reached it. More documents may then match than the pages
     /// list. Null if they list every match.
     pub cut_at: Option<u32>,
+    /// If the search has `text`: the query as it was read, with each citation in braces and each group in parentheses.
+    /// Sent as `text` with the same `syntax`, it gives the same answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub understood: Option<String>,
     /// For `POST /v1/receipts/open`, if the search asked for one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,

@@ -3,6 +3,7 @@
 //! Everything here works on text alone. The keyword index answers the same questions from its postings, by
 //! giving [`Condition::holds`] its own [`Places`].
 
+mod citations;
 mod matching;
 mod phrase;
 mod query;
@@ -12,12 +13,13 @@ mod snippet;
 mod spans;
 mod statistics;
 mod words;
+mod written;
 
 pub use matching::Places;
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Condition, Connector, EarlierQuery, Pattern, Problem, Query, QueryError, Reach, Slot, Syntax, Term,
-    TermId,
+    Condition, Connector, EarlierQuery, Pattern, Problem, Query, QueryError, Reach, Release, Slot, Syntax,
+    Term, TermId,
 };
 pub use snippet::{Snippet, Snippets, snippet};
 pub use statistics::Statistics;

@@ -63,21 +63,25 @@ fn what_goes_with_a_citation_still_scores_and_other_words_stay_items() {
 }
 
 #[test]
-fn words_before_a_year_that_show_no_court_are_refused_where_the_reading_matters() {
-    for unclear in [
+fn any_parenthesis_that_ends_in_a_year_goes_with_its_citation() {
+    for remark in [
         "(prison guards 1976)",
         "(1976) (abortion, 1973)",
-        "(Prison guards in 1976)",
         "(Prison translation errors 1976)",
+        "(campaign speech in prison in fall of 1866)",
+        "(prison rules of 1970 & Supp. 1976)",
     ] {
-        for form in
-            ["429 U.S. 97 ?", "429 U.S. 97 ? AND care", "care NOT 429 U.S. 97 ?", "care /p No. 08-1234 ?"]
-        {
-            let query = form.replace('?', unclear);
-            let problem = Query::parse(&query, Syntax::Legal).map_err(|error| error.problem);
-            assert_eq!(problem, Err(Problem::UnclearCourt), "{query}");
+        let texts = ["care in 429 U.S. 97", "care in prison, and abortion, in 1866 and 1976"];
+        for (form, expected) in [
+            ("429 U.S. 97 ?", [true, false]),
+            ("429 U.S. 97 ? AND care", [true, false]),
+            ("care /p 429 U.S. 97 ?", [true, false]),
+            ("care NOT 429 U.S. 97 ?", [false, true]),
+        ] {
+            let query = form.replace('?', remark);
+            assert_eq!(texts.map(|text| parse(&query).matches(text)), expected, "{query}");
         }
-        assert!(parse(&format!("care 429 U.S. 97 {unclear}")).matches("prison abortion"));
+        assert!(parse(&format!("care 429 U.S. 97 {remark}")).matches("prison abortion"));
     }
     for court in [
         "McKinney",
@@ -125,16 +129,34 @@ fn an_unquoted_caption_in_capitals_means_what_it_does_in_lower_case() {
         "U. S. V. U. S. GYPSUM",
         "M. L. B. V. S. L. J.",
     ] {
-        for form in ["?", "? AND immunity", "? /p immunity", "immunity NOT ?"] {
-            let query = form.replace('?', caption);
-            assert_eq!(parse(&query), parse(&query.replace("V.", "v.")), "{query}");
+        let in_lower_case = caption.replace("V.", "v.");
+        let texts = in_lower_case.split(' ').chain([caption, &in_lower_case, "nothing"]);
+        for text in texts.map(|text| format!("immunity in {text}")) {
+            for form in ["?", "? AND immunity", "? /p immunity", "immunity NOT ?"] {
+                let verdicts =
+                    [caption, &in_lower_case].map(|name| parse(&form.replace('?', name)).matches(&text));
+                assert_eq!(verdicts[0], verdicts[1], "{form} with {caption} on {text}");
+            }
         }
     }
+    for caption in [
+        "SMITH V. U. S.",
+        "Smith et al. V. U. S. Steel",
+        "U. S. V. 50 ACRES",
+        "U. S. V. U. S. GYPSUM",
+        "M. L. B. V. S. L. J.",
+    ] {
+        assert_eq!(parse(caption), parse(&caption.replace("V.", "v.")), "{caption}");
+    }
+    // Two initials may be one word instead, so that is sought too.
+    assert_eq!(parse("SMITH V. J. DOE").sought(), "smith v j vj doe");
+    assert_eq!(parse("JOHN R. V. SMITH").sought(), "john r v rv smith");
     for (query, initials) in [
         ("R. A. V.", "RAV"),
         ("T. V. A.", "TVA"),
         ("Tennessee T. V. A. Act", "TVA"),
         ("Disability V. A. Benefits", "VA"),
+        ("DISABILITY V. A. BENEFITS", "VA"),
         ("ASHWANDER V. T. V. A.", "TVA"),
         ("R. A. V. V. ST. PAUL", "RAV"),
         ("the V. A. hospital", "VA"),
@@ -159,6 +181,7 @@ fn a_hyphen_in_a_sentence_is_refused_but_excludes_among_terms() {
     for (query, found, not_found) in [
         ("statement -against-interest", "a statement", "a statement against interest"),
         ("statute of limitations -tolling", "a statute", "a statute tolling"),
+        ("Miranda -waived", "Miranda", "Miranda waived his rights"),
         ("interrogation Miranda -juvenile", "Miranda", "Miranda juvenile"),
         ("the claim under RICO -civil", "RICO", "civil RICO"),
         ("license -third-party", "license", "license third party"),

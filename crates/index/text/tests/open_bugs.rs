@@ -23,12 +23,4 @@ open_bugs! {
     a_section_is_found_after_any_codes_name: "§ 163.115", "murder under ORS 163.115", true;
     a_citation_passes_over_the_codes_edition: "18 U.S.C. § 1001", "18 U. S. C. (Supp. V) § 1001", true;
     a_zip_code_is_no_section: "§ 10001", "Zip Code 10001", false;
-    initials_between_words_in_capitals_are_one_word: "DISABILITY V. A. BENEFITS", "The VA refused.", true;
-    a_name_and_its_suffix_do_not_exclude_themselves: "Teague -barred", "The claim is not Teague -barred.", true;
-}
-
-#[test]
-#[should_panic(expected = "UnclearCourt")]
-fn a_remark_in_plain_words_goes_with_its_citation() {
-    assert_verdict("429 U.S. 97 (campaign speech in fall of 1866)", "429 U.S. 97", true);
 }

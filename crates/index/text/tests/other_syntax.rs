@@ -70,6 +70,14 @@ fn what_has_no_meaning_here_is_refused() {
         "title:\"a b\"",
         "filed>=2010",
         "TI(roe)",
+        "ju(scalia) & standing",
+        "Ju(Scalia)",
+        "ju (scalia) & standing",
+        "miranda & da(after 1/1/2000)",
+        "miranda & DA (AFT 2000)",
+        "ci(410 +5 113)",
+        "sy,di(lien)",
+        "dis(standing)",
         "atleast5(lien)",
         "atleast5 (lien)",
         "judge(posner)",
@@ -131,6 +139,7 @@ fn prose_is_words_and_requires_nothing() {
         "5 Jan. 2010",
         "3 strikes 1994",
         "cross-examination",
+        "the DA (district attorney) read part ii(a)",
     ] {
         assert!(!parse(prose).binds(), "{prose}");
     }

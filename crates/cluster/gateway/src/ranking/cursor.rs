@@ -51,14 +51,9 @@ impl Cursors {
         }
     }
 
-    /// As [`Self::read`], but also takes a cursor of the same listing as an `earlier` version described it.
-    pub fn read_or<T: DeserializeOwned>(
-        &self,
-        cursor: &str,
-        earlier: impl FnOnce() -> Option<Self>,
-    ) -> Result<T, ApiError> {
-        self.read(cursor)
-            .or_else(|error| earlier().and_then(|earlier| earlier.read(cursor).ok()).ok_or(error))
+    /// Whether the cursor is one of this listing's.
+    pub fn wrote(&self, cursor: &str) -> bool {
+        self.read::<()>(cursor).is_ok()
     }
 
     fn checksum(&self, body: &[u8]) -> [u8; CHECKSUM_BYTES] {

@@ -2,12 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use serde::Serialize;
 use tidemark_api::{ApiError, SearchRequest, Syntax};
 use tidemark_core::{
     Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
 };
-use tidemark_text::{EarlierQuery, Query};
+use tidemark_text::{EarlierQuery, Query, QueryError, Release};
 use tidemark_vector::Vectors;
 use tidemark_wire::map::Settings;
 
@@ -24,6 +25,7 @@ const MAX_FILTER_BYTES: usize = 1 << 20;
 pub struct Plan {
     pub wanted: Wanted,
     pub query: Option<Arc<Query>>,
+    pub understood: Option<String>,
     pub vector: Option<Arc<Vectors>>,
     pub tokens: Option<Arc<Vectors>>,
     pub filter: Arc<Filter>,
@@ -59,11 +61,23 @@ fn text_syntax(syntax: Option<Syntax>) -> tidemark_text::Syntax {
     }
 }
 
-pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
-    Query::parse(text, text_syntax(syntax)).map(Arc::new).map_err(|error| match error.is_too_large() {
+fn refusal(error: QueryError) -> ApiError {
+    match error.is_too_large() {
         true => ApiError::too_large(format!("`text`: {error}")),
         false => ApiError::invalid(format!("`text`: {error}")),
-    })
+    }
+}
+
+pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
+    Query::parse(text, text_syntax(syntax)).map(Arc::new).map_err(refusal)
+}
+
+/// The query that a cursor is bound to.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Listed<'a> {
+    Current(&'a Query),
+    Earlier(&'a EarlierQuery),
 }
 
 fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, ApiError> {
@@ -111,7 +125,9 @@ impl Plan {
         let SearchRequest { same_revision, exact, .. } = request;
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
-        let query = request.text.as_deref().map(|text| parse_query(text, request.syntax)).transpose()?;
+        let syntax = text_syntax(request.syntax);
+        let read = request.text.as_deref().map(|text| Query::understand(text, syntax).map_err(refusal));
+        let (mut query, understood) = read.transpose()?.unzip();
         let vector = request.vector.map(|vector| quantize("vector", vector.checked(dense_dims)?, dense_dims));
         let tokens = (request.tokens)
             .map(|tokens| quantize("tokens", tokens.checked(token_dims, MAX_QUERY_TOKENS)?, token_dims));
@@ -119,26 +135,38 @@ impl Plan {
         let filter = checked_filter(request.filter.unwrap_or_default().0)?;
         check_new_filter(&filter)?;
 
-        let (cursors, resume) = match exhaustive.as_deref_mut() {
-            Some(Exhaustive { sort: Some(sort), after, .. }) => {
-                // The cursor holds a sort key, so the tag changes whenever those do.
-                let cursors = Cursors::new(cluster, &("sort 2", sort, &query, &filter, same_revision));
-                let resume;
-                (resume, *after) = request.cursor.map(|cursor| cursors.read(&cursor)).transpose()?.unzip();
-                (cursors, resume)
+        let sort = exhaustive.as_deref().and_then(|exhaustive| exhaustive.sort.as_ref());
+        let cursors_of = |query: Option<Listed<'_>>| match sort {
+            // The cursor holds a sort key, so the tag changes whenever those do.
+            Some(sort) => Cursors::new(cluster, &("sort 2", sort, query, &filter, same_revision)),
+            None => {
+                Cursors::new(cluster, &(query, (&vector, &tokens, &filter, candidates, same_revision, exact)))
             }
-            _ => {
-                let rest = (&vector, &tokens, &filter, candidates, same_revision, exact);
-                let cursors = Cursors::new(cluster, &(&query, rest));
-                let earlier = || {
-                    let query =
-                        EarlierQuery::parse(request.text.as_deref()?, text_syntax(request.syntax)).ok()?;
-                    Some(Cursors::new(cluster, &(Some(query), rest)))
-                };
-                let resume =
-                    request.cursor.map(|cursor| cursors.read_or::<Place>(&cursor, earlier)).transpose()?;
-                (cursors, resume)
+        };
+        let mut cursors = cursors_of(query.as_ref().map(Listed::Current));
+        if let (Some(text), Some(cursor)) = (&request.text, &request.cursor)
+            && !cursors.wrote(cursor)
+        {
+            // A list that an earlier release began goes on with that release's query, or its pages would not fit together.
+            for release in [Release::Third, Release::Second] {
+                let earlier = EarlierQuery::parse(text, syntax, release).map_err(refusal)?;
+                let theirs = cursors_of(Some(Listed::Earlier(&earlier)));
+                if theirs.wrote(cursor) {
+                    cursors = theirs;
+                    query = Some(earlier.query);
+                    break;
+                }
             }
+        }
+        let query = query.map(Arc::new);
+        let resume = match (request.cursor, exhaustive.as_deref_mut()) {
+            (None, _) => None,
+            (Some(cursor), Some(Exhaustive { sort: Some(_), after, .. })) => {
+                let (place, key) = cursors.read(&cursor)?;
+                *after = Some(key);
+                Some(place)
+            }
+            (Some(cursor), _) => Some(cursors.read::<Place>(&cursor)?),
         };
         let at = resume.map(|place| place.view.at).or(request.at);
         if request.at.is_some() && request.at != at {
@@ -156,6 +184,7 @@ impl Plan {
             wanted,
             snippets: request.snippets.then(|| query.clone().unwrap_or_default()),
             query,
+            understood,
             vector,
             tokens,
             filter: Arc::new(filter),

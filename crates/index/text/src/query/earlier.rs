@@ -1,20 +1,59 @@
-//! A query in the form that version 0.2.0 bound its cursors to.
+//! A query as an earlier release read it, in the form that its cursors are bound to.
 //!
-//! Those cursors name commits whose filings have no ranges and no marks of the fourth rules, so what a query seeks only in
-//! newer filings makes no difference to them. Whatever else it now reads differently changes this form too.
+//! A cursor is an offset in a list, so it holds only for the very query that made the list. Most queries differ between
+//! releases only in the other spellings that they look for, and those are kept here. Any other difference changes this
+//! form too, and the cursor is then refused.
 
 use serde::{Serialize, Serializer, ser::SerializeTupleVariant};
 
 use super::{Condition, Pattern, Query, QueryError, Syntax, terms::Terms};
+use crate::{citations::spellings::base_and_series, written::Written};
 
-pub struct EarlierQuery(Query);
+/// The spellings of reporters and codes that both releases knew.
+const REPORTERS: &[&[&str]] = &[
+    &["us", "u s"],
+    &["usc", "usca", "uscs", "u s c", "us code"],
+    &["cfr", "c f r"],
+    &["s ct", "sct", "sup ct"],
+    &["l ed", "led"],
+    &["f supp", "fsupp", "fed supp"],
+    &["f app x", "f appx", "fed appx", "fed app x"],
+    &["fed reg", "fr"],
+    &["ne", "n e"],
+    &["nw", "n w"],
+    &["se", "s e"],
+    &["sw", "s w"],
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// Version 0.3.0.
+    Third,
+    /// Version 0.2.0, which also did not look for sections in ranges.
+    Second,
+}
+
+pub struct EarlierQuery {
+    pub query: Query,
+    release: Release,
+}
 
 impl EarlierQuery {
-    pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
-        Query::parse_into(text, syntax, Terms::for_older_filings()).map(Self)
+    pub fn parse(text: &str, syntax: Syntax, release: Release) -> Result<Self, QueryError> {
+        Ok(Self { query: Query::parse_into(text, syntax, Terms::of(Some(release)), None)?, release })
     }
 }
 
+pub(super) fn reporter_spellings(name: &[Written<'_>]) -> Vec<String> {
+    let (base, series) = base_and_series(name);
+    let alone = [base.as_str()];
+    let bases = REPORTERS.iter().copied().find(|spellings| spellings.contains(&alone[0])).unwrap_or(&alone);
+    let short = series.replace("nd", "d").replace("rd", "d");
+    let forms = |base| [format!("{base} {short}"), format!("{base}{short}"), format!("{base} {series}")];
+    bases.iter().flat_map(forms).collect()
+}
+
+/// Serializes a part of a query as version 0.2.0 did.
 struct Earlier<'a, T>(&'a T);
 
 fn each<T>(parts: &[T]) -> Vec<Earlier<'_, T>> {
@@ -23,8 +62,11 @@ fn each<T>(parts: &[T]) -> Vec<Earlier<'_, T>> {
 
 impl Serialize for EarlierQuery {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        let Query { terms, condition, binds, groups, .. } = &self.0;
-        (terms, condition.as_ref().map(Earlier), binds, each(groups)).serialize(out)
+        let Query { terms, condition, binds, groups, has_first_snippets } = &self.query;
+        match self.release {
+            Release::Third => (terms, condition, binds, groups, has_first_snippets).serialize(out),
+            Release::Second => (terms, condition.as_ref().map(Earlier), binds, each(groups)).serialize(out),
+        }
     }
 }
 

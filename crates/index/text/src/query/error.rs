@@ -32,9 +32,13 @@ pub enum Problem {
     #[error("this may or may not be meant to exclude; write NOT before what is to be left out")]
     UnclearExclusion,
     #[error(
-        "this may be the citation's court and year, or words to search for; write a court with capitals, or words without the parentheses"
+        "this looks like a citation, but not in a known form; put it in quotes to find it as written, or join its parts with AND or a connector"
     )]
-    UnclearCourt,
+    UnreadCitation,
+    #[error("it is not clear where this case name begins or ends; put the name in quotes")]
+    UnclearName,
+    #[error("this case follows another with no operator between them; join them with OR or AND")]
+    ListOfCases,
     #[error("write AND, OR or NOT, with a space on each side")]
     UnknownOperator,
     #[error("~ and ^ are not supported; use a root such as liab! for variants, and /5 for nearness")]

@@ -8,13 +8,18 @@ use std::ops::Range;
 use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
-    Connector, Problem, QueryError, caption, citation, cited, lower_case,
+    Connector, Problem, QueryError,
     operator::{self, Context},
-    sentence,
+    reading::Reading,
     spelling::{self, Phrase},
-    terms::{Terms, Written},
+    terms::Terms,
 };
-use crate::Mark;
+use crate::{
+    Mark,
+    citations::{self, Compound, Kind, Role},
+    words::nominative_end,
+    written::Written,
+};
 
 /// Far more than the longest sensible query has; it bounds the memory that a run of operators can take.
 const MAX_TOKENS: usize = 16 * MAX_QUERY_WORDS;
@@ -27,13 +32,7 @@ const MAX_STRETCH_BYTES: usize = 256;
 pub(super) enum Token {
     /// A word, a citation, or words with only punctuation between them.
     Bare(Phrase, Role),
-    /// A citation, or a list of them, and the other words that go with it.
-    Cited {
-        citations: Vec<Phrase>,
-        others: Vec<Phrase>,
-        /// The offset of a parenthesis among those that may as well be words to search for.
-        unclear: Option<usize>,
-    },
+    Cited(Cited),
     Quoted(Phrase),
     Open,
     Close,
@@ -45,9 +44,23 @@ pub(super) enum Token {
     Connector(Connector),
 }
 
+/// A citation or a case name, or a list of citations, with the other words that go with it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Cited {
+    pub citations: Vec<Phrase>,
+    pub others: Vec<Phrase>,
+    /// It begins with the name of a case or an act.
+    pub has_name: bool,
+    pub place: Range<usize>,
+}
+
 impl Token {
+    pub fn is_operator(&self) -> bool {
+        !self.begins_item() && !self.ends_item()
+    }
+
     pub fn is_unquoted(&self) -> bool {
-        matches!(self, Self::Bare(..) | Self::Cited { .. })
+        matches!(self, Self::Bare(..) | Self::Cited(_))
     }
 
     pub fn is_words(&self) -> bool {
@@ -63,18 +76,6 @@ impl Token {
     }
 }
 
-/// What unquoted words are to the query.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Role {
-    Words,
-    /// A citation or a docket number.
-    Citation(citation::Kind),
-    /// A section of a list, after the first.
-    LaterSection,
-    /// Words that may go with a citation, such as `No.`, a page, a year or a judge's initials.
-    Incidental,
-}
-
 struct Lexer<'a> {
     text: &'a str,
     terms: Terms,
@@ -83,7 +84,9 @@ struct Lexer<'a> {
     /// Where the text that has not yet become tokens begins.
     pending: usize,
     /// The kind of the last citation read.
-    cited: Option<citation::Kind>,
+    cited: Option<Kind>,
+    /// The places of the citations, inside which a parenthesis or an `&` is punctuation.
+    citations: Vec<Range<usize>>,
 }
 
 pub(super) fn is_quote(character: char) -> bool {
@@ -95,39 +98,88 @@ pub(super) fn last_stretch(text: &str) -> &str {
     nearby_end(text.trim_end()).split_whitespace().next_back().unwrap_or_default()
 }
 
-pub(super) fn nearby_end(text: &str) -> &str {
+fn nearby_end(text: &str) -> &str {
     &text[text.ceil_char_boundary(text.len().saturating_sub(MAX_STRETCH_BYTES))..]
 }
 
-pub(super) fn nearby_start(text: &str) -> &str {
-    &text[..text.floor_char_boundary(MAX_STRETCH_BYTES)]
+/// The places of the query's citations, if any of them may have a parenthesis or an `&` in its name.
+fn citations_with_signs(text: &str) -> Vec<Range<usize>> {
+    let Some(sign) = text.find(['(', '&']) else { return Vec::new() };
+    if !text[sign..].contains(|next: char| next.is_ascii_digit()) {
+        return Vec::new();
+    }
+    // A query with too many words is refused when the lexer reaches the limit.
+    Terms::default().read(text, 0..text.len()).map_or_else(|_| Vec::new(), |words| citations::places(&words))
 }
 
-pub(super) fn tokenize(text: &str, terms: Terms) -> Result<(Vec<(usize, Token)>, Terms), QueryError> {
-    let mut lexer = Lexer { text, terms, tokens: Vec::new(), pending: 0, cited: None };
+/// Each of the `compounds` becomes one token.
+pub(super) fn tokenize(text: &str, terms: Terms, compounds: &[Compound]) -> Result<Reading, QueryError> {
+    let citations = citations_with_signs(text);
+    let mut lexer = Lexer { text, terms, tokens: Vec::new(), pending: 0, cited: None, citations };
+    let mut compounds = compounds.iter().peekable();
     let mut at = 0;
     while let Some(character) = text[at..].chars().next() {
-        at = match character {
-            '(' => match citation::insert_end(text, at) {
-                Some(close) => close + 1,
-                None => lexer.push(at..at + 1, Token::Open)?,
-            },
-            ')' => lexer.push(at..at + 1, Token::Close)?,
-            _ if is_quote(character) => lexer.quoted(at, at + character.len_utf8())?,
-            _ if character.is_whitespace() => at + character.len_utf8(),
-            _ => lexer.chunk(at)?,
+        at = match compounds.next_if(|compound| compound.place.start <= at) {
+            Some(compound) => lexer.compound(compound)?,
+            None => lexer.step(at, character)?,
         };
+        at = compounds.peek().map_or(at, |next| at.min(next.place.start.max(lexer.pending)));
     }
     lexer.flush(text.len())?;
-    let mut tokens = cited::join(text, &lexer.tokens, &lexer.terms);
-    sentence::read_signs(text, &mut tokens)?;
-    lower_case::read_operators(text, &mut tokens, lexer.terms.list.iter().any(|term| term.root))?;
-    Ok((tokens, lexer.terms))
+    Ok(Reading { tokens: lexer.tokens, terms: lexer.terms })
 }
 
 impl<'a> Lexer<'a> {
     fn error(&self, at: usize, problem: Problem) -> QueryError {
         QueryError::new(self.text, at, problem)
+    }
+
+    /// Reads what begins with the `character` at `at`. Returns where it ends.
+    fn step(&mut self, at: usize, character: char) -> Result<usize, QueryError> {
+        match character {
+            '(' => match self.insert_end(at) {
+                Some(close) => Ok(close + 1),
+                None => self.push(at..at + 1, Token::Open),
+            },
+            ')' => self.push(at..at + 1, Token::Close),
+            '&' if self.citation_end(at).is_some() => Ok(at + 1),
+            _ if is_quote(character) => self.quoted(at, at + character.len_utf8()),
+            _ if character.is_whitespace() => Ok(at + character.len_utf8()),
+            _ => self.chunk(at),
+        }
+    }
+
+    /// The end of the citation that has the sign at `at`, if one does.
+    fn citation_end(&self, at: usize) -> Option<usize> {
+        let place = self.citations.get(self.citations.partition_point(|place| place.end <= at))?;
+        place.contains(&at).then_some(place.end)
+    }
+
+    /// The place of the `)` that ends a subsection or a part of a citation's name, if the `(` at `open` begins one and not a group.
+    fn insert_end(&self, open: usize) -> Option<usize> {
+        const NEARBY_BYTES: usize = 48;
+        let close = open + self.text[open..].bytes().take(NEARBY_BYTES).position(|byte| byte == b')')?;
+        let before = nearby_end(&self.text[..open]).trim_end();
+        let follows_section = before.ends_with(|last: char| last.is_ascii_alphanumeric() || last == ')')
+            || before.ends_with("subd.");
+        let is_insert = (follows_section && citations::is_label(&self.text[open + 1..close]))
+            || self.citation_end(open).is_some_and(|end| close < end)
+            || nominative_end(self.text, open).is_some();
+        is_insert.then_some(close)
+    }
+
+    fn compound(&mut self, compound: &Compound) -> Result<usize, QueryError> {
+        let place = compound.place.start.max(self.pending)..compound.place.end.max(self.pending);
+        self.flush(place.start)?;
+        let words = self.words(place.clone())?;
+        if words.is_empty() {
+            return Ok(place.end);
+        }
+        if let Role::Citation(kind) = compound.role {
+            self.cited = Some(kind);
+        }
+        let phrase = spelling::phrase(self.text, &words, false, &mut self.terms);
+        self.push(place, Token::Bare(phrase, compound.role))
     }
 
     /// Adds the token at `place`, after the words before it. Returns where it ends.
@@ -166,7 +218,7 @@ impl<'a> Lexer<'a> {
             return Err(self.error(end, Problem::UnknownConnector));
         }
         let phrase = spelling::phrase(self.text, &words, false, &mut self.terms);
-        self.push(quote..end, Token::Quoted(phrase))
+        self.push(quote..end, Token::Quoted(Phrase { place: start..start + length, ..phrase }))
     }
 
     /// Reads up to the next space, quote or grouping parenthesis. Those of `12(b)(6)` are punctuation.
@@ -200,12 +252,12 @@ impl<'a> Lexer<'a> {
     /// Makes tokens of the unquoted words before `end`: one for each citation, and one wherever a space parts the rest.
     fn flush(&mut self, end: usize) -> Result<(), QueryError> {
         let mut words = self.words(self.pending..end)?;
-        caption::part_parties(self.text, &mut words);
-        citation::part_initials(&mut words);
+        let mut wholes = citations::part_parties(self.text, &mut words);
+        citations::part_initials(&mut words);
         let mut rest = &words[..];
         let mut last_citation = &words[..0];
         while let Some(first) = rest.first() {
-            if let Some((length, whole)) = citation::later_section(last_citation, rest) {
+            if let Some((length, whole)) = citations::later_section(last_citation, rest) {
                 self.terms
                     .count(whole.len() - length)
                     .map_err(|problem| self.error(first.place.start, problem))?;
@@ -214,7 +266,7 @@ impl<'a> Lexer<'a> {
                 rest = &rest[length..];
                 continue;
             }
-            let (length, role) = match citation::find(rest) {
+            let (length, role) = match citations::find(rest) {
                 Some(found) => {
                     self.cited = Some(found.kind);
                     (found.length, Role::Citation(found.kind))
@@ -222,10 +274,10 @@ impl<'a> Lexer<'a> {
                 None => {
                     let attached = rest[1..].iter().take_while(|word| word.is_attached()).count();
                     // `No.08-1234` is read as if it had its space.
-                    let is_lead = first.is_one_of(&["no", "nos"]) && citation::find(&rest[1..]).is_some();
+                    let is_lead = first.is_one_of(&["no", "nos"]) && citations::find(&rest[1..]).is_some();
                     let length = if is_lead { 1 } else { 1 + attached };
                     let is_incidental =
-                        rest[..length].iter().all(|word| citation::goes_with(self.cited, word));
+                        rest[..length].iter().all(|word| citations::goes_with(self.cited, word));
                     (length, if is_incidental { Role::Incidental } else { Role::Words })
                 }
             };
@@ -242,6 +294,11 @@ impl<'a> Lexer<'a> {
                 phrase.allow_ending(&format!("{}{}", unit[length - 1].text, initials.text), &mut self.terms);
             }
             self.tokens.push((first.place.start, Token::Bare(phrase, role)));
+            if let Some(whole) = wholes.pop_if(|whole| whole.place.end <= unit[length - 1].place.end) {
+                let phrase =
+                    spelling::phrase(self.text, std::slice::from_ref(&whole), false, &mut self.terms);
+                self.tokens.push((whole.place.start, Token::Bare(phrase, Role::Words)));
+            }
             rest = after;
         }
         self.pending = end;

@@ -1,26 +1,26 @@
 //! A keyword query: the terms that score, and the condition that a document must meet.
 
-mod caption;
-mod citation;
 mod cited;
-mod court;
 mod earlier;
 mod error;
 mod lexer;
 mod lower_case;
 mod operator;
 mod order;
+mod outline;
 mod parser;
+mod reading;
 mod sentence;
 mod spelling;
 mod terms;
+mod unused;
 
 use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 
-pub use earlier::EarlierQuery;
+pub use earlier::{EarlierQuery, Release};
 pub use error::{Problem, QueryError};
 use terms::Terms;
 
@@ -136,17 +136,32 @@ pub struct Query {
 impl Query {
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
-        Self::parse_into(text, syntax, Terms::default())
+        Self::parse_into(text, syntax, Terms::default(), None)
     }
 
-    fn parse_into(text: &str, syntax: Syntax, terms: Terms) -> Result<Self, QueryError> {
+    /// As [`Self::parse`], and also says how the text was understood, in a form that parses to the same query.
+    pub fn understand(text: &str, syntax: Syntax) -> Result<(Self, String), QueryError> {
+        let mut understood = String::new();
+        let query = Self::parse_into(text, syntax, Terms::default(), Some(&mut understood))?;
+        // Writing a query out can take it past a limit, or drop a sign that decided how a word was read.
+        let is_same =
+            understood == text || Self::parse(&understood, syntax).is_ok_and(|again| again == query);
+        Ok((query, if is_same { understood } else { text.to_owned() }))
+    }
+
+    fn parse_into(
+        text: &str,
+        syntax: Syntax,
+        terms: Terms,
+        understood: Option<&mut String>,
+    ) -> Result<Self, QueryError> {
         if text.len() > MAX_QUERY_TEXT_BYTES {
             let at = text.floor_char_boundary(MAX_QUERY_TEXT_BYTES);
             return Err(QueryError::new(text, at, Problem::TooLong));
         }
         match syntax {
-            Syntax::Legal => parser::parse_legal(text, terms),
-            Syntax::Plain => parser::parse_plain(text, terms),
+            Syntax::Legal => parser::parse_legal(text, terms, understood),
+            Syntax::Plain => parser::parse_plain(text, terms, understood),
         }
     }
 

@@ -5,11 +5,13 @@
 //! them, such as `5%`, `AT&T`, `Held: no` and `why?`, stay punctuation.
 
 use super::{
-    Connector, Problem, Reach, citation,
-    lexer::{Token, is_quote, last_stretch, nearby_end, nearby_start},
-    spelling::VERSUS,
+    Connector, Problem, Reach,
+    lexer::{Token, is_quote, last_stretch},
 };
-use crate::Unit;
+use crate::{
+    Unit,
+    citations::{VERSUS, is_label},
+};
 
 pub(super) const HYPHENS: [char; 4] = ['-', '−', '‐', '‑'];
 /// What other services write before the slash of a connector.
@@ -26,12 +28,21 @@ const FUNCTIONS: &[&str] = &[
     "atl",
     "atleast",
     "attorney",
+    "atty",
     "caps",
+    "citation",
     "cite",
+    "con",
+    "concur",
+    "concurby",
     "counsel",
     "court",
     "date",
+    "digest",
+    "dis",
+    "dissent",
     "dissentby",
+    "headnote",
     "headnotes",
     "judge",
     "judges",
@@ -41,11 +52,18 @@ const FUNCTIONS: &[&str] = &[
     "number",
     "opinion",
     "opinionby",
+    "panel",
     "plural",
     "singular",
+    "syllabus",
+    "synopsis",
     "title",
+    "topic",
     "writtenby",
 ];
+
+/// Westlaw's fields that no word is spelled like, so that a space before the parenthesis leaves no doubt.
+const SPACED_FIELDS: &[&str] = &["allcaps", "atleast", "ci", "da", "ju", "nocaps", "sy", "ti"];
 
 /// A stretch of the query up to a space, quote or parenthesis, and the text on either side.
 #[derive(Clone, Copy)]
@@ -94,7 +112,6 @@ fn is_any_of(text: &str, names: &[&str]) -> bool {
 pub(super) fn read(context: Context<'_>) -> Result<Option<(Token, usize)>, Problem> {
     let Context { chunk, after, .. } = context;
     let token = match chunk {
-        "&" if citation::joins_reporter(nearby_end(context.before), nearby_start(after)) => return Ok(None),
         "AND" | "&" | "&&" | "＆" => Token::And,
         "OR" | "|" | "||" => Token::Or,
         "NOT" => Token::Not,
@@ -249,16 +266,30 @@ fn foreign(context: Context<'_>) -> Option<Problem> {
             || value.starts_with(|first: char| {
                 first.is_ascii_digit() || "[{*".contains(first) && !value.contains(']')
             }));
-    // The parentheses of `judge(s)` make a plural.
-    let is_function = (after.starts_with('(')
-        || (is_any_of(name, &["allcaps", "atleast", "nocaps"]) && after.starts_with(" (")))
-        && !after.starts_with("(s)")
-        && is_digits(rest)
-        && (is_any_of(name, FUNCTIONS)
-            || (rest.is_empty() && name.len() == 2 && name.bytes().all(|byte| byte.is_ascii_uppercase())));
     let is_range = (chunk == "TO" && context.previous().starts_with(['[', '{']))
         || chunk
             .split_once("..")
             .is_some_and(|(from, to)| [from, to].iter().all(|end| !end.is_empty() && is_digits(end)));
-    (is_field || is_function || is_range).then_some(Problem::Field)
+    (is_field || is_function(context) || is_range).then_some(Problem::Field)
+}
+
+/// Whether the chunk names a field or a function, whose parenthesis follows: `ju(scalia)`, `sy,di(lien)`, `atleast5(lien)`.
+fn is_function(Context { chunk, after, .. }: Context<'_>) -> bool {
+    let Some(inside) = after.strip_prefix('(').or_else(|| after.strip_prefix(" (")) else { return false };
+    let first = &inside[..inside.find(|next: char| !next.is_alphanumeric()).unwrap_or(inside.len())];
+    let written = chunk.rsplit(',').next().unwrap_or(chunk);
+    let name = written.trim_end_matches(|last: char| last.is_ascii_digit());
+    let is_in_capitals = name.bytes().all(|byte| byte.is_ascii_uppercase());
+    // The parentheses of `judge(s)` make a plural, and those of `ii(a)` a subsection.
+    let is_closed = inside[first.len()..].starts_with(')');
+    if is_closed && (first == "s" || (is_label(first) && name.len() == 2 && !is_in_capitals)) {
+        return false;
+    }
+    if after.starts_with(' ') {
+        // Prose explains its initials, as in `the DA (district attorney)`.
+        let is_date = is_any_of(first, &["aft", "after", "bef", "before", "last"]);
+        return is_any_of(name, SPACED_FIELDS) && (is_date || !matches!(name, "DA" | "CI" | "TI"));
+    }
+    is_any_of(name, FUNCTIONS)
+        || (written.len() == 2 && written.bytes().all(|byte| byte.is_ascii_alphabetic()))
 }

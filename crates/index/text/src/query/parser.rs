@@ -14,14 +14,20 @@ use std::{iter::Peekable, vec};
 use super::{
     Condition, Pattern, Problem, Query, QueryError,
     error::{MAX_CONNECTORS, MAX_DEPTH},
-    lexer::{Role, Token, tokenize},
+    lexer::{Cited, Token},
     order,
+    outline::{Outline, plain_words},
+    reading::{self, Reading},
     spelling::{Phrase, earlier_word, runs, unsplit_words},
     terms::Terms,
 };
-use crate::matching::distinct;
+use crate::{citations::Role, matching::distinct};
 
-pub(super) fn parse_plain(text: &str, mut terms: Terms) -> Result<Query, QueryError> {
+pub(super) fn parse_plain(
+    text: &str,
+    mut terms: Terms,
+    understood: Option<&mut String>,
+) -> Result<Query, QueryError> {
     let words = terms.read(text, 0..text.len())?;
     let unsplit = runs(&words).flat_map(|run| unsplit_words(text, run));
     for word in
@@ -30,11 +36,18 @@ pub(super) fn parse_plain(text: &str, mut terms: Terms) -> Result<Query, QueryEr
         let id = terms.id(&word, false, None);
         terms.list[id].repeats += 1;
     }
+    if let Some(understood) = understood {
+        *understood = plain_words(text, &words);
+    }
     Ok(Query { terms: terms.list, ..Query::default() })
 }
 
-pub(super) fn parse_legal(text: &str, terms: Terms) -> Result<Query, QueryError> {
-    let (tokens, terms) = tokenize(text, terms)?;
+pub(super) fn parse_legal(
+    text: &str,
+    terms: Terms,
+    understood: Option<&mut String>,
+) -> Result<Query, QueryError> {
+    let Reading { tokens, terms } = reading::read(text, terms)?;
     if tokens.is_empty() {
         return Ok(Query::default());
     }
@@ -44,30 +57,33 @@ pub(super) fn parse_legal(text: &str, terms: Terms) -> Result<Query, QueryError>
     }
     let binds =
         tokens.iter().any(|(_, token)| !token.is_unquoted() && !matches!(token, Token::Open | Token::Close));
+    let has_operator = tokens.iter().any(|(_, token)| token.is_operator());
+    let has_lower_case_operator = tokens.iter().any(|(at, token)| {
+        token.is_operator()
+            && text[*at..].chars().take(2).all(char::is_alphabetic)
+            && text[*at..].chars().take(2).any(char::is_lowercase)
+    });
     let citations = if binds { None } else { only_citations(&tokens) };
-    // Among plain words, both readings of such a parenthesis find the same.
-    if let Some(at) = unclear_parenthesis(&tokens).filter(|_| binds || citations.is_some()) {
-        return Err(QueryError::new(text, at, Problem::UnclearCourt));
-    }
     let mut parser =
         Parser { text, tokens: tokens.into_iter().peekable(), terms, binds, depth: 0, negations: 0 };
-    let condition = parser.query()?.condition;
+    let Part { condition, outline, .. } = parser.query()?;
     if let Some((at, _)) = parser.tokens.next() {
         return Err(QueryError::new(text, at, Problem::UnopenedParenthesis));
     }
     if !finds_something(&condition) {
         return Err(QueryError::new(text, 0, Problem::OnlyExcludes));
     }
+    if let Some(understood) = understood {
+        *understood = if has_operator { outline.with_operators(text) } else { outline.as_prose(text) };
+    }
     let binds = binds || citations.is_some();
     let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
-    Ok(Query { terms: parser.terms.list, condition, binds, groups: parser.terms.groups, ..Query::default() })
-}
-
-fn unclear_parenthesis(tokens: &[(usize, Token)]) -> Option<usize> {
-    tokens.iter().find_map(|(_, token)| match token {
-        Token::Cited { unclear, .. } => *unclear,
-        _ => None,
-    })
+    let Terms { list: terms, groups, release, .. } = parser.terms;
+    let mut query = Query { terms, condition, binds, groups, ..Query::default() };
+    if has_lower_case_operator && release.is_none() {
+        query.drop_unused_terms();
+    }
+    Ok(query)
 }
 
 /// That a document has one of the citations, if the query is nothing but those and the words that go with them.
@@ -76,8 +92,8 @@ fn only_citations(tokens: &[(usize, Token)]) -> Option<Condition> {
     for (_, token) in tokens {
         match token {
             Token::Bare(_, Role::Words) => return None,
-            Token::Bare(phrase, Role::Citation(_) | Role::LaterSection) => phrases.push(phrase),
-            Token::Cited { citations, .. } => phrases.extend(citations),
+            Token::Bare(phrase, Role::LaterSection) => phrases.push(phrase),
+            Token::Cited(cited) => phrases.extend(&cited.citations),
             _ => {}
         }
     }
@@ -102,17 +118,52 @@ struct Part {
     optional: bool,
     /// The condition says all that was written: no word in it only adds to the score.
     whole: bool,
+    outline: Outline,
 }
 
 impl Part {
-    fn join(mut parts: Vec<Self>, join: fn(Vec<Condition>) -> Condition) -> Self {
+    fn any(parts: Vec<Self>) -> Self {
+        Self::join(parts, Condition::Any, Outline::Any)
+    }
+
+    fn all(parts: Vec<Self>) -> Self {
+        Self::join(parts, Condition::All, Outline::All)
+    }
+
+    fn join(
+        mut parts: Vec<Self>,
+        join: fn(Vec<Condition>) -> Condition,
+        outline: fn(Vec<Outline>) -> Outline,
+    ) -> Self {
         if parts.len() == 1 {
             return parts.remove(0);
         }
-        let (optional, whole) = (parts.iter().all(|part| part.optional), parts.iter().all(|part| part.whole));
-        let condition = join(parts.into_iter().map(|part| part.condition).collect());
-        Self { optional: optional && matches!(condition, Condition::Any(_)), whole, condition }
+        let optional = parts.iter().all(|part| part.optional);
+        let whole = parts.iter().all(|part| part.whole);
+        let (conditions, outlines) = parts.into_iter().map(|part| (part.condition, part.outline)).unzip();
+        let condition = join(conditions);
+        Self {
+            optional: optional && matches!(condition, Condition::Any(_)),
+            whole,
+            condition,
+            outline: outline(outlines),
+        }
     }
+}
+
+/// Takes the outlines of items side by side, in the order of the query. Optional neighbours are shown as alternatives.
+fn take_outlines(items: &mut [Part]) -> Outline {
+    let take = |item: &mut Part| std::mem::replace(&mut item.outline, Outline::List(Vec::new()));
+    let is_run = |one: &Part, next: &Part| one.optional && next.optional;
+    // With several runs, one word of any run is enough, and groups would suggest that each is needed.
+    let has_one_run = items.chunk_by(is_run).filter(|run| run[0].optional).count() == 1;
+    let is_needed =
+        has_one_run && !items.iter().any(|item| !item.optional && finds_something(&item.condition));
+    let runs = items.chunk_by_mut(|one, next| is_needed && is_run(one, next));
+    Outline::of(
+        runs.map(|run| Outline::of(run.iter_mut().map(take).collect(), Outline::Any)).collect(),
+        Outline::List,
+    )
 }
 
 fn to_pattern(condition: &Condition) -> Option<Pattern> {
@@ -152,7 +203,7 @@ impl Parser<'_> {
         while self.take(&Token::ButNot) {
             parts.push(self.negated(Self::all)?);
         }
-        Ok(Part::join(parts, Condition::All))
+        Ok(Part::all(parts))
     }
 
     fn all(&mut self) -> Result<Part, QueryError> {
@@ -160,7 +211,7 @@ impl Parser<'_> {
         while self.take(&Token::And) {
             parts.push(self.list()?);
         }
-        Ok(Part::join(parts, Condition::All))
+        Ok(Part::all(parts))
     }
 
     /// Items side by side. Optional ones only add to the score, unless nothing else finds documents.
@@ -169,13 +220,14 @@ impl Parser<'_> {
         while !matches!(self.tokens.peek(), None | Some((_, Token::And | Token::ButNot | Token::Close))) {
             items.push(self.item()?);
         }
+        let outline = take_outlines(&mut items);
         let (optional, mut required): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.optional);
         let left_out = !optional.is_empty() && required.iter().any(|item| finds_something(&item.condition));
         if !optional.is_empty() && !left_out {
-            required.insert(0, Part::join(optional, Condition::Any));
+            required.insert(0, Part::any(optional));
         }
-        let list = Part::join(required, Condition::All);
-        Ok(Part { whole: list.whole && !left_out, ..list })
+        let list = Part::all(required);
+        Ok(Part { whole: list.whole && !left_out, outline, ..list })
     }
 
     fn item(&mut self) -> Result<Part, QueryError> {
@@ -186,7 +238,13 @@ impl Parser<'_> {
         self.negations += 1;
         let inner = read(self)?;
         self.negations -= 1;
-        Ok(Part { condition: Condition::Not(Box::new(inner.condition)), optional: false, whole: inner.whole })
+        let outline = Outline::Not(Box::new(inner.outline));
+        Ok(Part {
+            condition: Condition::Not(Box::new(inner.condition)),
+            optional: false,
+            whole: inner.whole,
+            outline,
+        })
     }
 
     fn chain(&mut self) -> Result<Part, QueryError> {
@@ -201,14 +259,15 @@ impl Parser<'_> {
         if connectors.is_empty() {
             return Ok(sides.remove(0).1);
         }
-        let patterns = sides.into_iter().map(|(at, side)| {
+        let patterns = sides.iter().map(|(at, side)| {
             to_pattern(&side.condition)
                 .filter(|_| side.whole)
-                .ok_or_else(|| self.error(at, Problem::NotPlaceable))
+                .ok_or_else(|| self.error(*at, Problem::NotPlaceable))
         });
         let chain = order::chain(&patterns.collect::<Result<Vec<_>, _>>()?, &connectors)
             .map_err(|problem| self.error(start, problem))?;
-        Ok(Part { condition: Condition::Has(chain), optional: false, whole: true })
+        let outline = Outline::Chain(sides.into_iter().map(|(_, side)| side.outline).collect(), connectors);
+        Ok(Part { condition: Condition::Has(chain), optional: false, whole: true, outline })
     }
 
     fn either(&mut self) -> Result<Part, QueryError> {
@@ -216,7 +275,7 @@ impl Parser<'_> {
         while self.take(&Token::Or) {
             parts.push(self.primary()?);
         }
-        Ok(Part::join(parts, Condition::Any))
+        Ok(Part::any(parts))
     }
 
     fn primary(&mut self) -> Result<Part, QueryError> {
@@ -224,7 +283,7 @@ impl Parser<'_> {
         match self.tokens.next() {
             Some((_, Token::Bare(phrase, _))) => Ok(self.phrase(phrase, true)),
             Some((_, Token::Quoted(phrase))) => Ok(self.phrase(phrase, false)),
-            Some((_, Token::Cited { citations, others, .. })) => Ok(self.cited(citations, others)),
+            Some((_, Token::Cited(cited))) => Ok(self.cited(cited)),
             Some((_, Token::Open)) => self.group(at),
             Some((_, Token::Close)) if self.depth == 0 => Err(self.error(at, Problem::UnopenedParenthesis)),
             _ => Err(self.error(at, Problem::MissingOperand)),
@@ -235,17 +294,22 @@ impl Parser<'_> {
         for &id in &phrase.scoring {
             self.terms.list[id].repeats += u32::from(self.negations == 0);
         }
-        Part { condition: Condition::Has(phrase.pattern), optional, whole: true }
+        let outline = if optional { Outline::Words(phrase.place) } else { Outline::Phrase(phrase.place) };
+        Part { condition: Condition::Has(phrase.pattern), optional, whole: true, outline }
     }
 
-    /// The other words only add to the score, unless the query is plain words, of which any may match.
-    fn cited(&mut self, citations: Vec<Phrase>, others: Vec<Phrase>) -> Part {
-        let mut parts = Vec::from_iter(citations.into_iter().map(|phrase| self.phrase(phrase, true)));
+    /// The other words only add to the score, unless the query is plain words, of which any may match. An item with a
+    /// name is required, as a quoted phrase is.
+    fn cited(&mut self, Cited { citations, others, has_name, place }: Cited) -> Part {
+        let mut parts = Vec::from_iter(citations.into_iter().map(|phrase| self.phrase(phrase, !has_name)));
+        if has_name && parts.len() == 1 && others.is_empty() {
+            return parts.remove(0);
+        }
         let others = Vec::from_iter(others.into_iter().map(|phrase| self.phrase(phrase, true)));
         if !self.binds {
             parts.extend(others);
         }
-        Part::join(parts, Condition::Any)
+        Part { outline: Outline::Citation(place), ..Part::any(parts) }
     }
 
     fn group(&mut self, open: usize) -> Result<Part, QueryError> {

@@ -18,6 +18,21 @@ fn joins_name(text: &str, (at, token): &(usize, Token)) -> bool {
     [previous.unwrap_or_default(), after.trim_start()].iter().all(|word| word.starts_with(char::is_uppercase))
 }
 
+/// Whether the token is an operator that no pasted name or caption has. Those have an `&` between capitalised words, or
+/// an `AND` between words in capitals.
+pub(super) fn is_sure_operator(text: &str, token: &(usize, Token)) -> bool {
+    let is_in_caption = || {
+        let (before, rest) = text.split_at(token.0);
+        let after = rest.strip_prefix("AND").and_then(|after| after.split_whitespace().next());
+        after.is_some_and(|after| {
+            let is_in_capitals =
+                |word: &str| word.contains(char::is_uppercase) && !word.contains(char::is_lowercase);
+            is_in_capitals(last_stretch(before)) && is_in_capitals(after)
+        })
+    };
+    token.1.is_operator() && !joins_name(text, token) && !is_in_caption()
+}
+
 fn is_hyphen(text: &str, (at, token): &(usize, Token)) -> bool {
     let after = text[*at..].strip_prefix(HYPHENS);
     *token == Token::Not && after.is_some_and(|word| word.starts_with(char::is_alphabetic))

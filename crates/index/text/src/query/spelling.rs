@@ -1,16 +1,15 @@
 //! Turns words that must stand together into a pattern that also finds their other usual spellings.
 
-use super::{
-    Pattern, Slot, TermId,
-    citation::{self, Kind, SECTION_WORDS},
-    terms::{Terms, Written},
-};
+use std::ops::Range;
+
+use super::{Pattern, Release, Slot, TermId, earlier, terms::Terms};
 use crate::{
     List, Mark, Rules, Words,
-    words::{EARLY_REPORTERS, blocks_with},
+    citations::{self, Citation, Kind, SECTION_WORDS, VERSUS, spellings},
+    words::blocks_with,
+    written::{Written, joined},
 };
 
-pub(super) const VERSUS: &[&str] = &["v", "vs", "versus"];
 /// Words of names, with the full form last. A space stands where an apostrophe splits the word.
 const NAME_WORDS: &[&[&str]] = &[
     &["assn", "ass n", "assoc", "association"],
@@ -34,25 +33,8 @@ const NAME_WORDS: &[&[&str]] = &[
 ];
 /// Abbreviations above that are also words or parts of words.
 const AMBIGUOUS: &[&str] = &["co", "ed", "ins", "us"];
-/// Spellings of one reporter or code.
-const REPORTERS: &[&[&str]] = &[
-    &["us", "u s"],
-    &["usc", "usca", "uscs", "u s c", "us code"],
-    &["cfr", "c f r"],
-    &["s ct", "sct", "sup ct"],
-    &["l ed", "led"],
-    &["f supp", "fsupp", "fed supp"],
-    &["f app x", "f appx", "fed appx", "fed app x"],
-    &["fed reg", "fr"],
-    &["ne", "n e"],
-    &["nw", "n w"],
-    &["se", "s e"],
-    &["sw", "s w"],
-];
 /// Words after which texts write `§`, `Sec.` or nothing before a section's number.
 const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
-/// Courts pad a docket's number with zeros to at most this many digits.
-const DOCKET_DIGITS: usize = 6;
 
 /// Words that must stand together.
 #[derive(Clone, Debug, PartialEq)]
@@ -60,9 +42,44 @@ pub(super) struct Phrase {
     pub pattern: Pattern,
     /// The terms that count in the score, each as often as it does.
     pub scoring: Vec<TermId>,
+    /// Where the query has the words, with the signs that are part of them.
+    pub place: Range<usize>,
+}
+
+/// The place of the words, with a `§` before them, and after them the dot of initials, a root's sign, a possessive
+/// or a closing bracket.
+fn extent(query: &str, words: &[Written<'_>]) -> Range<usize> {
+    let first = &words[0];
+    let signs = first.gap.trim_end_matches(|sign: char| sign == '§' || sign.is_whitespace()).len();
+    let signs = first.gap[signs..].trim_start();
+    let start = first.place.start - if query[..first.place.start].ends_with(signs) { signs.len() } else { 0 };
+    let mut end = words.iter().map(|word| word.place.end).max().unwrap_or(start);
+    let ends_in_initials = words.iter().any(|word| word.place.end == end && word.raw.contains('.'));
+    end += usize::from(ends_in_initials && query[end..].starts_with('.'));
+    end += usize::from(words[words.len() - 1].root && query[end..].starts_with(['!', '*']));
+    if let Some(after) = query[end..].strip_prefix(['\'', '’']).and_then(|rest| rest.strip_prefix(['s', 'S']))
+        && !after.starts_with(char::is_alphanumeric)
+    {
+        end = query.len() - after.len();
+    }
+    let mut brackets = query[start..end].bytes().filter(|sign| b"()[]".contains(sign));
+    let is_open =
+        matches!(brackets.clone().next_back(), Some(b'(' | b'[')) && query[end..].starts_with([')', ']']);
+    let is_unopened = brackets.next() == Some(b']') && query[..start].ends_with('[');
+    start - usize::from(is_unopened)..end + usize::from(is_open)
 }
 
 impl Phrase {
+    /// The phrases one after another, as a phrase that adds nothing to the score.
+    pub fn unscored_run<'a>(phrases: impl Iterator<Item = &'a Self>) -> Self {
+        let slots = phrases.flat_map(|phrase| match &phrase.pattern {
+            Pattern::Spelled(slots) => slots.clone(),
+            Pattern::Phrase(terms) => vec![Slot { spellings: vec![terms.clone()], ..Slot::default() }],
+            Pattern::Either(_) | Pattern::Chain(..) => unreachable!("a phrase has no operator"),
+        });
+        Self { pattern: Pattern::Spelled(slots.collect()), scoring: Vec::new(), place: 0..0 }
+    }
+
     /// Lets the last word of a docket number, which is the newest group, also be `word`.
     pub fn allow_ending(&mut self, word: &str, terms: &mut Terms) {
         let Pattern::Spelled(slots) = &mut self.pattern else { return };
@@ -113,50 +130,10 @@ pub(super) fn earlier_word(word: &Written<'_>) -> Option<String> {
     (earlier.text != word.text).then(|| earlier.text.to_owned())
 }
 
-fn joined(words: &[Written<'_>]) -> String {
-    Vec::from_iter(words.iter().map(|word| word.text.as_str())).join(" ")
-}
-
-/// The spellings of a volume and its name, if it is one of the first of the United States Reports, which have two.
-fn early_spellings(volume: &Written<'_>, name: &Written<'_>) -> Option<Vec<String>> {
-    let written: u32 = volume.text.parse().ok()?;
-    let befores = [0].into_iter().chain(EARLY_REPORTERS.iter().map(|&(_, _, last)| last));
-    EARLY_REPORTERS.iter().zip(befores).find_map(|(&(short, full, last), before)| {
-        let is_own = name.is_one_of(&[short, full]);
-        let official = if is_own { before + written } else { written };
-        let is_early = (is_own || name.is_one_of(&["us"])) && (before + 1..=last).contains(&official);
-        is_early.then(|| {
-            let own = official - before;
-            let forms = ["us", "u s", &format!("us {own} {short}")].map(|name| format!("{official} {name}"));
-            forms.into_iter().chain([short, full].map(|name| format!("{own} {name}"))).collect()
-        })
-    })
-}
-
-fn reporter_spellings(name: &[Written<'_>]) -> Vec<String> {
-    let name = joined(&name[..name.iter().take_while(|word| !word.marks.has(Mark::Aside)).count().max(1)]);
-    let (base, series) =
-        citation::split_series(&name).map_or((&name[..], ""), |(base, series)| (base.trim_end(), series));
-    let alone = [base];
-    let bases = REPORTERS.iter().copied().find(|spellings| spellings.contains(&base)).unwrap_or(&alone);
-    let short = series.replace("nd", "d").replace("rd", "d");
-    let forms = |base| [format!("{base} {short}"), format!("{base}{short}"), format!("{base} {series}")];
-    bases.iter().flat_map(forms).collect()
-}
-
-fn docket_spellings(parts: &[Written<'_>]) -> Vec<String> {
-    let fused = joined(parts).replace(' ', "");
-    let Some([year, kind, number]) = citation::split_docket(&fused) else { return Vec::new() };
-    let number = number.trim_start_matches('0');
-    let zeros = usize::from(number.is_empty())..=DOCKET_DIGITS.saturating_sub(number.len());
-    let padded = zeros.map(|zeros| "0".repeat(zeros) + number);
-    padded.flat_map(|number| [format!("{year} {kind} {number}"), format!("{year}{kind}{number}")]).collect()
-}
-
 /// A long page number, with and without its comma.
 fn page_spellings(words: &[Written<'_>]) -> Variants {
     let page = &words[0].text;
-    if citation::has_thousands(words) {
+    if citations::has_thousands(words) {
         Variants::of(2, &[&format!("{page}{}", words[1].text)])
     } else if (4..=6).contains(&page.len()) {
         let (high, low) = page.split_at(page.len() - 3);
@@ -245,7 +222,7 @@ fn variants(words: &[Written<'_>], at: usize, is_name: bool) -> Variants {
         && next.is_some_and(|next| next.is_number() && next.gap.starts_with('.'))
     {
         Variants::of(1, &["no", "nos"])
-    } else if at > 0 && words[at - 1].is_one_of(citation::LONG_PAGED) && word.is_number() {
+    } else if at > 0 && words[at - 1].is_one_of(citations::LONG_PAGED) && word.is_number() {
         page_spellings(&words[at..])
     } else if word.is_one_of(&["o", "d"])
         && next.is_some_and(|next| matches!(next.gap, "'" | "’") && !next.root)
@@ -341,7 +318,7 @@ impl Builder<'_> {
         Some(length)
     }
 
-    fn finish(mut self) -> Phrase {
+    fn finish(mut self, place: Range<usize>) -> Phrase {
         let is_fixed =
             |slot: &Slot| slot.spellings.len() == 1 && slot.marks().next().is_none() && !slot.is_page;
         let pattern = if self.slots.iter().all(is_fixed) {
@@ -364,23 +341,97 @@ impl Builder<'_> {
             Pattern::Spelled(self.slots)
         };
         self.terms.groups.extend(self.group.map(|_| pattern.clone()));
-        Phrase { pattern, scoring: self.scoring }
+        Phrase { pattern, scoring: self.scoring, place }
+    }
+}
+
+/// A citation inside a phrase, whose words have spellings that they have nowhere else.
+struct Cited<'a, 'q> {
+    /// The place in the phrase of the first of `words`.
+    start: usize,
+    words: &'a [Written<'q>],
+    citation: Citation,
+    release: Option<Release>,
+}
+
+impl Cited<'_, '_> {
+    fn has_volume(&self) -> bool {
+        self.citation.kind != Kind::Docket && self.citation.name.start > 0
+    }
+
+    /// Whether the phrase's word at `place` is the page or section after a volume and a name.
+    fn has_page_at(&self, place: usize) -> bool {
+        self.has_volume() && place == self.start + self.citation.name.end
+    }
+
+    /// The variants of what begins at the phrase's word at `place`, if the citation gives it any.
+    fn variants(&self, place: usize) -> Option<Variants> {
+        let at = place - self.start;
+        let Range { start, end } = self.citation.name;
+        let name = Some(&self.words[start..end]).filter(|name| !name.is_empty())?;
+        let of = |length, spellings| Variants { length, spellings, ..Variants::default() };
+        if self.citation.kind == Kind::Docket {
+            return (at == start).then(|| of(name.len(), spellings::of_docket(name)));
+        }
+        // A word in pieces has its two readings instead.
+        if name.iter().any(|word| word.marks.has(Mark::Rejoined)) {
+            return None;
+        }
+        if at < start {
+            let early = spellings::of_early_volume(&self.words[0], name).filter(|_| start == 1);
+            return early.map(|spellings| of(end, spellings));
+        }
+        if self.release.is_some() {
+            return (at == start && self.has_volume())
+                .then(|| of(name.len(), earlier::reporter_spellings(name)));
+        }
+        let word = &self.words[at];
+        if at == start && (self.has_volume() || spellings::is_listed(name)) {
+            Some(of(name.len(), spellings::of_name(name)))
+        } else if at == end && word.is_one_of(&["no", "number"]) {
+            Some(Variants::of(1, &["no", "number", ""]))
+        } else if self.is_numbered() && at >= end && word.is_number() && at <= end + 1 && !word.is_attached()
+        {
+            // `Exec. Order 12866` is also written `Exec. Order No. 12,866`.
+            let mut variants = page_spellings(&self.words[at..]);
+            variants.spellings.push(joined(&self.words[at..at + variants.length]));
+            let with_lead =
+                variants.spellings.iter().filter(|_| at == end).map(|number| format!("no {number}"));
+            variants.spellings.extend(Vec::from_iter(with_lead));
+            Some(variants)
+        } else {
+            spellings::of_name_word(&self.words[at..]).map(|(length, spellings)| of(length, spellings))
+        }
+    }
+
+    /// Whether it cites an order, a law or a report by its number, with or without `No.`
+    fn is_numbered(&self) -> bool {
+        let last = &self.words[self.citation.name.end - 1];
+        !self.has_volume()
+            && last.is_one_of(&["eo", "l", "law", "order", "pl", "rep", "report"])
+            && !self.words[self.citation.name.end].marks.has(Mark::Section)
+            && !self.words[self.citation.name.end].is_one_of(SECTION_WORDS)
     }
 }
 
 /// The phrase of `words`, which are not empty. If `is_group`, they score only where the whole phrase is found.
 pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: &mut Terms) -> Phrase {
     let group = (is_group && words.iter().all(|word| !word.root)).then_some(terms.groups.len());
-    let reads_sections = !terms.is_for_older_filings;
+    let release = terms.release;
+    let reads_sections = release != Some(Release::Second);
     let mut builder = Builder { terms, group, slots: Vec::new(), scoring: Vec::new() };
     let is_name =
         words[1..].iter().any(|word| word.is_one_of(&["v", "vs"]) || word.marks.has(Mark::Ampersand));
-    let (mut at, mut cited, mut page) = (0, None, None);
+    let mut at = 0;
+    let mut cited: Option<Cited<'_, '_>> = None;
     while let Some(word) = words.get(at) {
-        if let Some(found) =
-            citation::find(&words[at..]).filter(|found| cited.is_none() && !found.variable.is_empty())
-        {
-            cited = Some((at + found.variable.start..at + found.variable.end, found.kind));
+        if cited.as_ref().is_none_or(|cited| at >= cited.start + cited.words.len()) {
+            cited = citations::find(&words[at..]).map(|citation| Cited {
+                start: at,
+                words: &words[at..at + citation.length],
+                citation,
+                release,
+            });
         }
         if let Some(unwritten) = words[..at]
             .last()
@@ -390,27 +441,8 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
         }
         let is_section = word.marks.has(Mark::Section)
             || builder.slots.last().is_some_and(|slot| slot.list == Some(List::Sections));
-        let early = cited
-            .as_ref()
-            .filter(|(name, kind)| *kind == Kind::Authority && name.start == at + 1)
-            .and_then(|(name, _)| {
-                let is_one_word =
-                    words[name.start + 1..name.end].iter().all(|word| word.marks.has(Mark::Aside));
-                early_spellings(word, &words[name.start])
-                    .filter(|_| is_one_word)
-                    .map(|spellings| (name.end, spellings))
-            });
-        let variants = if let Some((end, spellings)) = early {
-            builder.push(&words[at..end], &Variants { spellings, ..Variants::default() });
-            (at, cited, page) = (end, None, Some(end));
-            continue;
-        } else if let Some((place, kind)) = cited.take_if(|(place, _)| place.start == at) {
-            let spellings = match kind {
-                Kind::Docket => docket_spellings(&words[place.clone()]),
-                Kind::Authority => reporter_spellings(&words[place.clone()]),
-            };
-            page = (kind == Kind::Authority).then_some(place.end);
-            Variants { length: place.len(), spellings, ..Variants::default() }
+        let variants = if let Some(variants) = cited.as_ref().and_then(|cited| cited.variants(at)) {
+            variants
         } else if let Some(length) = builder.push_two_readings(query, words, at) {
             at += length;
             continue;
@@ -425,10 +457,10 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             variants(words, at, is_name)
         };
         builder.push(&words[at..at + variants.length], &variants);
-        if page == Some(at) && word.starts_with_digit() {
+        if cited.as_ref().is_some_and(|cited| cited.has_page_at(at)) && word.starts_with_digit() {
             builder.slots.last_mut().expect("it was just added").is_page = true;
         }
         at += variants.length;
     }
-    builder.finish()
+    builder.finish(extent(query, words))
 }

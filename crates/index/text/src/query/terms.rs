@@ -6,55 +6,18 @@ use foldhash::{HashMap, HashSet};
 use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
-    Pattern, Problem, QueryError, Term, TermId,
-    citation::is_label,
+    Pattern, Problem, QueryError, Release, Term, TermId,
     error::{MAX_ROOTS, MIN_ROOT_CHARACTERS},
 };
-use crate::{Mark, Marks, Words, words::is_unspaced_word};
-
-/// A word of a query.
-#[derive(Clone)]
-pub(super) struct Written<'a> {
-    /// Folded.
-    pub text: String,
-    pub raw: &'a str,
-    /// What stands between the word before and this one.
-    pub gap: &'a str,
-    pub place: Range<usize>,
-    pub marks: Marks,
-    pub root: bool,
-}
-
-impl Written<'_> {
-    /// Whether no space parts it from the word before.
-    pub fn is_attached(&self) -> bool {
-        !self.gap.contains(char::is_whitespace)
-    }
-
-    pub fn is_unspaced(&self) -> bool {
-        is_unspaced_word(&self.text)
-    }
-
-    pub fn is_one_of(&self, words: &[&str]) -> bool {
-        !self.root && words.contains(&self.text.as_str())
-    }
-
-    pub fn starts_with_digit(&self) -> bool {
-        !self.root && self.text.starts_with(|first: char| first.is_ascii_digit())
-    }
-
-    pub fn is_number(&self) -> bool {
-        !self.root && self.text.bytes().all(|byte| byte.is_ascii_digit())
-    }
-}
+use crate::{Mark, Words, citations::is_label, written::Written};
 
 /// A query's terms, and the groups that some belong to.
 #[derive(Default)]
 pub(super) struct Terms {
     pub list: Vec<Term>,
     pub groups: Vec<Pattern>,
-    /// Phrases leave out what only filings of the fourth rules have.
-    pub is_for_older_filings: bool,
+    /// If there is one, phrases have only the spellings that this earlier release gave them.
+    pub release: Option<Release>,
     ids: HashMap<(String, bool, Option<usize>), TermId>,
     variant_ids: HashMap<(String, Option<usize>), TermId>,
     roots: HashSet<String>,
@@ -62,8 +25,8 @@ pub(super) struct Terms {
 }
 
 impl Terms {
-    pub fn for_older_filings() -> Self {
-        Self { is_for_older_filings: true, ..Self::default() }
+    pub fn of(release: Option<Release>) -> Self {
+        Self { release, ..Self::default() }
     }
 
     /// The words at `place` in the query, which count toward its limit.

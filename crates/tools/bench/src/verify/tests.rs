@@ -174,6 +174,7 @@ impl Model {
         let stages = stages(view, 0);
         SearchResponse {
             cut_at: None,
+            understood: None,
             receipt: None,
             total: None,
             facets: None,

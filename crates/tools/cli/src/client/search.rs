@@ -114,8 +114,10 @@ pub async fn run(args: Args) -> Result<()> {
             hits => table(["id", "revision", "score", "filing"], hits.iter().flat_map(hit_rows)),
         };
         let more = response.cursor.iter().map(|cursor| format!("\nNext page: --cursor {cursor}"));
+        let understood =
+            String::from_iter(response.understood.iter().map(|query| format!("Understood as: {query}\n\n")));
         format!(
-            "{hits}\n\n{}{}\n\n{}{}Repeat this search: --at {}{}",
+            "{hits}\n\n{understood}{}{}\n\n{}{}Repeat this search: --at {}{}",
             counts(response),
             stages(&response.stages),
             left_out(response),

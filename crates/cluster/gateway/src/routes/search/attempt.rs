@@ -215,6 +215,7 @@ pub(super) fn answer(hits: Vec<Hit>, stages: Stages, view: View) -> SearchRespon
         session: Session(view.at),
         cursor: None,
         cut_at: None,
+        understood: None,
         receipt: None,
         total: None,
         facets: None,

@@ -73,6 +73,7 @@ impl Gateway {
             Plan::new(request, settings, *cluster)?
         };
         first_holds::keep_their_snippets(services, &mut plan).await?;
+        let understood = plan.understood.take();
         let (plan, metrics) = (&plan, self.counters());
         let response = views
             .pinned(&plan.wanted, |pin| async move {
@@ -88,6 +89,6 @@ impl Gateway {
         if plan.wanted.at.values().all(Option::is_none) {
             metrics.note_stages(&response.stages);
         }
-        Ok(response)
+        Ok(SearchResponse { understood, ..response })
     }
 }

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use super::{spelling::VERSUS, terms::Written};
-use crate::{Mark, Marks};
+use super::VERSUS;
+use crate::{Mark, Marks, written::Written};
 
 /// Which of the initials is a case name's `V.`, with a party on each side.
 ///
@@ -35,7 +35,11 @@ fn versus(
 }
 
 /// Makes a word of a case name's `V.` among initials, and one of those on each side of it.
-pub(super) fn part_parties<'q>(query: &'q str, words: &mut Vec<Written<'q>>) {
+///
+/// Returns the initials that may as well be one word, the last first. `DISABILITY V. A. BENEFITS` has the shape of
+/// `SMITH V. J. DOE`, so both readings are searched for.
+pub(crate) fn part_parties<'q>(query: &'q str, words: &mut Vec<Written<'q>>) -> Vec<Written<'q>> {
+    let mut wholes = Vec::new();
     for at in (1..words.len()).rev() {
         let (first, whole) = (&words[at - 1], &words[at]);
         let is_initials = || whole.raw.split('.').all(|letter| letter.trim_start().len() == 1);
@@ -64,6 +68,10 @@ pub(super) fn part_parties<'q>(query: &'q str, words: &mut Vec<Written<'q>>) {
         };
         let sides = [0..v, v..v + 1, v + 1..letters.len()].into_iter().filter(|among| !among.is_empty());
         let parts = Vec::from_iter(sides.map(part));
+        if letters.len() == 2 {
+            wholes.push(Written { marks: Marks::NONE, ..whole.clone() });
+        }
         words.splice(at - 1..end, parts);
     }
+    wholes
 }

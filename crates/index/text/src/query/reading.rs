@@ -1,0 +1,88 @@
+//! Decides what a query's tokens mean together, before the parser builds on them.
+//!
+//! Case names and provisions are loose words in a query of plain words, and items in one with an operator. But a name can
+//! have an `&` of its own, and can make an operator of an `and` beside it. So a query that may have both is read with
+//! its names as items, and that reading stands only if an operator is left.
+
+use super::{
+    Problem, QueryError, cited,
+    lexer::{Token, tokenize},
+    lower_case, sentence,
+    terms::Terms,
+};
+use crate::citations::{self, Compound};
+
+pub(super) struct Reading {
+    /// Each with its byte offset.
+    pub tokens: Vec<(usize, Token)>,
+    pub terms: Terms,
+}
+
+pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
+    let release = terms.release;
+    let mut loose = tokenize(text, terms, &[])?;
+    if loose.may_have_operator() {
+        let compounds = citations::compounds(&cited::pieces(text, &loose.tokens, &loose.terms));
+        if !compounds.is_empty() {
+            let mut joined = tokenize(text, Terms::of(release), &compounds)?;
+            let outcome = joined.join(text);
+            let outcome = joined.check_names(text, &compounds).and(outcome);
+            if !joined.has_operator() {
+                let is_in_name = |at: &usize| compounds.iter().any(|name| name.place.contains(at));
+                loose.tokens.retain(|(at, token)| *token != Token::And || !is_in_name(at));
+            } else if outcome.is_ok() || joined.has_sure_operator(text) {
+                return outcome.map(|()| joined);
+            }
+        }
+    }
+    loose.join(text).map(|()| loose)
+}
+
+impl Reading {
+    fn has_operator(&self) -> bool {
+        self.tokens.iter().any(|(_, token)| token.is_operator())
+    }
+
+    /// Only such a query is refused for a name or a citation that cannot be read.
+    fn has_sure_operator(&self, text: &str) -> bool {
+        self.tokens.iter().any(|token| sentence::is_sure_operator(text, token))
+    }
+
+    fn has_root(&self) -> bool {
+        self.terms.list.iter().any(|term| term.root)
+    }
+
+    /// Whether it has an operator, or a word that may turn out to be one.
+    fn may_have_operator(&self) -> bool {
+        let has_syntax = || self.has_root() || self.tokens.iter().any(|(_, token)| !token.is_unquoted());
+        let has_word = || self.terms.list.iter().any(|term| matches!(&term.text[..], "and" | "or" | "not"));
+        self.has_operator() || (has_syntax() && has_word())
+    }
+
+    /// Makes items of the citations, and decides which signs and words are operators.
+    fn join(&mut self, text: &str) -> Result<(), QueryError> {
+        let pieces = cited::pieces(text, &self.tokens, &self.terms);
+        let items = citations::items(&pieces);
+        cited::join(&mut self.tokens, &items);
+        sentence::read_signs(text, &mut self.tokens)?;
+        let has_root = self.has_root();
+        lower_case::read_operators(text, &mut self.tokens, has_root)?;
+        match citations::unread(&pieces, &items, self.has_sure_operator(text)) {
+            Some(at) => Err(QueryError::new(text, at, Problem::UnreadCitation)),
+            None => Ok(()),
+        }
+    }
+
+    fn check_names(&self, text: &str, compounds: &[Compound]) -> Result<(), QueryError> {
+        let has_only_and = self.tokens.iter().all(|(_, token)| !token.is_operator() || *token == Token::And);
+        if let Some(name) = compounds.iter().find(|name| name.is_unclear(has_only_and)) {
+            return Err(QueryError::new(text, name.place.start, Problem::UnclearName));
+        }
+        // In `privacy NOT Roe v. Wade; Doe v. Bolton`, the second case would be required.
+        let is_case = |token: &Token| matches!(token, Token::Cited(cited) if cited.has_name);
+        match self.tokens.windows(2).find(|pair| is_case(&pair[0].1) && is_case(&pair[1].1)) {
+            Some(pair) => Err(QueryError::new(text, pair[1].0, Problem::ListOfCases)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! In a query with an operator, a case name is one item.
+
+use tidemark_text::{Problem, Query, Syntax};
+
+fn parse(query: &str) -> Query {
+    Query::parse(query, Syntax::Legal).unwrap_or_else(|error| panic!("{query}: {error}"))
+}
+
+const FORMS: &[&str] = &[
+    "privacy NOT ?",
+    "privacy -?",
+    "privacy BUT NOT ?",
+    "privacy AND ?",
+    "? & privacy",
+    "? OR privacy",
+    "privacy /s ?",
+    "? +5 privacy",
+    "privacy NOT (?)",
+    "\"privacy\" and ?",
+    "? OR Doe v. Bolton",
+];
+
+#[test]
+fn a_name_beside_an_operator_means_what_it_does_in_quotes() {
+    for name in [
+        "Roe v. Wade",
+        "Roe vs Wade",
+        "roe v. wade",
+        "ROE V. WADE",
+        "Roe v.Wade",
+        "united states v. miller",
+        "U. S. v. Miller",
+        "SMITH V. U. S.",
+        "Brown v. Board of Education",
+        "New York Times Co. v. Sullivan",
+        "Chevron U.S.A., Inc. v. Natural Resources Defense Council, Inc.",
+        "eBay Inc. v. MercExchange, L.L.C.",
+        "Baltimore & Ohio R. Co. v. United States",
+        "Merrill Lynch, Pierce, Fenner & Smith Inc. v. Dabit",
+        "Securities and Exchange Commission v. Chenery Corp.",
+        "United States ex rel. Toth v. Quarles",
+        "United States v. 50 Acres of Land",
+        "Keyes v. School Dist. No. 1",
+        "Arden et al. v. O'Brien",
+        "See v. Seattle",
+        "In re Gault",
+        "in re gault",
+        "Ex parte Young",
+        "Matter of Acosta",
+    ] {
+        for form in FORMS {
+            assert_eq!(
+                parse(&form.replace('?', name)),
+                parse(&form.replace('?', &format!("\"{name}\""))),
+                "{form} with {name}"
+            );
+        }
+    }
+    assert_eq!(parse("Roe v. Wade & Doe v. Bolton"), parse("\"Roe v. Wade\" AND \"Doe v. Bolton\""));
+    assert_eq!(parse("Miranda & Terry v. Ohio"), parse("Miranda AND \"Terry v. Ohio\""));
+    assert_eq!(parse("car AND Terry v. Ohio frisk"), parse("car AND \"Terry v. Ohio\" frisk"));
+}
+
+#[test]
+fn a_name_with_its_citation_is_found_by_the_citation() {
+    let texts = [
+        "Privacy: Marsh v. Tolland, 412 F.3d 207; 412 F.3d at 209.",
+        "Privacy: 412 F.3d 207; 412 F.3d at 209.",
+        "Privacy: Marsh v. Tolland, 9 F.4th 1 (1st Cir. 2005).",
+        "See the lease in Pellam v. Dunmore (1st Cir. 2005).",
+    ];
+    for case in [
+        "Marsh v. Tolland, 412 F.3d 207",
+        "Marsh v. Tolland 412 F.3d 207, 209 (1st Cir. 2005) (en banc)",
+        "See, e.g., Marsh v. Tolland, 412 F.3d 207 (1st Cir. 2005)",
+        "marsh v. tolland, 412 f.3d 207",
+        "Marsh v. Tolland (1st Cir. 2005) 412 F.3d 207",
+        "Marsh, 412 F.3d at 209",
+    ] {
+        for (form, expected) in [
+            ("privacy AND ?", [true, true, false, false]),
+            ("? OR laches", [true, true, false, false]),
+            ("privacy /20 ?", [true, true, false, false]),
+            ("privacy NOT ?", [false, false, true, false]),
+        ] {
+            let query = form.replace('?', case);
+            assert_eq!(texts.map(|text| parse(&query).matches(text)), expected, "{query}");
+        }
+    }
+    assert!(parse("privacy +1 Marsh v. Tolland, 412 F.3d 207").matches(texts[0]));
+}
+
+#[test]
+fn a_signal_or_a_year_goes_with_a_name() {
+    for case in ["Roe v. Wade (1973)", "Roe v. Wade 1973", "See Roe v. Wade, supra, at 153"] {
+        let query = parse(&format!("privacy NOT {case}"));
+        let texts = ["privacy in Roe v. Wade", "privacy", "See Arden v. Bell (1973), supra, at 153"];
+        assert_eq!(texts.map(|text| query.matches(text)), [false, true, false], "{case}");
+    }
+}
+
+#[test]
+fn a_name_whose_ends_are_unclear_is_refused() {
+    for (query, problem) in [
+        ("privacy NOT brown v. board of education", Problem::UnclearName),
+        ("abortion roe v. wade AND privacy", Problem::UnclearName),
+        ("privacy NOT Brown v. Board of education", Problem::UnclearName),
+        ("privacy NOT Smith v. Barnes & Noble", Problem::UnclearName),
+        ("privacy AND Roe v. Wade, Blackmun", Problem::UnclearName),
+        ("privacy AND Roe v. Wade Doe v. Bolton", Problem::UnclearName),
+        ("privacy NOT Roe v. Wade; Doe v. Bolton", Problem::ListOfCases),
+    ] {
+        assert_eq!(
+            Query::parse(query, Syntax::Legal).map_err(|error| error.problem),
+            Err(problem),
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn without_an_operator_a_name_stays_words() {
+    for name in [
+        "Roe v. Wade",
+        "brown v. board of education",
+        "Baltimore & Ohio R. Co. v. United States",
+        "(see Roe v. Wade) and its progeny",
+    ] {
+        assert!(!parse(name).binds(), "{name}");
+    }
+    for caption in [
+        "Musick, Peeler & Garrett v. Employers Ins. of Wausau",
+        "RUST v. SULLIVAN, SECRETARY OF HEALTH AND HUMAN SERVICES",
+    ] {
+        assert!(parse(caption).matches(caption), "{caption}");
+    }
+    for (query, text) in [
+        ("Title V permits AND air", "air permits"),
+        ("ex parte contact with jurors AND mistrial", "jurors mistrial"),
+        ("matter of law AND verdict", "law verdict"),
+    ] {
+        assert!(parse(query).matches(text), "{query}");
+    }
+}
