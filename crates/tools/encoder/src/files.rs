@@ -15,8 +15,8 @@ pub const POOLING: &str = "1_Pooling/config.json";
 /// Read only if the pooling has one `pooling_mode`, as sentence-transformers saves it from version 5.4 on. Such a
 /// model keeps its window here. Other models' fingerprints do not cover the file.
 pub const TOKENIZER_CONFIG: &str = "tokenizer_config.json";
-/// All that are read. Only the first three are needed.
-pub const ALL: [&str; 7] = [CONFIG, TOKENIZER, WEIGHTS, MODULES, SENTENCE_CONFIG, POOLING, TOKENIZER_CONFIG];
+/// All that are read, apart from the weights. Only the first two are needed.
+pub const SETTINGS: [&str; 6] = [CONFIG, TOKENIZER, MODULES, SENTENCE_CONFIG, POOLING, TOKENIZER_CONFIG];
 
 /// Part of each fingerprint. A change to any bit of the vectors needs a new version, so that the clusters
 /// that hold the old ones refuse it.
@@ -26,9 +26,17 @@ pub struct Files(BTreeMap<&'static str, Vec<u8>>);
 
 impl Files {
     pub fn read(folder: &Path) -> Result<Self, Problem> {
+        Self::read_named(folder, SETTINGS.into_iter().chain([WEIGHTS]))
+    }
+
+    pub fn read_settings(folder: &Path) -> Result<Self, Problem> {
+        Self::read_named(folder, SETTINGS)
+    }
+
+    fn read_named(folder: &Path, names: impl IntoIterator<Item = &'static str>) -> Result<Self, Problem> {
         fs::read_dir(folder).map_err(Problem::io(folder))?;
         let mut files = BTreeMap::new();
-        for name in ALL {
+        for name in names {
             match fs::read(folder.join(name)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 read => drop(files.insert(name, read.map_err(Problem::io(folder.join(name)))?)),

@@ -1,12 +1,14 @@
 //! Downloads a model from Hugging Face, once for each revision.
 
 use std::{
-    env, fs, io,
+    env, fs,
+    io::{self, Read},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use serde::Deserialize;
+use tempfile::TempDir;
 use ureq::{
     Agent, BodyReader,
     config::RedirectAuthHeaders,
@@ -18,6 +20,8 @@ use crate::{Problem, files};
 const ANSWER_PATIENCE: Duration = Duration::from_secs(300);
 /// Enough for half a gigabyte on a slow line.
 const DOWNLOAD_PATIENCE: Duration = Duration::from_secs(3600);
+/// The list of tensors at the start of a BERT model's weights is far shorter.
+const HEADER_BYTES: u64 = 1 << 20;
 
 /// Each part also becomes a folder's name, so none may lead out of the cache.
 fn is_part(text: &str) -> bool {
@@ -47,30 +51,83 @@ pub fn commit(name: &str, revision: &str) -> Result<String, Problem> {
     Ok(found.sha)
 }
 
-/// The folder in `cache` that holds a commit's files. It appears whole or not at all.
-pub fn fetch(name: &str, commit: &str, cache: Option<&Path>) -> Result<PathBuf, Problem> {
-    check(name, commit)?;
-    let parent = cache.ok_or(Problem::NoCache)?.join(name);
-    let folder = parent.join(commit);
-    if folder.is_dir() {
-        return Ok(folder);
-    }
-    eprintln!("Downloading the model {name} into {}...", folder.display());
-    fs::create_dir_all(&parent).map_err(Problem::io(&parent))?;
-    let draft = tempfile::tempdir_in(&parent).map_err(Problem::io(&parent))?;
-    for file in files::ALL {
-        match get(&format!("{name}/resolve/{commit}/{file}"))? {
-            Some(mut content) => {
-                save(&mut content, &draft.path().join(file)).map_err(Problem::io(folder.join(file)))?
+/// A commit's files on their way into the cache. Their folder there appears whole or not at all.
+pub struct Download {
+    name: String,
+    pub commit: String,
+    destination: PathBuf,
+    /// Nothing if the cache has the files already.
+    draft: Option<TempDir>,
+}
+
+impl Download {
+    /// Fetches all but the weights.
+    pub fn begin(name: &str, commit: &str, cache: Option<&Path>) -> Result<Self, Problem> {
+        check(name, commit)?;
+        let parent = cache.ok_or(Problem::NoCache)?.join(name);
+        let mut download =
+            Self { name: name.into(), commit: commit.into(), destination: parent.join(commit), draft: None };
+        if download.destination.is_dir() {
+            return Ok(download);
+        }
+        fs::create_dir_all(&parent).map_err(Problem::io(&parent))?;
+        download.draft = Some(tempfile::tempdir_in(&parent).map_err(Problem::io(&parent))?);
+        for file in files::SETTINGS {
+            if let Some(content) = download.get(file)? {
+                download.save(file, content)?;
             }
-            None if files::ALL[..3].contains(&file) => return Err(Problem::MissingFile(file)),
-            None => {}
+        }
+        Ok(download)
+    }
+
+    /// Where the files are so far.
+    pub fn folder(&self) -> &Path {
+        self.draft.as_ref().map_or(&self.destination, TempDir::path)
+    }
+
+    /// Fetches the weights, and gives the folder that holds all the files.
+    pub fn finish(self) -> Result<PathBuf, Problem> {
+        let Some(draft) = &self.draft else { return Ok(self.destination) };
+        if let Some(file) =
+            [files::CONFIG, files::TOKENIZER].into_iter().find(|it| !draft.path().join(it).exists())
+        {
+            return Err(Problem::MissingFile(file));
+        }
+        let mut weights = self.get(files::WEIGHTS)?.ok_or(Problem::MissingFile(files::WEIGHTS))?;
+        let mut start = Vec::new();
+        weights
+            .by_ref()
+            .take(HEADER_BYTES)
+            .read_to_end(&mut start)
+            .map_err(Problem::io(&self.destination))?;
+        check_precision(&start)?;
+        eprintln!("Downloading the model {} into {}...", self.name, self.destination.display());
+        self.save(files::WEIGHTS, start.chain(weights))?;
+        match fs::rename(draft.path(), &self.destination) {
+            // Another process may have been quicker.
+            Err(error) if !self.destination.is_dir() => Err(Problem::io(self.destination)(error)),
+            _ => Ok(self.destination),
         }
     }
-    match fs::rename(draft.path(), &folder) {
-        // Another process may have been quicker.
-        Err(error) if !folder.is_dir() => Err(Problem::io(folder)(error)),
-        _ => Ok(folder),
+
+    fn get(&self, file: &str) -> Result<Option<BodyReader<'static>>, Problem> {
+        get(&format!("{}/resolve/{}/{file}", self.name, self.commit))
+    }
+
+    fn save(&self, file: &str, mut content: impl Read) -> Result<(), Problem> {
+        save(&mut content, &self.folder().join(file)).map_err(Problem::io(self.destination.join(file)))
+    }
+}
+
+/// Refuses weights that are not float32, by the JSON that follows the file's first eight bytes. A list that can't be
+/// read here is left to the loader, which checks the whole file.
+fn check_precision(start: &[u8]) -> Result<(), Problem> {
+    let mut json = serde_json::Deserializer::from_slice(start.get(8..).unwrap_or_default());
+    let tensors = serde_json::Map::deserialize(&mut json).unwrap_or_default();
+    let embeddings = tensors.iter().find(|(name, _)| name.ends_with("word_embeddings.weight"));
+    match embeddings.map(|(_, tensor)| &tensor["dtype"]).filter(|kind| *kind != "F32") {
+        Some(kind) => Err(Problem::Unsupported(format!("its weights are {kind}, where F32 is needed"))),
+        None => Ok(()),
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub use error::{Error, Problem};
 pub use library::Library;
-use model::{Kind, LoadedModel, Window};
+use model::{LoadedModel, Window};
 use pool::Pool;
 use rayon::prelude::*;
 use tidemark_core::Models;
@@ -38,14 +38,6 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    fn new(dense: Arc<LoadedModel>, token: Arc<LoadedModel>) -> Result<Self, Error> {
-        if let Kind::Colbert { .. } = dense.kind {
-            let cause = "ColBERT makes no dense vector; name a sentence model first, as in default,COLBERT";
-            return Err(Problem::Unsupported(cause.into()).of(&dense.identity.name));
-        }
-        Ok(Self { dense, token })
-    }
-
     pub fn models(&self) -> Models {
         Models { dense: self.dense.identity.clone(), token: self.token.identity.clone() }
     }

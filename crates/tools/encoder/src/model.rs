@@ -47,19 +47,19 @@ pub struct Window {
     pub rows: Vec<f32>,
 }
 
-impl LoadedModel {
-    pub fn new(identity: Model, files: &Files) -> Result<Self, Problem> {
-        #[derive(Deserialize)]
-        struct Family {
-            model_type: String,
-        }
-        let Family { model_type } = files.json(files::CONFIG)?;
-        if model_type != "bert" {
-            return Err(Problem::Unsupported(format!("only BERT models are, and it is {model_type:?}")));
-        }
-        let config: Config = files.json(files::CONFIG)?;
-        let bert = Bert::load(&config, files.bytes(files::WEIGHTS)?)?;
+/// All of a model but its weights, so that one of the wrong kind is refused before those are downloaded.
+pub struct Settings {
+    pub kind: Kind,
+    config: Config,
+    tokenizer: Tokenizer,
+    window: usize,
+    start: u32,
+    end: u32,
+}
 
+impl Settings {
+    pub fn read(files: &Files) -> Result<Self, Problem> {
+        let config = Config::read(files)?;
         let mut tokenizer =
             Tokenizer::from_bytes(files.bytes(files::TOKENIZER)?).map_err(Problem::Tokenizer)?;
         tokenizer.with_padding(None).with_truncation(None).map_err(Problem::Tokenizer)?;
@@ -82,15 +82,23 @@ impl LoadedModel {
         } else {
             sentence_settings(files)?
         };
-        let window = window.min(bert.longest_input());
+        let window = window.min(config.max_position_embeddings);
         if window < COLBERT_QUERY
-            || tokenizer.get_vocab(true).values().any(|&id| id as usize >= bert.vocabulary())
+            || tokenizer.get_vocab(true).values().any(|&id| id as usize >= config.vocab_size)
         {
             return Err(Problem::Unsupported(
                 "its window is too short, or its tokenizer is another's".into(),
             ));
         }
-        Ok(Self { identity, kind, window, start: marker("[CLS]")?, end: marker("[SEP]")?, bert, tokenizer })
+        Ok(Self { kind, window, start: marker("[CLS]")?, end: marker("[SEP]")?, config, tokenizer })
+    }
+}
+
+impl LoadedModel {
+    pub fn new(identity: Model, settings: Settings, files: &Files) -> Result<Self, Problem> {
+        let Settings { kind, config, tokenizer, window, start, end } = settings;
+        let bert = Bert::load(&config, files.bytes(files::WEIGHTS)?)?;
+        Ok(Self { identity, kind, bert, tokenizer, window, start, end })
     }
 
     pub fn token_dims(&self) -> usize {

@@ -41,10 +41,6 @@ impl Bert {
         self.projection.as_ref().map_or(self.width, Packed::outputs)
     }
 
-    pub fn vocabulary(&self) -> usize {
-        self.pieces.len() / self.width
-    }
-
     pub fn longest_input(&self) -> usize {
         self.positions.len() / self.width
     }

@@ -4,7 +4,10 @@ use safetensors::{Dtype, SafeTensors};
 use serde::Deserialize;
 
 use super::{Bert, Layer, math::LayerNorm, matrix::Packed};
-use crate::Problem;
+use crate::{
+    Problem,
+    files::{self, Files},
+};
 
 #[derive(Deserialize)]
 pub struct Config {
@@ -12,9 +15,9 @@ pub struct Config {
     architectures: Vec<String>,
     hidden_act: String,
     position_embedding_type: Option<String>,
-    vocab_size: usize,
+    pub vocab_size: usize,
     type_vocab_size: usize,
-    max_position_embeddings: usize,
+    pub max_position_embeddings: usize,
     hidden_size: usize,
     intermediate_size: usize,
     num_hidden_layers: usize,
@@ -23,6 +26,26 @@ pub struct Config {
 }
 
 impl Config {
+    /// Refuses a model that is no BERT, or a kind of BERT that is not implemented.
+    pub fn read(files: &Files) -> Result<Self, Problem> {
+        #[derive(Deserialize)]
+        struct Family {
+            model_type: String,
+        }
+        let Family { model_type } = files.json(files::CONFIG)?;
+        if model_type != "bert" {
+            return Err(Problem::Unsupported(format!("only BERT models are, and it is {model_type:?}")));
+        }
+        let config: Self = files.json(files::CONFIG)?;
+        if config.hidden_act != "gelu"
+            || config.position_embedding_type.as_ref().is_some_and(|kind| kind != "absolute")
+            || !config.hidden_size.is_multiple_of(config.num_attention_heads)
+        {
+            return Err(Problem::Unsupported("only GELU, absolute positions and equal heads are".into()));
+        }
+        Ok(config)
+    }
+
     pub fn is_colbert(&self) -> bool {
         self.architectures.iter().any(|name| name.ends_with("ColBERT"))
     }
@@ -85,12 +108,6 @@ fn pack(inputs: usize, weight: &[f32], bias: &[f32]) -> Packed {
 impl Bert {
     pub fn load(config: &Config, safetensors: &[u8]) -> Result<Self, Problem> {
         let width = config.hidden_size;
-        if config.hidden_act != "gelu"
-            || config.position_embedding_type.as_ref().is_some_and(|kind| kind != "absolute")
-            || !width.is_multiple_of(config.num_attention_heads)
-        {
-            return Err(Problem::Unsupported("only GELU, absolute positions and equal heads are".into()));
-        }
         let weights = Weights(SafeTensors::deserialize(safetensors)?);
         let table =
             |name, rows| weights.values(&format!("embeddings.{name}_embeddings.weight"), &[rows, width]);
