@@ -11,19 +11,16 @@ DuckDB saves a list in CSV as `[24-1138, 24-1139]`, and pandas as `[12345, 12346
 Import knew two spellings in square brackets, and had a separate rule for braces.
 
 ## Fix
-One rule reads every cell that is wholly within a pair of brackets (`lists.rs`). Quoted items and numbers make a list in any brackets. Bare words, names and citations do in braces and square brackets.
-With the type `list`, any other cell in braces or square brackets is refused too, unless it ends in a word such as `redacted`.
+A field that is wholly within one pair of brackets is refused until its column has a type. `bracketed-list` reads the items, so that the user need not edit the file.
+`list` still refuses such a cell unless it is JSON: someone with `[Lynch, Stahl]` would give that type first, and must not get one item. `plain-list` keeps brackets as text.
 
 ## Test
-In `formats`: `a_list_in_any_brackets_is_refused` and `legal_text_in_brackets_is_no_list`.
+`formats::lists`.
 
 ## Cost
-None of the real opinions' 6,000 field values is refused. As a harder trial, each short bracketed passage of their texts was taken for a cell.
-That refuses none of 10,821 in parentheses, and 339 of 2,686 in square brackets. Most of those are numbers such as `[13]` or `[1964]`, which is also how a list of one number is written.
-A few are like `[Hon. Mary M. Lisi, U.S. District Judge]`. Such a column needs the type `text`.
+A column with a remark such as `[Redacted]` or `(a)` needs its type.
 
 ## What failed
-At first any comma made a tuple of a parenthesis with quotes or digits, which refused `("Provided, That")` and `(11,470)`.
-
-Without the type `list`, `[Lynch]` and `[breach of contract, tort]` are still text, as they have the form of `[Redacted]` and `[Sealed by order, see below]`. One clearer cell refuses the whole file.
-`a_list_of_one_name_in_square_brackets_is_refused` is expected to fail.
+0.3.0 tried to tell lists from remarks by quotes, digits, capitals and a few words such as `redacted`. Of the short passages in square brackets in real opinions,
+it refused 339 of 2,686. Yet it passed `[Lynch]` and `{breach of contract, tort}`, which have the form of `[Redacted]` and `[Sealed by order, see below]`.
+No rule can tell those apart, so the rules were deleted.

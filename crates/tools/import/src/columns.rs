@@ -59,7 +59,8 @@ impl<'a> Columns<'a> {
         });
         missing.chain(self.fields.iter().filter_map(|(name, column)| {
             let ordered = column.numbers + column.dates;
-            let odd = [&column.placeholders].into_iter().chain((ordered >= column.words.count).then_some(&column.words));
+            let are_words_odd = ordered >= column.words.count && !value::is_for_names(name);
+            let odd = [&column.placeholders].into_iter().chain(are_words_odd.then_some(&column.words));
             let (place, text) = odd.filter(|_| ordered > 0).find_map(|sample| sample.first.as_ref())?;
             Some(place.bad(format_args!(
                 "`{name}` is {text}, among {} that ranges compare; mend it, give --null {text} if it means no \

@@ -179,8 +179,11 @@ fn revision(value: &Value) -> Result<u64, String> {
 fn text(columns: &mut Map<String, Value>, input: &Input) -> Result<Option<String>, String> {
     let mut whole: Option<String> = None;
     for (place, name) in input.text_column.iter().enumerate() {
-        if let Some(Value::String(part)) = columns.get(name) {
+        if let Some(Value::String(part)) = columns.get_mut(name) {
             value::check_line_ends(name, part, input)?;
+            if let Some(plain) = source::markup::converted(name, part, input)? {
+                *part = plain;
+            }
         }
         let is_last = place + 1 == input.text_column.len();
         match (if is_last { columns.remove(name) } else { columns.get(name).cloned() }, &mut whole) {

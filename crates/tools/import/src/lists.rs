@@ -1,112 +1,94 @@
-//! Tells a list in a cell from other text in brackets.
+//! Lists in a cell.
 //!
-//! Programs write lists as `{a,b}`, `[a, b]`, `('a', 'b')` or `c("a", "b")`, and people write `[Redacted]` or `(Souter, J.)`.
-//! Quoted items and numbers make a list in any brackets. Bare words do so only in braces or square brackets.
+//! Programs write a list as `{a,b}`, `[a]` or `c("a", "b")`, and people write `[Redacted]` or `(Souter, J.)`. Nothing in
+//! the cell tells the two apart, so the user must give the type of any column that has a cell in brackets.
 
-use serde_json::{Map, Value};
 use tidemark_core::spelling::is_numeral;
 
-const QUOTES: [char; 2] = ['\'', '"'];
-/// Words with which people say, in square brackets, that a value was taken out.
-const WITHHOLDING_WORDS: [&str; 4] = ["omitted", "redacted", "sealed", "withheld"];
+use crate::options::ListSyntax;
 
-/// A cell that is wholly within one pair of brackets, perhaps after a name such as `c` or `ARRAY`.
-struct Bracketed<'a> {
-    name: &'a str,
-    open: char,
-    inside: &'a str,
+const BRACKETS: [(char, char); 3] = [('[', ']'), ('{', '}'), ('(', ')')];
+const QUOTES: [char; 2] = ['"', '\''];
+/// What R, Python, Scala and SQL write before a list's brackets.
+const CONSTRUCTORS: [&str; 10] = [
+    "array",
+    "arraybuffer",
+    "arrayseq",
+    "c",
+    "character",
+    "frozenset",
+    "list",
+    "set",
+    "vector",
+    "wrappedarray",
+];
+
+/// What stands between the brackets, if one pair of them encloses the whole cell.
+pub fn within_brackets(cell: &str) -> Option<&str> {
+    let (name, rest) = cell.split_at(cell.find(|it: char| !it.is_ascii_alphabetic())?);
+    let (open, close) = BRACKETS.into_iter().find(|&(open, _)| rest.starts_with(open))?;
+    let inside = rest.strip_prefix(open)?.strip_suffix(close)?.trim();
+    // As in `[2019] UKSC 5 at [12]`.
+    let closes_early =
+        inside.split_once(close).is_some_and(|(before, _)| !before.contains([open, '"', '\'']));
+    // The word before the brackets of `Defendant(s)` is part of the value.
+    let is_syntax = name.is_empty()
+        || inside.starts_with(QUOTES)
+        || CONSTRUCTORS.iter().any(|it| it.eq_ignore_ascii_case(name));
+    (is_syntax && !closes_early).then_some(inside)
 }
 
-impl<'a> Bracketed<'a> {
-    fn of(text: &'a str) -> Option<Self> {
-        let (name, rest) = text.split_at(text.find(|c: char| !c.is_ascii_alphabetic())?);
-        let (open, close) =
-            [('[', ']'), ('{', '}'), ('(', ')')].into_iter().find(|&(open, _)| rest.starts_with(open))?;
-        let inside = rest.strip_prefix(open)?.strip_suffix(close)?.trim();
-        // As in `[2019] UKSC 5 at [12]`.
-        let unquoted = unquoted(inside);
-        let closes_early = unquoted.split_once(close).is_some_and(|(before, _)| !before.contains(open));
-        (is_quoted(inside) || !closes_early).then_some(Self { name, open, inside })
-    }
-
-    /// Whether its items are written as a programming language writes them. `(1)` and `("Acme")` are prose.
-    fn has_literals(&self) -> bool {
-        let mut words = self.inside.split([',', ' ']).filter(|word| !word.is_empty()).peekable();
-        let is_of_numbers = words.peek().is_some() && words.all(is_numeral);
-        // Not the comma of `(11,470)`, nor one within a quotation.
-        let has_comma =
-            unquoted(self.inside).split(',').skip(1).any(|item| !item.starts_with(char::is_numeric));
-        match (self.name, self.open) {
-            ("", '(') => has_comma && (is_quoted(self.inside) || is_of_numbers),
-            ("", _) => is_quoted(self.inside) || is_of_numbers,
-            _ => is_quoted(self.inside) || (has_comma && is_of_numbers),
+/// The items of a cell, or nothing if it is not in this syntax.
+pub fn items(cell: &str, syntax: ListSyntax) -> Option<Vec<String>> {
+    match (syntax, within_brackets(cell)) {
+        (ListSyntax::Plain, _) | (ListSyntax::Usual, None) => {
+            Some(cell.split(';').map(String::from).collect())
         }
-    }
-
-    /// Whether its items need no quotes, as in PostgreSQL's `{Lynch,"Van Dyke"}` or DuckDB's `[Lynch, Van Dyke]`.
-    fn has_bare_items(&self) -> bool {
-        if !self.name.is_empty() || self.open == '(' {
-            return false;
+        (ListSyntax::Usual, Some(_)) => serde_json::from_str(cell).ok(),
+        (ListSyntax::Bracketed, Some(inside)) => {
+            serde_json::from_str(cell).ok().or_else(|| parted_by_commas(inside))
         }
-        let unquoted = unquoted(self.inside);
-        let has_digit = |item: &str| item.contains(|c: char| c.is_ascii_digit());
-        let is_word = |item: &str| !item.trim().contains([' ', '{', '}', '\\']);
-        if !self.inside.contains(',') {
-            // `[Lynch]` has the form of `[Redacted]`.
-            return is_word(&unquoted) && (self.open == '{' || has_digit(&unquoted));
-        }
-        let has_bare_comma = unquoted.split(',').skip(1).any(|item| !item.starts_with(' '));
-        let is_of_names = !self.inside.contains([':', '=']) && self.inside.split(',').all(is_capitalised);
-        let is_of_citations = unquoted.split(',').all(|item| has_digit(item) && !is_word(item));
-        unquoted.split(',').all(is_word) || has_bare_comma || is_of_names || is_of_citations
-    }
-
-    fn says_withheld(&self) -> bool {
-        let last = self.inside.rsplit(' ').next().unwrap_or_default();
-        !self.inside.contains([',', ';'])
-            && WITHHOLDING_WORDS.iter().any(|word| word.eq_ignore_ascii_case(last))
+        // R writes a list of one item without brackets.
+        (ListSyntax::Bracketed, None) => is_bare_item(cell).then(|| vec![cell.into()]),
     }
 }
 
-/// The text outside double quotes.
-fn unquoted(text: &str) -> String {
-    text.replace(r"\\", "").replace(r#"\""#, "").split('"').step_by(2).collect()
-}
-
-fn is_quoted(items: &str) -> bool {
-    items.starts_with(QUOTES) && items.trim_end_matches(',').ends_with(QUOTES)
-}
-
-/// Whether its first and last words have capitals, as `Bank of Ohio` does and `See the note` does not.
-fn is_capitalised(item: &str) -> bool {
-    let mut words = item.split_whitespace();
-    [words.next(), words.next_back()].into_iter().flatten().all(|word| word.contains(char::is_uppercase))
-}
-
-/// Windows writes a GUID in braces too, but in capitals.
-fn is_windows_guid(text: &str) -> bool {
-    text.split('-').map(str::len).eq([8, 4, 4, 4, 12]) && !text.contains(char::is_lowercase)
-}
-
-/// Whether it is one or more of JSON's objects or Python's dictionaries.
-fn has_keys(text: &str) -> bool {
-    serde_json::from_str::<Map<String, Value>>(text).is_ok()
-        || serde_json::from_str::<Vec<Map<String, Value>>>(text).is_ok()
-        || unquoted(text).contains("':")
-}
-
-/// Whether a program wrote it for a list.
-pub fn is_list(text: &str) -> bool {
-    Bracketed::of(text).is_some_and(|cell| {
-        (cell.has_literals() || cell.has_bare_items()) && !has_keys(text) && !is_windows_guid(cell.inside)
-    })
-}
-
-/// The items of a cell that the user calls a list: `Lynch; Stahl`, or a JSON array. Nothing if it is in another syntax.
-pub fn items(text: &str) -> Option<Vec<String>> {
-    let may_be_list = |cell: Bracketed<'_>| cell.name.is_empty() && cell.open != '(' && !cell.says_withheld();
-    if is_list(text) || Bracketed::of(text).is_some_and(may_be_list) {
-        return serde_json::from_str(text).ok();
+/// NumPy parts quoted items by spaces alone, so a comma after one is optional.
+fn parted_by_commas(mut rest: &str) -> Option<Vec<String>> {
+    let mut items = Vec::new();
+    while let Some(first) = rest.chars().next() {
+        let (item, after) = if QUOTES.contains(&first) {
+            quoted_item(&rest[1..], first)?
+        } else {
+            let (item, after) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
+            is_bare_item(item.trim()).then(|| (item.into(), after))?
+        };
+        items.push(item);
+        rest = match after.trim_start().strip_prefix(',') {
+            Some(next) => next.trim_start(),
+            None if after.is_empty() || after.trim_start().starts_with(QUOTES) => after.trim_start(),
+            None => return None,
+        };
     }
-    Some(text.split(';').map(String::from).collect())
+    Some(items)
+}
+
+/// The item up to its closing quote, and what follows. A quote within it is doubled, or follows a backslash.
+fn quoted_item(text: &str, quote: char) -> Option<(String, &str)> {
+    let mut item = String::new();
+    let mut characters = text.chars();
+    loop {
+        item.push(match characters.next()? {
+            '\\' => characters.next().filter(|next| !next.is_alphanumeric())?,
+            character if character != quote => character,
+            _ if characters.as_str().starts_with(quote) => characters.next()?,
+            _ => return Some((item, characters.as_str())),
+        });
+    }
+}
+
+/// Whether it can only be one plain item, unlike `[a]`, `u'a'`, `a; b` and NumPy's `1 2`.
+fn is_bare_item(item: &str) -> bool {
+    let are_numbers = item.contains(' ') && item.split_whitespace().all(is_numeral);
+    !(item.starts_with(['[', '{']) || item.ends_with(QUOTES) || item.contains(';') || are_numbers)
 }

@@ -6,7 +6,7 @@ use tidemark_core::{limits::MAX_REVISION, spelling::is_digits};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Input {
-    /// JSON Lines, CSV, Parquet or text files, gzipped or not, and folders of text files
+    /// JSON Lines, CSV, Parquet, text or HTML files, gzipped or not, and folders of text files
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
     /// The files' format [default: by each name's ending]
@@ -21,7 +21,7 @@ pub struct Input {
     /// Columns or keys to leave out
     #[arg(long, value_name = "COLUMN,…", value_parser = column, value_delimiter = ',')]
     pub ignore: Vec<String>,
-    /// How to read a column: text, number, list (parted by semicolons), or a date format such as %m/%d/%Y
+    /// How to read a column: text, number, list (parted by semicolons), plain-list (whose items may stand in brackets), bracketed-list (as in {a,b}), or a date format such as %m/%d/%Y
     #[arg(long = "type", value_name = "COLUMN=TYPE")]
     pub types: Vec<ColumnType>,
     /// Values of fields that mean "no value", such as n/a
@@ -30,9 +30,12 @@ pub struct Input {
     /// How a CSV file writes quotes [default: double, and a file that could be read otherwise is refused]
     #[arg(long)]
     pub quotes: Option<Quotes>,
-    /// What a backslash means in a CSV file [default: plain, and a file that shows signs of escapes is refused]
+    /// What a backslash means in a CSV file [default: plain, and a file with anything that could be an escape is refused]
     #[arg(long)]
     pub backslashes: Option<Backslashes>,
+    /// What tags and entities mean [default: a text that begins with a tag is converted, and any other that has one is refused]
+    #[arg(long)]
+    pub markup: Option<Markup>,
     /// Put this before the id of each text file
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     pub id_prefix: String,
@@ -73,6 +76,14 @@ pub enum Backslashes {
     Plain,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Markup {
+    /// Texts and fields that have tags or entities are HTML or XML, and become plain text. Folders are read for HTML files too
+    Html,
+    /// Tags and entities are part of the text
+    None,
+}
+
 #[derive(Clone, Debug)]
 pub struct ColumnType {
     pub column: String,
@@ -83,9 +94,19 @@ pub struct ColumnType {
 pub enum CellKind {
     Text,
     Number,
-    List,
+    List(ListSyntax),
     /// In this `strftime` format.
     Date(String),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum ListSyntax {
+    /// `a; b`, or a JSON array. Any other cell in brackets is refused.
+    Usual,
+    /// `a; b`, where brackets are part of the items.
+    Plain,
+    /// `[a, b]`, `{a,b}` or `c("a", "b")`.
+    Bracketed,
 }
 
 impl FromStr for ColumnType {
@@ -96,14 +117,20 @@ impl FromStr for ColumnType {
         let kind = match kind {
             "text" => CellKind::Text,
             "number" => CellKind::Number,
-            "list" => CellKind::List,
+            "list" => CellKind::List(ListSyntax::Usual),
+            "plain-list" => CellKind::List(ListSyntax::Plain),
+            "bracketed-list" => CellKind::List(ListSyntax::Bracketed),
             format if ["%y", "%-y", "%D", "%g"].iter().any(|short| format.contains(short)) => {
                 return Err(
                     "a year of two digits does not say its century; save the dates with four, and give %Y",
                 );
             }
             format if format.contains('%') => CellKind::Date(format.into()),
-            _ => return Err("the type is text, number, list, or a date format such as %m/%d/%Y"),
+            _ => {
+                return Err(
+                    "the type is text, number, list, plain-list, bracketed-list, or a date format such as %m/%d/%Y",
+                );
+            }
         };
         Ok(Self { column: column_name(name), kind })
     }

@@ -9,7 +9,13 @@ use jiff::{fmt::strtime::BrokenDownTime, tz::TimeZone};
 use serde_json::{Number, Value};
 use tidemark_core::spelling::{self, is_digits, is_numeral};
 
-use crate::{Input, error::excerpt, lists, options::CellKind};
+use crate::{
+    Input,
+    error::excerpt,
+    lists,
+    options::{CellKind, ListSyntax},
+    source::markup,
+};
 
 /// Words that name a column of dates.
 const DATE_WORDS: [&str; 6] = ["date", "filed", "decided", "argued", "datefiled", "datedecided"];
@@ -50,6 +56,17 @@ pub fn is_for_dockets(column: &str) -> bool {
     is_named(column, &["docket", "docketnumber", "dockets"])
 }
 
+/// Whether the column holds dockets, or other names that may look like a quantity or a date, as `1,539` does.
+pub fn is_for_names(column: &str) -> bool {
+    let name: String =
+        column.chars().filter(|it| it.is_alphabetic()).map(|it| it.to_ascii_lowercase()).collect();
+    let stem = ["numbers", "number", "num", "nos", "no", "id"].iter().find_map(|end| name.strip_suffix(end));
+    ["docket", "dockets", "citation"].iter().any(|it| stem.unwrap_or(&name).ends_with(it))
+        || stem.is_some_and(|stem| {
+            ["appeal", "case", "cause", "file", "index", "matter", "patent"].contains(&stem)
+        })
+}
+
 /// Whether a numeral with decimals is a docket's name. A data frame writes 12345 as 12345.0 once its column has a gap.
 fn is_decimal_docket(column: &str, numeral: &str) -> bool {
     is_for_dockets(column) && numeral.split_once('.').is_some_and(|(_, decimals)| decimals != "0")
@@ -60,7 +77,7 @@ pub fn is_name(column: &str, written: &str, input: &Input) -> bool {
     match input.kind(column) {
         _ if !written.contains(['.', 'e', 'E']) => false,
         _ if input.is_null(written) => true,
-        Some(CellKind::Text | CellKind::List) => true,
+        Some(CellKind::Text | CellKind::List(_)) => true,
         _ => is_numeral(written) && is_decimal_docket(column, written),
     }
 }
@@ -84,6 +101,12 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
         || input.kind(column).is_some()
     {
         return Ok(text.into());
+    } else if is_for_names(column) && (spelling::is_other_number(text) || spelling::is_other_date(text)) {
+        return Err(unclear(
+            column,
+            text,
+            "which a spreadsheet may have rewritten as a number or a date; mend it",
+        ));
     } else if let Ok(flag) = text.to_ascii_lowercase().parse::<bool>() {
         return Ok(flag.into());
     } else if let Some(has_all_digits) = scientific(text) {
@@ -105,16 +128,15 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
 
 /// What a cell is, if another program has written its own syntax into it, which would be stored as part of the value.
 fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
-    let is_open = input.kind(column).is_none() && !input.is_prose(column) && !input.is_null(text);
+    let is_open = input.kind(column).is_none() && !input.is_null(text);
     let is_within = |start, end| text.strip_prefix(start).is_some_and(|rest: &str| rest.ends_with(end));
     if !is_open || ["vector", "tokens"].contains(&column) {
         None
-    } else if is_within("[\"", "\"]") || is_within("['", "']") {
-        Some(format!("a list; give --type {column}=list"))
-    } else if !input.is_id(column) && column != "fields" && lists::is_list(text) {
-        Some(format!(
-            "a list in brackets; remove them, part its items by semicolons and give --type {column}=list"
-        ))
+    } else if !input.is_id(column) && column != "fields" && lists::within_brackets(text).is_some() {
+        let kind = if lists::items(text, ListSyntax::Usual).is_some() { "list" } else { "bracketed-list" };
+        Some(format!("which may be a list in brackets; read it with --type {column}={kind}"))
+    } else if input.is_prose(column) {
+        None
     } else if let Some(whole) = text.strip_suffix(".0").filter(|it| input.is_id(column) && is_digits(it)) {
         Some(format!("as a data frame writes a whole number; write it as {whole}"))
     } else if is_within("'", "'") || is_within("=\"", "\"") {
@@ -221,11 +243,21 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
         item if spelling::is_other_date(item) => local_date(item),
         item => Ok(item.into()),
     };
+    // A text column that is kept as a field has been converted already.
+    let plain = |text: &str| match input.is_text(column) {
+        true => Ok(text.trim().to_owned()),
+        false => {
+            markup::converted(column, text, input).map(|plain| plain.unwrap_or_else(|| text.trim().into()))
+        }
+    };
     let written = match &value {
-        Value::String(text) => text.trim().to_owned(),
+        Value::String(text) if input.is_null(text.trim()) => return Ok(Value::Null),
+        Value::String(text) => plain(text)?,
         Value::Array(elements) => {
             let element = |element: &Value| match kind {
-                Some(CellKind::List) => element.as_str().map_or_else(|| Ok(element.clone()), item),
+                Some(CellKind::List(_)) => {
+                    element.as_str().map_or_else(|| Ok(element.clone()), |it| item(&plain(it)?))
+                }
                 _ => field(column, element.clone(), input),
             };
             let elements: Vec<_> = elements.iter().map(element).collect::<Result<_, _>>()?;
@@ -245,9 +277,17 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
             Some(number) => Ok(number.into()),
             None => unclear("which is no number that can be kept exactly; mend it, name it in --null"),
         },
-        Some(CellKind::List) => {
-            let Some(items) = lists::items(&written) else {
-                return unclear("a list in another form; write it as `a; b`, or as a JSON array of strings");
+        Some(&CellKind::List(syntax)) => {
+            let Some(items) = lists::items(&written, syntax) else {
+                return unclear(&match syntax {
+                    ListSyntax::Bracketed => {
+                        "a list in another form; write it as a JSON array of strings".into()
+                    }
+                    _ => format!(
+                        "which may be a list in another form; give --type {column}=bracketed-list if it is, --type \
+                         {column}=plain-list if the brackets are part of an item"
+                    ),
+                });
             };
             let items = items.iter().filter(|it| !it.trim().is_empty());
             items.map(|it| item(it)).filter(|it| it != &Ok(Value::Null)).collect()
@@ -258,7 +298,9 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
             None if is_date(&written) => Ok(written.into()),
             None => unclear(&format!("which is no date of the form {format}; mend it, name it in --null")),
         },
-        None if input.is_prose(column) => Ok(if value.is_string() { written.into() } else { value }),
+        None if input.is_prose(column) || is_for_names(column) => {
+            Ok(if value.is_string() { written.into() } else { value })
+        }
         None if spelling::is_other_date(&written) => local_date(&written),
         None if spelling::is_other_number(&written) => {
             unclear("a number with a comma, a unit or spaces; write it as 1234.5")

@@ -13,6 +13,8 @@ use crate::{BadInput, Format, Input, Place, filing::Row, options::column_name, v
 
 /// The folder of the rows that have no value.
 const NO_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+/// What other writers name that folder. Each may be a real value too.
+const DOUBTFUL_VALUES: [&str; 5] = ["null", "none", "nan", "nat", "<na>"];
 
 /// The names and cells that the folders above a file give its rows, the nearest first.
 pub struct FolderColumns(Vec<(String, String)>);
@@ -38,8 +40,15 @@ impl FolderColumns {
             if has_column(row, name, input) {
                 continue;
             }
+            let is_doubtful = DOUBTFUL_VALUES.iter().any(|it| it.eq_ignore_ascii_case(cell));
             let value = match cell == NO_VALUE || input.is_ignored(name) {
                 true => Value::Null,
+                false if is_doubtful && !input.is_null(cell) && input.kind(name).is_none() => {
+                    return Err(format!(
+                        "the folder {name}={cell} may stand for no value; give --null '{cell}' if it does, or keep it \
+                         with --type {name}=text"
+                    ));
+                }
                 false => value::of_cell(name, cell, b',', input)?,
             };
             row.push((name.clone(), value));

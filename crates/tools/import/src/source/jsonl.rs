@@ -78,6 +78,12 @@ pub fn parse_fields(json: &str, input: &Input) -> Result<Value, String> {
     Ok(members.into())
 }
 
+/// A column's value, where another format holds it as JSON.
+#[cfg(feature = "parquet")]
+pub fn parse_value(name: &str, json: &str, input: &Input) -> Result<Value, String> {
+    Entries { input, is_row: true }.value(&column_name(name), json.trim())
+}
+
 /// Unlike a map, keeps a key that is written twice, so that it is refused.
 struct Entries<'a> {
     input: &'a Input,

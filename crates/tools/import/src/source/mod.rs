@@ -4,10 +4,12 @@ mod decoding;
 mod escapes;
 mod folders;
 mod jsonl;
+pub mod markup;
 #[cfg(feature = "parquet")]
 mod parquet;
 mod records;
 mod table;
+mod table_logs;
 mod text;
 
 use std::{
@@ -123,6 +125,9 @@ impl Input {
         if !metadata.is_dir() && !metadata.is_file() {
             return Err(place.bad("the input is read twice, so it must be a file or a folder, not a pipe"));
         }
+        if self.format_of(path) != Some(Format::Text) {
+            table_logs::check(path)?;
+        }
         let columns = FolderColumns::of(path, self.format_of(path))?;
         Ok(Box::new(self.rows_in_file(path)?.map(move |row| {
             let (place, mut row) = row?;
@@ -141,9 +146,8 @@ impl Input {
             #[cfg(not(feature = "parquet"))]
             Some(Format::Parquet) => Err(place.bad("this tidemark was built without the `parquet` feature")),
             Some(Format::Text) => Ok(text::rows(path, self)),
-            None => {
-                Err(place.bad("its name does not end in .jsonl, .csv, .tsv, .parquet or .txt; give --format"))
-            }
+            None => Err(place
+                .bad("its name does not end in .jsonl, .csv, .tsv, .parquet, .txt or .html; give --format")),
         }
     }
 }
@@ -158,8 +162,13 @@ fn format_of(path: &Path) -> Option<Format> {
         "csv" | "tsv" => Some(Format::Csv),
         "parquet" => Some(Format::Parquet),
         "txt" | "md" => Some(Format::Text),
-        _ => None,
+        _ => is_html(path).then_some(Format::Text),
     }
+}
+
+fn is_html(path: &Path) -> bool {
+    let name = lower_case_name(path);
+    [".html", ".htm"].iter().any(|ending| name.trim_end_matches(".gz").ends_with(ending))
 }
 
 fn open(place: &Place) -> Result<Reader, BadInput> {

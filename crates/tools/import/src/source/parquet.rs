@@ -1,23 +1,28 @@
 //! Parquet.
 
+mod arrow;
 mod counts;
 mod pages;
+mod pandas;
 mod times;
 
 use std::{fs::File, iter, sync::Arc};
 
 use jiff::{SignedDuration, Span, civil};
 use parquet::{
-    basic::{ConvertedType, LogicalType, TimeUnit},
-    file::reader::{FileReader, SerializedFileReader},
+    basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical},
+    file::{
+        metadata::FileMetaData,
+        reader::{FileReader, SerializedFileReader},
+    },
     record::{Field, reader::RowIter},
     schema::types::Type,
 };
 use serde_json::{Map, Number, Value};
 
-use self::{pages::WithoutEmptyPages, times::Zones};
-use super::{Rows, decode, decoding::decoding};
-use crate::{BadInput, Input, Place, options::column_name, value};
+use self::{pages::WithoutEmptyPages, pandas::Frame, times::Times};
+use super::{Rows, decode, decoding::decoding, jsonl};
+use crate::{BadInput, Input, Place, error::excerpt, options::column_name, value};
 
 /// Rows decoded ahead in each column. A row may be megabytes long.
 const ROWS_AHEAD: usize = 64;
@@ -31,18 +36,35 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let opened = File::open(&file.file).map_err(|error| file.bad(error))?;
     let reader = SerializedFileReader::new(opened).map_err(|error| file.bad(error))?;
     counts::check(&reader).map_err(|error| file.bad(format_args!("the file is damaged: {error}")))?;
-    let schema = reader.metadata().file_metadata().schema();
-    // Pandas saves its row numbers under the second name.
-    let is_wanted = |name: &str| !input.is_ignored(&column_name(name)) && !name.starts_with("__index_level_");
-    let (columns, ignored): (Vec<_>, Vec<_>) =
-        schema.get_fields().iter().cloned().partition(|column| is_wanted(column.name()));
+    let about = reader.metadata().file_metadata();
+    let schema = about.schema();
+    let is_wanted = |name: &str| !input.is_ignored(&column_name(name));
+    let (columns, ignored): (Vec<_>, Vec<_>) = schema
+        .get_fields()
+        .iter()
+        .cloned()
+        .partition(|it| is_wanted(it.name()) && !is_row_numbers(it, input));
+    let mut ignored: Vec<String> = ignored.iter().map(|column| column.name().into()).collect();
     if let Some(column) = columns.iter().find(|column| !is_readable(column)) {
         return Err(file.bad(unfit(column.name())));
+    } else if let Some(index) = columns.iter().find(|column| is_unnamed_index(column, input)) {
+        return Err(file.bad(format_args!(
+            "`{}` is a data frame's index that has no name; name it, or see --id-column and --ignore",
+            index.name()
+        )));
     } else if columns.is_empty() {
         return Err(file.bad("it has no columns to read"));
     }
-    let zones =
-        Zones::of_file(reader.metadata().file_metadata(), is_wanted).map_err(|cause| file.bad(cause))?;
+    let (times, frame) = writers_notes(about, is_wanted).map_err(|cause| file.bad(cause))?;
+    let mut ranges = Vec::new();
+    for range in frame.ranges().filter(|range| !has_column(about, &range.name)) {
+        if is_wanted(&range.name) {
+            range.check(about.num_rows()).map_err(|cause| file.bad(cause))?;
+            ranges.push(range);
+        } else {
+            ignored.push(range.name);
+        }
+    }
     let projection = Type::group_type_builder(schema.name()).with_fields(columns.clone()).build();
     let rows = projection.and_then(|columns| {
         RowIter::from_file_into(Box::new(WithoutEmptyPages(reader))).project(Some(columns))
@@ -59,14 +81,52 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
                 let values = row.get_column_iter().zip(&columns).map(|((name, field), column)| {
                     Ok((
                         name.clone(),
-                        value(field, name, column, zones.member(name), input)
+                        value(field, name, column, times.member(name), input)
                             .ok_or_else(|| place.bad(unfit(name)))?,
                     ))
                 });
-                values.chain(ignored.iter().map(|column| Ok((column.name().into(), Value::Null)))).collect()
+                let counted = ranges.iter().map(|it| (it.name.clone(), it.at(number as i64 - 1).into()));
+                let ignored = ignored.iter().map(|name| (name.clone(), Value::Null));
+                values.chain(counted.chain(ignored).map(Ok)).collect()
             });
         Some(row.map(|row| (place, row)))
     })))
+}
+
+/// What the file's writer recorded beside Parquet's own types.
+fn writers_notes(about: &FileMetaData, is_wanted: impl Fn(&str) -> bool) -> Result<(Times, Frame), String> {
+    let entry = |key| about.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref();
+    let times = entry("ARROW:schema").map(|schema| arrow::read(schema, &is_wanted));
+    let mut times = times.transpose()?.unwrap_or_default();
+    let frame = entry("pandas").map(Frame::parse).transpose()?.unwrap_or_default();
+    // The entry outlives a column that another program drops.
+    frame.explain(&mut times, |name| is_wanted(name) && has_column(about, name))?;
+    Ok((times, frame))
+}
+
+fn has_column(about: &FileMetaData, name: &str) -> bool {
+    about.schema().get_fields().iter().any(|column| column.name() == name)
+}
+
+fn is_unnamed_index(column: &Type, input: &Input) -> bool {
+    column.name().starts_with("__index_level_") && !input.is_id(column.name())
+}
+
+/// Whether it is a data frame's index of whole numbers that has no name. Any other index holds real values.
+fn is_row_numbers(column: &Type, input: &Input) -> bool {
+    let info = column.get_basic_info();
+    is_unnamed_index(column, input)
+        && column.is_primitive()
+        && [Physical::INT32, Physical::INT64].contains(&column.get_physical_type())
+        && matches!(info.logical_type_ref(), None | Some(LogicalType::Integer { .. }))
+}
+
+fn of_foreign_type(column: &str, kind: &str) -> String {
+    format!(
+        "`{column}` has the type {}, whose stored values would be misread; save it as text, a date or a number, or \
+         see --ignore",
+        excerpt(kind)
+    )
 }
 
 fn unfit(name: &str) -> String {
@@ -101,12 +161,12 @@ fn innermost(column: &Type) -> &Type {
     last.map_or(column, |member| innermost(member))
 }
 
-fn value(field: &Field, name: &str, column: &Type, zones: &Zones, input: &Input) -> Option<Value> {
+fn value(field: &Field, name: &str, column: &Type, times: &Times, input: &Input) -> Option<Value> {
     // Data frames write NaN where they have no value.
     let float = |value: f64| {
         if value.is_nan() { Some(Value::Null) } else { Number::from_f64(value).map(Value::Number) }
     };
-    let time = |since_epoch| zones.write(since_epoch).map(Value::String);
+    let time = |since_epoch| times.write(since_epoch).map(Value::String);
     let time_of_day =
         |since: SignedDuration| Some(civil::Time::midnight().checked_add(since).ok()?.to_string().into());
     let logical = || innermost(column).get_basic_info().logical_type_ref();
@@ -115,7 +175,7 @@ fn value(field: &Field, name: &str, column: &Type, zones: &Zones, input: &Input)
         Field::Bool(value) => Some((*value).into()),
         Field::Byte(value) => Some((*value).into()),
         Field::Short(value) => Some((*value).into()),
-        Field::Int(value) => Some((*value).into()),
+        Field::Int(value) => (!times.are_declared).then(|| (*value).into()),
         // The reader gives times in nanoseconds, which pandas writes, as plain numbers.
         Field::Long(count) => match logical() {
             Some(LogicalType::Timestamp(kind)) => time(match kind.unit {
@@ -124,7 +184,7 @@ fn value(field: &Field, name: &str, column: &Type, zones: &Zones, input: &Input)
                 TimeUnit::NANOS => SignedDuration::from_nanos(*count),
             }),
             Some(LogicalType::Time(_)) => time_of_day(SignedDuration::from_nanos(*count)),
-            _ => Some((*count).into()),
+            _ => (!times.are_declared).then(|| (*count).into()),
         },
         Field::UByte(value) => Some((*value).into()),
         Field::UShort(value) => Some((*value).into()),
@@ -137,11 +197,20 @@ fn value(field: &Field, name: &str, column: &Type, zones: &Zones, input: &Input)
         Field::Double(value) => float(*value),
         Field::Decimal(_) => {
             let digits = field.to_string();
-            let digits = digits.trim_end_matches('.');
+            // Every value has as many decimals as its column, so those of 12345.0000 are no part of a docket's name.
+            let is_padding = |decimals: &str| {
+                decimals.is_empty()
+                    || (input.kind(name).is_none() && decimals.bytes().all(|digit| digit == b'0'))
+            };
+            let digits =
+                digits.split_once('.').filter(|(_, it)| is_padding(it)).map_or(&*digits, |(whole, _)| whole);
             let is_name = value::is_name(name, digits, input);
             Some(
                 value::exact_number(digits).filter(|_| !is_name).map_or_else(|| digits.into(), Value::Number),
             )
+        }
+        Field::Str(json) if innermost(column).get_basic_info().converted_type() == ConvertedType::JSON => {
+            jsonl::parse_value(name, json, input).ok()
         }
         Field::Str(text) => Some(text.as_str().into()),
         Field::Bytes(bytes) if logical() == Some(&LogicalType::Uuid) => {
@@ -160,18 +229,18 @@ fn value(field: &Field, name: &str, column: &Type, zones: &Zones, input: &Input)
             let members: &[Arc<Type>] = column.is_group().then(|| column.get_fields())?;
             let member = |(name, field): (&String, _)| {
                 let member = members.iter().find(|member| member.name() == name)?;
-                Some((name.clone(), value(field, name, member, zones.member(name), input)?))
+                Some((name.clone(), value(field, name, member, times.member(name), input)?))
             };
             row.get_column_iter().map(member).collect::<Option<Map<_, _>>>().map(Value::Object)
         }
         Field::ListInternal(list) => {
-            list.elements().iter().map(|element| value(element, name, column, zones, input)).collect()
+            list.elements().iter().map(|element| value(element, name, column, times, input)).collect()
         }
         Field::MapInternal(map) => (map.entries().iter())
             .map(|(key, field)| {
-                let key = value(key, name, column, zones, input)?.as_str()?.to_owned();
+                let key = value(key, name, column, times, input)?.as_str()?.to_owned();
                 // A map's values are fields, and so are no vector's numbers.
-                let field = value(field, &key, innermost(column), zones, input)?;
+                let field = value(field, &key, innermost(column), times, input)?;
                 Some((key, field))
             })
             .collect(),

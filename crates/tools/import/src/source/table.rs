@@ -9,7 +9,13 @@ use super::{
     Rows, escapes, open,
     records::{Record, Records},
 };
-use crate::{BadInput, Input, Place, error::excerpt, filing::Row, options::column_name, value};
+use crate::{
+    BadInput, Input, Place,
+    error::excerpt,
+    filing::Row,
+    options::{CellKind, column_name},
+    value,
+};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Files with these are often written with no quoting at all.
@@ -66,6 +72,9 @@ impl Iterator for Table<'_> {
             if self.input.stated_quotes().is_none() {
                 self.quoting.check(&record)?;
             }
+            if self.input.backslashes.is_none() {
+                check_backslashes(&self.names, &record, self.quoting.delimiter, self.input)?;
+            }
             let row = row(&self.names, record.cells, self.quoting.delimiter, self.input);
             Ok((record.place.clone(), row.map_err(|cause| record.place.bad(cause))?))
         }))
@@ -119,9 +128,6 @@ impl Quoting {
 }
 
 fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Result<Row, String> {
-    if input.backslashes.is_none() {
-        check_backslashes(names, &cells, delimiter, input)?;
-    }
     let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
     if cells.len() < named || cells.iter().skip(names.len()).any(|cell| !cell.trim().is_empty()) {
         let (found, wanted) = (cells.len(), names.len());
@@ -157,30 +163,27 @@ fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Re
     named.map(|(name, cell)| Ok((name.clone(), value(name, cell)?))).collect()
 }
 
-/// Refuses a row that shows signs of a database's escapes.
-fn check_backslashes(names: &[String], cells: &[String], delimiter: u8, input: &Input) -> Result<(), String> {
-    if cells.len() > names.len() && cells.iter().any(|cell| escapes::may_be_cut(cell)) {
-        return Err(format!(
-            "the row has more cells than the header, and one ends in a backslash. {BACKSLASHES_ADVICE}"
-        ));
-    }
-    let is_rare = RARE_DELIMITERS.contains(&delimiter);
-    let may_have_escapes = |(name, cell): &(&String, &String)| match name.as_str() {
-        // JSON has the same escapes.
-        "fields" => false,
-        name if input.is_ignored(name) => false,
-        name if input.is_prose(name) && is_rare => escapes::may_be_in_prose(cell),
-        name if input.is_prose(name) => escapes::joins_words(cell) && !is_json(cell),
-        // A dump doubles the backslashes of JSON too.
-        _ if is_rare && cell.contains(r"\\") => escapes::may_be_in_value(cell),
-        _ => escapes::may_be_in_value(cell) && !is_json(cell),
-    };
-    match names.iter().zip(cells).find(may_have_escapes) {
-        Some((name, _)) => {
-            Err(format!("`{name}` has a backslash that may be an escape. {BACKSLASHES_ADVICE}"))
+/// Refuses a row that would be another one if the file were a database's dump.
+fn check_backslashes(
+    names: &[String],
+    record: &Record,
+    delimiter: u8,
+    input: &Input,
+) -> Result<(), BadInput> {
+    for (place, (name, cell)) in names.iter().zip(&record.cells).enumerate() {
+        let may_go_on = cell.ends_with('\\') && record.quoted.binary_search(&place).is_err();
+        // JSON has escapes of its own, whose backslashes a dump would double.
+        let is_read_as_json = || {
+            let may_be_json = name == "fields" || matches!(input.kind(name), Some(CellKind::List(_)));
+            may_be_json && !cell.contains(r"\\") && is_json(cell)
+        };
+        let is_dropped = || input.is_ignored(name) || (input.is_null(cell) && !input.is_text(name));
+        if may_go_on || (escapes::may_be_in(cell, delimiter) && !is_dropped() && !is_read_as_json()) {
+            let cause = format!("`{name}` has a backslash that may be an escape. {BACKSLASHES_ADVICE}");
+            return Err(record.place.bad(cause));
         }
-        None => Ok(()),
     }
+    Ok(())
 }
 
 fn is_json(cell: &str) -> bool {

@@ -5,8 +5,8 @@ use std::{io::Read, path::Path};
 use tidemark_core::limits::MAX_TEXT_BYTES;
 use walkdir::{DirEntry, WalkDir};
 
-use super::{Rows, decode, format_of, open};
-use crate::{BadInput, Format, Input, Place, filing::Row};
+use super::{Rows, decode, format_of, is_html, open};
+use crate::{BadInput, Format, Input, Place, filing::Row, options::Markup};
 
 /// The files that are not hidden, in one fixed order.
 fn walk(root: &Path) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
@@ -18,7 +18,10 @@ fn walk(root: &Path) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
 }
 
 fn is_wanted(entry: &DirEntry, input: &Input) -> bool {
-    entry.depth() == 0 || input.format.or(format_of(entry.path())) == Some(Format::Text)
+    // A folder may hold each filing both as text and as a web page.
+    let own_format =
+        format_of(entry.path()).filter(|_| !is_html(entry.path()) || input.markup == Some(Markup::Html));
+    entry.depth() == 0 || input.format.or(own_format) == Some(Format::Text)
 }
 
 /// How many files in the input's folders are not read.

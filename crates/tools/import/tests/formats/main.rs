@@ -1,5 +1,12 @@
 //! Files as people save them give the filings of a clean file, or a message that names the cause.
 
+mod backslashes;
+mod lists;
+mod markup;
+#[cfg(feature = "parquet")]
+mod parquet_files;
+mod tables;
+
 use std::{fs, io::Write, path::Path};
 
 use clap::Parser;
@@ -150,15 +157,6 @@ fn a_folder_gives_a_filing_for_each_text_file() {
     assert_eq!(input.survey(None, || {}).unwrap().other_files, 1);
 }
 
-/// Pyarrow wrote it, with `court` in a struct named `fields`, and `filed` as a time in nanoseconds.
-#[cfg(feature = "parquet")]
-#[test]
-fn parquet_gives_the_same_filings() {
-    let bytes = include_bytes!("filings.parquet");
-    assert_eq!(read("f.parquet", bytes, &[]), Ok(clean()));
-    assert!(read("f.parquet", &bytes[..200], &[]).unwrap_err().contains("f.parquet"));
-}
-
 #[track_caller]
 fn assert_refused(name: &str, content: impl AsRef<[u8]>, options: &str, cause: &str) {
     let message = read(name, content, &options.split_whitespace().collect::<Vec<_>>()).unwrap_err();
@@ -198,119 +196,6 @@ fn a_table_with_no_quoting_is_exact_or_refused() {
 }
 
 #[test]
-fn a_databases_escapes_are_read_only_by_option() {
-    for (cell, text) in [
-        (r"qualified\nimmunity.\r\n\tMiranda", "qualified\nimmunity.\n\tMiranda"),
-        (r"one page\fanother", "one page\x0canother"),
-        (r"C:\\new\\", r"C:\new\"),
-        (r"a NUL\0\nMiranda", "a NUL\0\nMiranda"),
-        (r#""Whole"\nand "part""#, "\"Whole\"\nand \"part\""),
-    ] {
-        for delimiter in ['\t', '|'] {
-            let table = format!("id{delimiter}text\nsmudged{delimiter}a \\ b\na{delimiter}{cell}\n");
-            assert_refused("f.tsv", &table, "--quotes none", "--backslashes escape");
-            assert_eq!(each("/text", "f.tsv", &table, "--backslashes escape"), json!(["a \\ b", text]));
-            assert_eq!(each("/text", "f.tsv", &table, "--backslashes plain --quotes none")[1], cell);
-        }
-    }
-    let dump = "id\ttext\tjudge\nCA1\\\\7\tx\t\\N\n";
-    assert_refused("f.tsv", dump, "--null \\N", "--backslashes escape");
-    let filings = json!([{"id": "CA1\\7", "revision": 1, "text": "x", "fields": {}}]);
-    assert_eq!(read("f.tsv", dump, &["--backslashes", "escape"]), Ok(filings));
-    assert_refused("f.tsv", dump, "--backslashes escape --quotes backslash", "can't be combined");
-    assert_refused("f.jsonl", JSONL, "--backslashes plain", "--backslashes is for CSV");
-}
-
-#[test]
-fn an_escaped_delimiter_stays_in_its_cell() {
-    let fields = json!({"docket": "24-1138"});
-    for delimiter in ["|", "\t", ",", ";"] {
-        for (cell, text) in [
-            (r"Exhibit A \| immunity", "Exhibit A | immunity"),
-            (r"\|A\\\|B\\", r"|A\|B\"),
-            ("A\\|B\\\nC", "A|B\nC"),
-        ] {
-            let text = text.replace('|', delimiter);
-            let table = format!("id|text|docket|note\na|{cell}|24-1138|\n").replace('|', delimiter);
-            let filings = json!([{"id": "a", "revision": 1, "text": text.trim(), "fields": fields}]);
-            assert_eq!(read("f.csv", table, &["--backslashes", "escape"]), Ok(filings));
-        }
-        for note in ["", "late"] {
-            let table = format!("id|text|docket|note\na|A \\| B|24-1138|{note}\n").replace('|', delimiter);
-            assert_refused("f.csv", table, "", "--backslashes escape");
-        }
-    }
-    let quoted = r#"id,text,note
-a,"A\",\"B ""C"" \\","#;
-    assert_eq!(
-        each("/text", "f.csv", quoted, "--backslashes escape --quotes double"),
-        json!([r#"A","B "C" \"#])
-    );
-}
-
-#[test]
-fn a_field_is_refused_only_for_backslashes_that_no_path_has() {
-    let dump = |cell| table("origin", &[cell]).replace(',', "\t");
-    for cell in [r"C:\temp\report.txt", r"FIRM\bob", r"FIRM\nancy", r"\\nas\briefs", r"C:\temp\"] {
-        assert_eq!(each("/fields/origin", "f.tsv", dump(cell), ""), json!([cell]));
-    }
-    for cell in [r"FIRM\\bob", r"\\\\nas\\briefs", r"24-1138\r", r"24-1138\r\n"] {
-        assert_refused("f.tsv", dump(cell), "", "--backslashes escape");
-    }
-}
-
-#[test]
-fn a_dump_with_commas_is_refused_if_an_escape_joins_words() {
-    for delimiter in [',', ';'] {
-        let dump = |cell| format!("id{delimiter}text\na{delimiter}{cell}\n");
-        for cell in [r"qualified\nimmunity", r"It is so.\r\n\r\nThe end", r"ORDER\n\nDenied", r"§ 1983\n(a)"]
-        {
-            assert_refused("f.csv", dump(cell), "", "--backslashes escape");
-            let text = cell.replace(r"\r", "").replace(r"\n", "\n");
-            assert_eq!(each("/text", "f.csv", dump(cell), "--backslashes escape"), json!([text]));
-            assert_eq!(each("/text", "f.csv", dump(cell), "--backslashes plain"), json!([cell]));
-        }
-        for cell in [
-            r"Saved in C:\temp\notes by FIRM\nancy.",
-            r"See \\nas\new and briefs\new.pdf.",
-            r"It prints \n or 'done\n' at the end",
-            r"and\or $\nu$",
-        ] {
-            assert_eq!(each("/text", "f.csv", dump(cell), ""), json!([cell]));
-        }
-    }
-}
-
-#[test]
-fn a_dump_whose_only_escape_is_within_a_field_is_refused() {
-    for delimiter in [",", "\t"] {
-        let dump = |cell| table("party", &[cell]).replace(',', delimiter);
-        for cell in
-            [r"Acme\nInc.", r"Acme\tInc.", r"Acme\r\n12 Main St", r"24-1138\n24-1139", r"ACME CO\nOHIO"]
-        {
-            assert_refused("f.csv", dump(cell), "", "--backslashes escape");
-            assert_eq!(each("/fields/party", "f.csv", dump(cell), "--backslashes plain"), json!([cell]));
-        }
-        for cell in [r"FIRM\nSmith", r"firm\n1234", r"C:\temp\nVidia", r"Scans\n12.pdf", r"Briefs\new"] {
-            assert_eq!(each("/fields/party", "f.csv", dump(cell), ""), json!([cell]));
-        }
-        let json = dump(r#""[""Acme\nInc.""]""#);
-        assert_eq!(each("/fields/party", "f.csv", json, "--type party=list"), json!([["Acme\nInc."]]));
-    }
-}
-
-/// A known issue: it has the form of a path.
-#[test]
-#[should_panic(expected = "the escape is stored")]
-fn a_dump_whose_only_escape_reads_like_a_path_is_exact_or_refused() {
-    let read = read("f.tsv", "id\ttext\tclaim\na\tx\tBreach\\nof contract\n", &[]);
-    assert!(
-        read.is_err() || read.unwrap()[0]["fields"]["claim"] == "Breach\nof contract",
-        "the escape is stored"
-    );
-}
-
-#[test]
 fn excels_escape_for_a_line_end_is_refused() {
     for (column, value) in [
         ("docket", "24-1138_x000D_"),
@@ -338,19 +223,6 @@ fn excels_escape_for_a_line_end_is_refused() {
     );
     for text in ["Each line ends in _x000D_, he said", "tile_x0001_y0002", "a_x000é_", "a_x000"] {
         assert_eq!(each("/text", "f.jsonl", json!({"id": "a", "text": text}).to_string(), ""), json!([text]));
-    }
-}
-
-#[test]
-fn a_backslash_that_no_database_wrote_needs_no_option() {
-    for (name, row, options, text) in [
-        ("f.tsv", "a\tC:\\Users\\tom\t", "", "C:\\Users\\tom"),
-        ("f.tsv", "a\t\"See\nC:\\new\"\t", "", "See\nC:\\new"),
-        ("f.tsv", "a\tx\tC:\\new", "--ignore path", "x"),
-        ("f.csv", "a,C:\\new,", "", "C:\\new"),
-    ] {
-        let header = ["id", "text", "path"].join(&row[1..2]);
-        assert_eq!(each("/text", name, format!("{header}\n{row}\n"), options), json!([text]));
     }
 }
 
@@ -412,6 +284,23 @@ fn a_docket_is_kept_as_it_was_meant() {
 }
 
 #[test]
+fn a_docket_that_json_calls_text_may_look_like_a_number_or_a_date() {
+    let dockets = ["1,539", "12", "13", "14", "1-10-1234", "5, Original"];
+    let quoted = dockets.map(|docket| format!("\"{docket}\""));
+    let quoted = quoted.each_ref().map(String::as_str);
+    for column in ["docket", "docket_number", "caseno"] {
+        assert_eq!(
+            each(&format!("/fields/{column}"), "f.jsonl", json_lines(column, &quoted), ""),
+            json!(dockets)
+        );
+        assert_refused("f.csv", table(column, &quoted), "", &format!("--type {column}=text"));
+    }
+    for column in ["pages", "docket_fee", "docket_date"] {
+        assert_refused("f.jsonl", json_lines(column, &quoted[..1]), "", &format!("--type {column}=text"));
+    }
+}
+
+#[test]
 fn dates_pass_the_same_checks_in_every_format() {
     for date in ["4/2/1950", "2 Apr 1950", "April 1950", "1950-02-30", "19500402", "4/1950", "-623289600000"]
     {
@@ -468,81 +357,6 @@ fn two_files_of_one_name_are_refused() {
     assert_eq!(read_path(&b, &["--id-prefix", "B/"]).unwrap()[0]["id"], "B/complaint.txt");
 }
 
-/// Pyarrow wrote it with page checksums and no compression, from the values below.
-#[cfg(feature = "parquet")]
-#[test]
-fn parquet_is_exact_or_refused() {
-    let bytes = include_bytes!("types.parquet");
-    let id = "12345678-1234-5678-1234-567812345678";
-    let fields = json!({
-        "serial": 12_345_678_901_234_567_891_u64, "wide": "99999999999999999999", "fee": 1250.5, "weight": 0.1,
-        "heard": "10:15:00", "hearings": ["2019-12-31T10:15:00Z"], "court": "ca1",
-    });
-    let filing = json!({"id": id, "revision": 1, "text": "Affirmed.", "fields": fields});
-    assert_eq!(read("f.parquet", bytes, &[]), Ok(json!([filing])));
-
-    let mut damaged = bytes.to_vec();
-    damaged[bytes.windows(8).position(|window| window == b"Affirmed").unwrap()] ^= 1;
-    assert_refused("f.parquet", damaged, "", "the file is damaged");
-}
-
-#[cfg(feature = "parquet")]
-#[test]
-fn a_parquet_interval_is_refused_or_ignored() {
-    use parquet::{
-        data_type::{ByteArrayType, FixedLenByteArrayType},
-        file::writer::SerializedFileWriter,
-        schema::parser::parse_message_type,
-    };
-    let schema = "message m { required binary id (UTF8); required binary text (UTF8); \
-                  required fixed_len_byte_array(12) term (INTERVAL); }";
-    let schema = parse_message_type(schema).unwrap().into();
-    let mut file = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
-    let mut group = file.next_row_group().unwrap();
-    for text in [Some("a"), Some("Affirmed."), None] {
-        let mut column = group.next_column().unwrap().unwrap();
-        match text {
-            Some(text) => column.typed::<ByteArrayType>().write_batch(&[text.into()], None, None),
-            None => column.typed::<FixedLenByteArrayType>().write_batch(&[vec![0; 12].into()], None, None),
-        }
-        .unwrap();
-        column.close().unwrap();
-    }
-    group.close().unwrap();
-    let bytes = file.into_inner().unwrap();
-    assert_refused("f.parquet", &bytes, "", "`term`");
-    assert_eq!(each("/text", "f.parquet", &bytes, "--ignore term"), json!(["Affirmed."]));
-}
-
-/// Pyarrow wrote it, with a time of 21:30 on 2019-12-31 in each column's zone, and `9999-12-31` with no zone.
-#[cfg(feature = "parquet")]
-#[test]
-fn a_parquet_time_keeps_the_day_of_its_zone() {
-    let fields = json!({
-        "york": "2019-12-31T21:30:00-05:00", "fixed": "2019-12-31T21:30:00+05:30", "utc": "2019-12-31T21:30:00Z",
-        "listed": ["2019-12-31T21:30:00-08:00"], "nested": "2019-12-31T21:30:00+09:00", "never": "9999-12-31",
-    });
-    assert_eq!(each("/fields", "f.parquet", include_bytes!("zones.parquet"), ""), json!([fields]));
-}
-
-/// Pyarrow wrote it, with two groups of four rows. Thrift writes a count of 4 as the byte 8, and of 3 as 6.
-#[cfg(feature = "parquet")]
-#[test]
-fn a_parquet_count_that_is_too_low_drops_nothing() {
-    let sound = include_bytes!("groups.parquet");
-    let (whole, mut refused) = (read("f.parquet", sound, &[]).unwrap(), 0);
-    // Each count follows a byte that says "the next field, of 64 bits".
-    for place in (1..sound.len()).filter(|&place| sound[place - 1..=place] == [0x16, 8]) {
-        let mut damaged = sound.to_vec();
-        damaged[place] = 6;
-        match read("f.parquet", damaged, &[]) {
-            Ok(filings) => assert_eq!(filings, whole),
-            Err(message) => refused += usize::from(message.contains("the file is damaged")),
-        }
-    }
-    assert!(refused >= 2);
-}
-
 #[test]
 fn a_column_of_dates_or_quantities_takes_one_form() {
     for (column, value) in [
@@ -579,7 +393,7 @@ fn another_programs_syntax_is_not_stored_as_a_value() {
         assert_refused("f.csv", judges(cell), "--type judge=list", "a list in another form");
     }
     for cell in ["'Arden'", "=\"02134\"", "\\N", "\"{Arden,Bell}\""] {
-        assert_refused("f.csv", judges(cell), "", "--type judge=text");
+        assert_refused("f.csv", judges(cell), "--backslashes plain", "--type judge=text");
     }
     assert_refused("f.csv", judges(" \"Arden\""), "", "--quotes double");
     assert_eq!(
@@ -643,29 +457,6 @@ fn a_data_frames_docket_is_the_whole_number() {
     }
 }
 
-/// Pyarrow wrote it, with the decimal 1.10 in `rule`, in the list `parts`, and under `docket` in the map `fields`.
-#[cfg(feature = "parquet")]
-#[test]
-fn a_parquet_decimal_that_names_something_keeps_its_zero() {
-    let fields = each(
-        "/fields",
-        "f.parquet",
-        include_bytes!("decimals.parquet"),
-        "--type rule=text --type parts=text",
-    );
-    assert_eq!(fields[0], json!({"rule": "1.10", "parts": ["1.10"], "docket": "1.10", "fee": 1.1}));
-}
-
-/// Pyarrow wrote it, with pages of version 2 that were to hold one value each. The list's first page has none.
-#[cfg(feature = "parquet")]
-#[test]
-fn an_empty_parquet_page_is_no_damage() {
-    assert_eq!(
-        each("/fields/judges", "f.parquet", include_bytes!("pages.parquet"), ""),
-        json!([["Arden", "Bell"]])
-    );
-}
-
 #[test]
 fn an_option_for_another_format_is_refused() {
     for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
@@ -686,132 +477,6 @@ fn an_option_for_another_format_is_refused() {
 }
 
 #[test]
-fn a_databases_list_is_refused_and_other_braces_are_text() {
-    for cell in [
-        "{1:24-cv-01138,1:24-cv-01139}",
-        "{24-1138}",
-        r#"{"No. 24-1138"}"#,
-        r#"{"In re: \"A B\"",NULL}"#,
-        "{'Arden', 'Bell'}",
-        "{'Van Dyke', 'Lynch'}",
-        "{{Arden,Bell},{Cole,Dunn}}",
-        "{Acme Inc,Stahl}",
-        "{Acme Inc, Stahl}",
-        "{Bank of Ohio, Arden & Co.}",
-        "{u'Van Dyke', u'Lynch'}",
-        r#"{"In re 'Acme': appeal",Lynch}"#,
-        r#"{"O'Brien", 'Van Dyke'}"#,
-        "{3f2504e0-4f89-11d3-9a0c-0305e82c3301}",
-    ] {
-        assert_refused("f.csv", matters(cell), "--quotes double", "a list in brackets");
-        assert_eq!(
-            each("/fields/matter", "f.csv", matters(cell), "--quotes double --type matter=text"),
-            json!([cell])
-        );
-    }
-    for cell in [
-        r#"{"a":1,"b":2}"#,
-        "{}",
-        "{'a': 1}",
-        "{'a': 'b c'}",
-        "{see the note, below}",
-        "{Sealed by order, See Smith}",
-        "{Signed in May, 2020}",
-        "{Name Withheld}",
-        "{Judge: Arden, Clerk: Bell}",
-        "{a}-{b}",
-        "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}",
-    ] {
-        assert_eq!(each("/fields/matter", "f.csv", matters(cell), ""), json!([cell]));
-    }
-    assert_eq!(each("/id", "f.csv", "id,text\n{24-1138},x\n", ""), json!(["{24-1138}"]));
-}
-
-fn matters(cell: &str) -> String {
-    table("matter", &[&format!("\"{}\"", cell.replace('"', "\"\""))])
-}
-
-#[test]
-fn a_list_in_any_brackets_is_refused() {
-    for cell in [
-        "[24-1138, 24-1139]",
-        "[24-1138]",
-        "[12345, 12346]",
-        "[12345 12346]",
-        "[Lynch, Van Dyke]",
-        "[fraud, tort]",
-        "[410 U.S. 113, 93 S. Ct. 705]",
-        "[12(b)(6), 56(a)]",
-        r#"['Lynch', "O'Connor"]"#,
-        r#"["O'Connor", 'a] b']"#,
-        "[[1, 2], [3]]",
-        "('Arden', 'van Dyke')",
-        "('Arden',)",
-        "(12345, 12346)",
-        r#"c("Arden", "Bell")"#,
-        r#"list("Arden")"#,
-        "c(12345, 12346)",
-        "ARRAY['Arden','Bell']",
-    ] {
-        assert_refused("f.csv", matters(cell), "--quotes double", "a list in brackets");
-        assert_refused(
-            "f.csv",
-            matters(cell),
-            "--quotes double --type matter=list",
-            "a list in another form",
-        );
-        assert_eq!(each("/fields/matter", "f.csv", matters(cell), "--type matter=text"), json!([cell]));
-    }
-    assert_refused("f.csv", matters(r#"[ "Stahl", "Boudin" ]"#), "", "a list in brackets");
-    for cell in [
-        "[Lynch]",
-        "[Van Dyke]",
-        "[Selya; Howard]",
-        "[breach of contract, tort]",
-        "[pro se, sealed]",
-        "[24-1138; name withheld]",
-    ] {
-        assert_refused("f.csv", matters(cell), "--type matter=list", "a list in another form");
-    }
-}
-
-#[test]
-fn legal_text_in_brackets_is_no_list() {
-    let items = [
-        "[Redacted]",
-        "[Name withheld]",
-        "[2019] UKSC 5",
-        "[2019] UKSC 5, [2020] AC 1 at [12]",
-        "(a)",
-        "(1)",
-        "(a)(1), (b)(2)",
-        "c(1)",
-        "Smith[1]",
-        "(Souter, J.)",
-        "(Scalia, J., dissenting)",
-        "(1st Cir. 2019)",
-        r#"("Acme")"#,
-        r#"(together, "Defendants")"#,
-        r#"("Provided, That")"#,
-        "Defendant(s)",
-    ];
-    for cell in items {
-        assert_eq!(each("/fields/matter", "f.csv", matters(cell), "--type matter=list"), json!([[cell]]));
-    }
-    let remarks = [
-        "[sic]",
-        "[...]",
-        "[]",
-        "[Filed Jan. 5, 2020]",
-        "[Sealed by order, see below]",
-        r#"[{"a":1,"b":2}]"#,
-    ];
-    for cell in items.into_iter().chain(remarks) {
-        assert_eq!(each("/fields/matter", "f.csv", matters(cell), ""), json!([cell]));
-    }
-}
-
-#[test]
 fn an_id_that_its_format_calls_text_keeps_its_decimals() {
     assert_eq!(each("/id", "f.jsonl", r#"{"id": "101.0", "text": "x"}"#, ""), json!(["101.0"]));
 }
@@ -820,74 +485,6 @@ fn an_id_that_its_format_calls_text_keeps_its_decimals() {
 fn a_data_frames_id_is_refused() {
     assert_refused("f.csv", "id,text\n123.0,x\n", "", "write it as 123");
     assert_eq!(each("/id", "f.csv", "id,text\n123.0,x\n", "--type id=text"), json!(["123.0"]));
-}
-
-#[test]
-fn the_folders_above_a_file_change_nothing() {
-    let root = tempfile::tempdir().unwrap();
-    for folder in ["smb-share:server=nas,share=legal", "Smith v. Jones, No=12", "dt=2024"] {
-        let folder = root.path().join(folder);
-        fs::create_dir(&folder).unwrap();
-        for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
-            fs::write(folder.join(name), content).unwrap();
-            assert_eq!(read_path(&folder.join(name), &[]), Ok(clean()));
-        }
-    }
-}
-
-/// The fields of the first row of a file that is saved at `path`, in a new folder.
-fn fields_at(path: &str, content: impl AsRef<[u8]>, options: &[&str]) -> Result<Value, String> {
-    let root = tempfile::tempdir().unwrap();
-    let path = root.path().join(path);
-    fs::create_dir_all(path.parent().unwrap()).unwrap();
-    fs::write(&path, content).unwrap();
-    Ok(read_path(&path, options)?[0]["fields"].take())
-}
-
-#[test]
-fn a_partitioned_tables_folders_give_columns() {
-    let row = "id,text\na,x\n";
-    for (folders, options, fields) in [
-        ("court=ca1/Year=2019", &[][..], json!({"court": "ca1", "year": 2019})),
-        (
-            "docket=1%3A24-cv%2F7/date%20filed=2019-04",
-            &[],
-            json!({"docket": "1:24-cv/7", "date filed": "2019-04"}),
-        ),
-        ("court=ca1/docket=__HIVE_DEFAULT_PARTITION__", &[], json!({"court": "ca1"})),
-        ("court=ca1/year=2019", &["--ignore", "court", "--type", "year=text"], json!({"year": "2019"})),
-        ("year=2019/court=ca2/../court=ca1", &[], json!({"court": "ca1", "year": 2019})),
-        ("matter=m1/Docket No.=24-1138", &[], json!({"matter": "m1", "docket no.": "24-1138"})),
-        ("Case #=7/case.court=ca1/a%3Ab=x", &[], json!({"case #": 7, "case.court": "ca1", "a:b": "x"})),
-        ("dt=2024/table/court=ca1", &[], json!({"court": "ca1"})),
-        ("dt=2024/../plain", &[], json!({})),
-        ("smb-share:server=nas,share=legal", &[], json!({})),
-        ("Smith v. Jones, No=12", &[], json!({})),
-    ] {
-        assert_eq!(fields_at(&format!("{folders}/part-0.csv"), row, options), Ok(fields), "{folders}");
-    }
-    for name in ["fb9e7c1a-52f4-4d0e-9c3b-7a61e2f80d45", "data_fb9e7c1a", "000000_0", "part.0"] {
-        assert_eq!(
-            fields_at(&format!("court=ca1/{name}.csv"), row, &[]),
-            Ok(json!({"court": "ca1"})),
-            "{name}"
-        );
-    }
-    assert!(fields_at("filed=20190402/part-0.csv", row, &[]).unwrap_err().contains("--type filed=%Y%m%d"));
-    #[cfg(feature = "parquet")]
-    assert_eq!(fields_at("bench=a/f.parquet", include_bytes!("filings.parquet"), &[]).unwrap()["bench"], "a");
-}
-
-#[test]
-fn a_rows_own_column_outweighs_a_folders() {
-    for (row, fields) in [
-        (json!({"_id": "a", "text": "x", "Court": "ca2"}), json!({"court": "ca2"})),
-        (json!({"id": "a", "text": "x", "fields": {"Court": "ca2"}}), json!({"Court": "ca2"})),
-        (json!({"id": "a", "text": "x", "fields": r#"{"court": "ca2"}"#}), json!({"court": "ca2"})),
-        (json!({"id": "a", "text": "x", "fields": {"court": null}}), json!({})),
-    ] {
-        assert_eq!(fields_at("id=5/court=ca1/data_0.json", row.to_string(), &[]), Ok(fields));
-    }
 }
 
 #[test]
@@ -935,25 +532,4 @@ fn a_zones_name_becomes_its_offset() {
         "2019-04-02T21:30:00-04:00"
     );
     assert!(filed("4/2/2019 21:30 Nowhere/Else").is_err());
-}
-
-#[test]
-fn a_folder_of_tables_gets_its_own_cause() {
-    let folder = tempfile::tempdir().unwrap();
-    fs::write(folder.path().join("part-0.csv"), CSV).unwrap();
-    assert!(read_path(folder.path(), &[]).unwrap_err().contains("name its other files"));
-}
-
-/// A known issue: it has the form of a remark.
-#[test]
-#[should_panic(expected = "breach of contract, tort")]
-fn a_list_in_braces_of_plain_words_is_refused() {
-    assert_refused("f.csv", table("claims", &["\"{breach of contract, tort}\""]), "", "a list in brackets");
-}
-
-/// A known issue: it has the form of `[Redacted]`.
-#[test]
-#[should_panic(expected = "[Lynch]")]
-fn a_list_of_one_name_in_square_brackets_is_refused() {
-    assert_refused("f.csv", matters("[Lynch]"), "", "a list in brackets");
 }

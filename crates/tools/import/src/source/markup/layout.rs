@@ -1,0 +1,213 @@
+//! Writes what html5gum reads from HTML as the plain text that the keyword index understands.
+//!
+//! Paragraphs are parted by blank lines, a page's beginning is `*209`, and a footnote's number is `[3]`. Phrases pass
+//! over both marks.
+
+use html5gum::{Error, StartTag, State, Token, Tokenizer};
+
+use super::tags::Role;
+
+/// A longer text is no page's or footnote's label.
+const MAX_LABEL_BYTES: usize = 12;
+/// Raised letters that belong to their word, as in 2d or McDonald.
+const RAISED_ENDINGS: [&str; 6] = ["st", "nd", "rd", "th", "d", "c"];
+
+/// Nothing if a tag never ends, since it would hide the rest of the text.
+pub fn plain_text(html: &str) -> Option<String> {
+    let mut layout = Layout::default();
+    let mut tokens = Tokenizer::new(html);
+    while let Some(Ok(token)) = tokens.next() {
+        match token {
+            Token::StartTag(tag) => {
+                let name = String::from_utf8_lossy(&tag.name);
+                let role = role(&name, &tag);
+                layout.open(&name, role);
+                if (tag.self_closing && name != "br") || name == "hr" {
+                    layout.close(&name);
+                } else if role == Role::Hidden {
+                    tokens.set_state(State::RawText);
+                    tokens.by_ref().flatten().find(|token| matches!(token, Token::EndTag(_)))?;
+                }
+            }
+            Token::EndTag(tag) => layout.close(&String::from_utf8_lossy(&tag.name)),
+            Token::String(text) => layout.add(&String::from_utf8_lossy(&text)),
+            Token::Error(error) if *error == Error::EofInTag => return None,
+            _ => {}
+        }
+    }
+    layout.end_mark();
+    Some(layout.writer.finish())
+}
+
+/// CourtListener says in a class what an element is for.
+fn role(name: &str, tag: &StartTag<()>) -> Role {
+    let classes =
+        tag.attributes.get(b"class".as_slice()).map(|it| String::from_utf8_lossy(it)).unwrap_or_default();
+    let has = |class| classes.split_whitespace().any(|it| it == class);
+    match name {
+        "a" | "span" if has("star-pagination") || has("page-label") => Role::PageMark,
+        "a" if has("footnote") || has("footnotemark") => Role::Raised,
+        // CourtListener ends such an element before each citation, and begins another after it.
+        "pre" if has("inline") => Role::Inline,
+        name => Role::of(name).unwrap_or(Role::Words),
+    }
+}
+
+/// A page's or a footnote's mark, until its end tag.
+struct Mark {
+    element: String,
+    role: Role,
+    label: String,
+}
+
+#[derive(Default)]
+struct Layout {
+    writer: Writer,
+    open_paragraphs: usize,
+    /// The role of the `pre` element that is open.
+    preformatted: Option<Role>,
+    mark: Option<Mark>,
+}
+
+impl Layout {
+    fn open(&mut self, element: &str, role: Role) {
+        self.part(role);
+        match role {
+            _ if element == "pre" => self.preformatted = Some(role),
+            Role::Paragraph => self.open_paragraphs += 1,
+            Role::PageMark | Role::Raised if self.mark.is_none() => {
+                self.mark = Some(Mark { element: element.into(), role, label: String::new() });
+            }
+            _ => {}
+        }
+    }
+
+    fn close(&mut self, element: &str) {
+        if self.mark.as_ref().is_some_and(|mark| mark.element == element) {
+            return self.end_mark();
+        }
+        let role =
+            self.preformatted.take_if(|_| element == "pre").or(Role::of(element)).unwrap_or(Role::Words);
+        self.part(role);
+        self.open_paragraphs = self.open_paragraphs.saturating_sub(usize::from(role == Role::Paragraph));
+    }
+
+    fn part(&mut self, role: Role) {
+        let gap = match role {
+            Role::Words => Gap::Word,
+            Role::LineBreak if self.writer.gap < Gap::Line => Gap::Line,
+            Role::LineBreak | Role::Paragraph | Role::Preformatted => Gap::Paragraph,
+            Role::Inline | Role::PageMark | Role::Raised | Role::Hidden => return,
+        };
+        self.end_mark();
+        self.writer.widen(gap);
+    }
+
+    /// Outside any paragraph, line ends are kept, since they may be all that parts the text's paragraphs.
+    fn add(&mut self, text: &str) {
+        if let Some(mark) = &mut self.mark {
+            return mark.label.push_str(text);
+        }
+        for character in text.chars().map(|it| if it == '\u{a0}' { ' ' } else { it }) {
+            let is_laid_out = self.open_paragraphs > 0 || self.writer.gap >= Gap::Line;
+            if character.is_whitespace() && is_laid_out && self.preformatted.is_none() {
+                self.writer.widen(Gap::Space);
+            } else {
+                self.writer.push(character);
+            }
+        }
+    }
+
+    fn end_mark(&mut self) {
+        let Some(Mark { role, label, .. }) = self.mark.take() else { return };
+        let bare = label.trim_matches(|it: char| it.is_whitespace() || "*[]()".contains(it));
+        let bare = bare.trim_start_matches("Page ").trim_start_matches("fn");
+        let is_label = (1..=MAX_LABEL_BYTES).contains(&bare.len());
+        if role == Role::PageMark && is_label {
+            self.writer.mark_page(bare);
+        } else if is_label && bare.bytes().all(|byte| byte.is_ascii_digit()) {
+            self.writer.mark_footnote(bare);
+            self.add(&label[label.trim_end().len()..]);
+        } else if label.is_empty() || RAISED_ENDINGS.contains(&label.trim()) {
+            self.add(&label);
+        } else {
+            self.writer.widen(Gap::Word);
+            self.add(&label);
+            self.writer.widen(Gap::Word);
+        }
+    }
+}
+
+/// What parts the text so far from the next character.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Gap {
+    #[default]
+    None,
+    /// A space, if a word follows.
+    Word,
+    Space,
+    Line,
+    Paragraph,
+}
+
+#[derive(Default)]
+struct Writer {
+    text: String,
+    gap: Gap,
+    /// The marks of pages that began within the last word. They follow it, so that it stays whole.
+    late_marks: String,
+}
+
+impl Writer {
+    fn widen(&mut self, gap: Gap) {
+        self.gap = self.gap.max(gap);
+    }
+
+    fn push(&mut self, character: char) {
+        if !self.late_marks.is_empty() && (self.gap != Gap::None || character.is_whitespace()) {
+            self.text.extend(self.late_marks.drain(..));
+        }
+        let is_parted = || self.text.ends_with(|last: char| last.is_whitespace() || "([“‘".contains(last));
+        match self.gap {
+            Gap::Word if character.is_alphanumeric() && !is_parted() => self.text.push(' '),
+            Gap::None | Gap::Word => {}
+            Gap::Space => self.text.push(' '),
+            gap => {
+                self.text.truncate(self.text.trim_end_matches([' ', '\t', '\n']).len());
+                self.text.push_str(if gap == Gap::Line { "\n" } else { "\n\n" });
+            }
+        }
+        self.gap = Gap::None;
+        self.text.push(character);
+    }
+
+    fn follows(&self, is_meant: fn(char) -> bool) -> bool {
+        self.gap <= Gap::Word && self.text.ends_with(is_meant)
+    }
+
+    fn mark_page(&mut self, page: &str) {
+        if self.gap == Gap::None && self.follows(char::is_alphanumeric) {
+            return self.late_marks.extend([" *", page]);
+        } else if self.follows(|last| !last.is_whitespace()) {
+            self.widen(Gap::Space);
+        }
+        self.push_word(&format!("*{page}"));
+    }
+
+    fn mark_footnote(&mut self, number: &str) {
+        // The brackets of `§ 240[1]` would hold a subsection.
+        if self.follows(char::is_numeric) {
+            self.widen(Gap::Space);
+        }
+        self.push_word(&format!("[{number}]"));
+    }
+
+    fn push_word(&mut self, word: &str) {
+        word.chars().for_each(|character| self.push(character));
+        self.widen(Gap::Word);
+    }
+
+    fn finish(self) -> String {
+        (self.text + &self.late_marks).trim().into()
+    }
+}

@@ -1,0 +1,98 @@
+//! HTML and XML in texts and fields.
+
+use super::*;
+
+fn line(text: &str) -> String {
+    json!({"id": "a", "text": text}).to_string()
+}
+
+#[track_caller]
+fn assert_converted(cases: &[(&str, &str)]) {
+    for (html, text) in cases {
+        let csv = format!("id,text\na,\"{}\"\n", html.replace('"', "\"\""));
+        for (name, content) in [("f.jsonl", line(html)), ("f.csv", csv), ("f.html", html.to_string())] {
+            assert_eq!(each("/text", name, &content, ""), json!([text]), "{html}");
+            assert_eq!(each("/text", name, &content, "--markup none"), json!([html]));
+        }
+    }
+}
+
+#[test]
+fn markup_keeps_its_words_and_paragraphs() {
+    assert_converted(&[
+        (
+            "<p>Under <i>Marsh</i> v. <i>Tolland,</i>\n\n  &sect;&nbsp;1983</p>\n<P>Harlow &amp; Venn&#8217;s &#151;",
+            "Under Marsh v. Tolland, § 1983\n\nHarlow & Venn’s —",
+        ),
+        ("<p><b>T</b>he 2<sup>d</sup> <del>old</del><ins>new</ins> rule</p>", "The 2d old new rule"),
+        ("<center>MARSH<br>\nv.<br/>TOLLAND<br><br>Affirmed.</center>", "MARSH\nv.\nTOLLAND\n\nAffirmed."),
+        ("<table><tr><td>fee</td><td>12</td><tr><td nowrap>costs</table>", "fee 12\n\ncosts"),
+        ("<!DOCTYPE html><style>p{}</style><script>if (a<b) w('<p>')</script><!-- <p>no --><p>Yes", "Yes"),
+        (
+            "<?xml version=\"1.0\"?><case><court>Ohio</court><year>1901</year><p><![CDATA[A < B]]></p></case>",
+            "Ohio 1901\n\nA < B",
+        ),
+        ("<p>So:</p><pre>a   b\n\nc</pre>", "So:\n\na   b\n\nc"),
+        (
+            "<pre class=\"inline\">One.\n\nSee </pre><span class=\"citation\">1 U.S. 2</span><pre class=\"inline\">, and\nmore.</pre>",
+            "One.\n\nSee 1 U.S. 2, and\nmore.",
+        ),
+        ("<i>One.</i>\n\nTwo.", "One.\n\nTwo."),
+    ]);
+}
+
+#[test]
+fn pages_and_footnotes_get_the_marks_that_phrases_pass_over() {
+    assert_converted(&[
+        ("<p>qualified <span class=\"star-pagination\">*209</span> immunity</p>", "qualified *209 immunity"),
+        ("<p>qualified <a class=\"page-label\">209</a>immunity</p>", "qualified *209 immunity"),
+        ("<p>immu<page-number label=\"692\">*692</page-number>nity, then</p>", "immunity, *692 then"),
+        ("<p>So.<span class=\"star-pagination\">\n *Page 7\n</span>Next</p>", "So. *7 Next"),
+        ("<p>a warrant<sup>3</sup> under § 1983<sup><a>[4]</a></sup>.</p>", "a warrant[3] under § 1983 [4]."),
+        ("<p>no.<a class=\"footnote\" href=\"#fn1\">1</a> The car<sup>a</sup></p>", "no.[1] The car a"),
+        ("<p>left<sup>open, and long<p>Next", "left open, and long\n\nNext"),
+    ]);
+}
+
+#[test]
+fn words_in_angle_brackets_are_never_lost() {
+    for text in [
+        "Write to <clerk@example.org> or <https://example.org/>",
+        "<name withheld> said",
+        "if a<b and c>d",
+        "x <y, <!-- so",
+        "AT&T; R&D &notice;",
+    ] {
+        assert_converted(&[(text, text), (&format!("<p>{text}</p>").replace("&not", "&amp;not"), text)]);
+    }
+    assert_refused("f.jsonl", line("<p>One <a href='x>two</a> three</p>"), "", "a tag that never ends");
+}
+
+#[test]
+fn markup_within_plain_text_or_a_field_needs_the_option() {
+    for (written, plain) in
+        [("See <i>Marsh</i>.\n\nSo.", "See Marsh.\n\nSo."), ("Harlow &amp; Venn", "Harlow & Venn")]
+    {
+        for (row, pointer) in [
+            (json!({"id": "a", "text": written}), "/text"),
+            (json!({"id": "a", "text": "x", "party": written}), "/fields/party"),
+            (json!({"id": "a", "text": "x", "fields": {"party": [written]}}), "/fields/party/0"),
+        ] {
+            assert_refused("f.jsonl", row.to_string(), "", "--markup html");
+            assert_eq!(each(pointer, "f.jsonl", row.to_string(), "--markup html"), json!([plain]));
+            assert_eq!(each(pointer, "f.jsonl", row.to_string(), "--markup none"), json!([written]));
+        }
+    }
+    let row = json!({"id": "a", "title": "<b>On &amp;amp;</b>", "body": "x"}).to_string();
+    let filing = &each("", "f.jsonl", row, "--text-column title,body --markup html")[0];
+    assert_eq!([&filing["text"], &filing["fields"]["title"]], ["On &amp;\n\nx", "On &amp;"]);
+}
+
+#[test]
+fn a_folder_is_read_for_html_files_only_by_option() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("a.txt"), "One.").unwrap();
+    fs::write(folder.path().join("b.html"), "<p>Two.").unwrap();
+    assert_eq!(read_path(folder.path(), &[]).unwrap()[1], Value::Null);
+    assert_eq!(read_path(folder.path(), &["--markup", "html"]).unwrap()[1]["text"], "Two.");
+}
