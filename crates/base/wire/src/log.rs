@@ -143,6 +143,8 @@ pub enum Action {
     BeginRestore(Box<RestoreTerms>),
     /// See [`tidemark_core::Closure::CatchingUp`].
     AwaitWriters,
+    /// Interrupts a working index, so that it resumes without these batches, which no log node has.
+    GiveUpBatches(BTreeSet<BatchId>),
 }
 
 /// What an index must know of the backup that it is restored from.
@@ -389,6 +391,8 @@ pub struct CopiesStatus {
     pub untrimmed: u64,
     /// Those of them that are short of a copy.
     pub under_replicated: u64,
+    /// Those that a log node has sought on all the others in vain.
+    pub unfound: u64,
 }
 
 /// Asks a log node whether, at this moment, it has its batches and takes part in all its Raft groups.

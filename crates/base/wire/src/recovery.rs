@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, record::BatchId};
+use tidemark_core::{
+    Commit, CommitStamp, Commits, Index, PerIndex,
+    record::{BatchId, BatchRef},
+};
 
 use crate::Call;
 
@@ -25,6 +28,17 @@ pub struct Basis {
     pub resumed: Commits,
     /// The replica's last commit in each index, unless that index has no recovery ahead of it.
     pub stamps: PerIndex<Option<CommitStamp>>,
+}
+
+/// Asks a log node for the batches that belong on it and that it lacks, each with the commit that names it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMissingBatches {
+    pub index: Index,
+}
+
+impl Call for GetMissingBatches {
+    const METHOD: u16 = 381;
+    type Reply = Vec<(CommitStamp, BatchRef)>;
 }
 
 /// Asks an index's leader. The reply reflects every order that has been acknowledged.

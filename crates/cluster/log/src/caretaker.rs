@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future;
 use parking_lot::Mutex;
 use tidemark_core::{
-    Commit, Index,
+    Commit, CommitStamp, Index,
     record::{BatchRef, Record},
 };
 use tidemark_env::Env;
@@ -66,7 +66,12 @@ impl Caretaker {
 
     pub fn status(&self) -> CopiesStatus {
         let (untrimmed, under_replicated) = self.ledger.lock().counts();
-        CopiesStatus { disk_bytes: self.store.disk_bytes(), untrimmed, under_replicated }
+        let unfound = self.ledger.lock().count_unfound();
+        CopiesStatus { disk_bytes: self.store.disk_bytes(), untrimmed, under_replicated, unfound }
+    }
+
+    pub fn missing(&self) -> Vec<(CommitStamp, BatchRef)> {
+        self.ledger.lock().missing()
     }
 
     /// The node has all the batches that it should, of this commit and those before it.
@@ -205,6 +210,9 @@ impl Caretaker {
             return false;
         }
         let fetched = self.client.whole_batches(self.index, batches, Instant::now() + CALL_TIME).await;
+        if fetched.is_empty() {
+            self.ledger.lock().note_unfound(batches);
+        }
         let stored = future::join_all(fetched.into_iter().map(|batch| self.store.store(batch))).await;
         stored.iter().any(Result::is_ok)
     }

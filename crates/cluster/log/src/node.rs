@@ -16,7 +16,7 @@ use tidemark_wire::{
     },
     map::{ClusterMap, Report},
     overtaking::SubmitPuts,
-    recovery::GetRecoveries,
+    recovery::{GetMissingBatches, GetRecoveries},
     seals::{GetRule, GetRules},
 };
 use tokio::{sync::watch, time::sleep};
@@ -168,6 +168,12 @@ impl LogNode {
             &caretakers,
             |call: &GetArchived| call.index,
             |it, call| async move { Ok(it.archived(call.after).await) },
+        );
+        route(
+            &router,
+            &caretakers,
+            |call: &GetMissingBatches| call.index,
+            |it, _| async move { Ok(it.missing()) },
         );
         let health = Health::start(&self.env);
         let cleaner = Cleaner::start(

@@ -8,7 +8,7 @@ use std::{
 };
 
 use tidemark_core::{
-    Commit,
+    Commit, CommitStamp,
     record::{BatchId, BatchRef, Record},
 };
 use tokio::time::Instant;
@@ -37,6 +37,8 @@ pub struct Ledger {
     /// Batches to look for in the store, oldest first, each with the time from which it counts as missing.
     unchecked: VecDeque<(Instant, Ordered)>,
     missing: BTreeSet<Ordered>,
+    /// Those of `missing` that no node supplied when they were last sought. It may list others that are missing no more.
+    unfound: BTreeSet<BatchId>,
     /// Repair goes round `missing`, so that a batch that nobody has blocks no other.
     last_tried: Option<Ordered>,
 }
@@ -107,6 +109,23 @@ impl Ledger {
     /// How many batches are untrimmed, and how many are missing.
     pub fn counts(&self) -> (u64, u64) {
         (self.batches.len() as u64, self.missing.len() as u64)
+    }
+
+    pub fn note_unfound(&mut self, batches: &[BatchRef]) {
+        self.unfound.extend(batches.iter().map(|batch| batch.id));
+        self.unfound.retain(|id| self.batches.contains_key(id));
+    }
+
+    pub fn count_unfound(&self) -> u64 {
+        self.missing.iter().filter(|(_, id)| self.unfound.contains(id)).count() as u64
+    }
+
+    /// The missing batches, each with the commit that names it.
+    pub fn missing(&self) -> Vec<(CommitStamp, BatchRef)> {
+        let all =
+            self.records.iter().flat_map(|record| record.batches.iter().map(|batch| (record.stamp, batch)));
+        let missing = all.filter(|(stamp, batch)| self.missing.contains(&(stamp.commit, batch.id)));
+        missing.map(|(stamp, batch)| (stamp, batch.clone())).collect()
     }
 
     pub fn check_all_again(&mut self, now: Instant) {

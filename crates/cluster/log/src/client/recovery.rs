@@ -1,6 +1,9 @@
 //! Finding out what a forced recovery has lost, and agreeing on what the partitions go on from, and closing the cluster.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::{join, join_all, try_join_all};
 use tidemark_core::{
@@ -11,8 +14,8 @@ use tidemark_wire::{
     Address, Refusal,
     batch::Slice,
     log::{Action, FetchBatches, RestoreTerms, StandIn},
-    map::Role,
-    recovery::{Basis, GetRecoveries, Recoveries},
+    map::{NodeState, Role},
+    recovery::{Basis, GetMissingBatches, GetRecoveries, Recoveries},
     shard::GetProgress,
 };
 use tokio::time::{Instant, sleep};
@@ -107,6 +110,40 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<(), LogError> {
         self.order(index, Action::RecoverAgain(stranded_at), deadline).await.map(drop)
+    }
+
+    /// The batches that the log still needs and that no log node which is up can supply, oldest first.
+    pub async fn find_lost_batches(&self, index: Index) -> Result<Vec<(CommitStamp, BatchRef)>, Refusal> {
+        let map = self.map();
+        let nodes = Vec::from_iter(placement::log_nodes(&map).filter(|node| node.state != NodeState::Down));
+        let request = GetMissingBatches { index };
+        let calls =
+            nodes.iter().map(|node| self.transfer(&node.address, &request, Instant::now() + PATIENCE));
+        let missing = try_join_all(Vec::from_iter(calls)).await?.into_iter().flatten();
+        let missing =
+            BTreeMap::from_iter(missing.map(|(stamp, batch)| ((stamp.commit, batch.id), (stamp, batch))));
+        let mut lost = BTreeSet::from_iter(missing.keys().map(|(_, id)| *id));
+        for node in nodes {
+            self.strike_off(index, &node.address, &mut lost).await?;
+        }
+        // These are read last, since a batch that was trimmed or given up meanwhile is on no node either.
+        let trimmed = self.status(index, Instant::now() + PATIENCE).await?.trimmed;
+        let recoveries = self.recoveries(index, 0, Instant::now() + PATIENCE).await?;
+        lost.retain(|id| !recoveries.has_lost(*id));
+        Ok(missing
+            .into_values()
+            .filter(|(stamp, batch)| stamp.commit > trimmed && lost.contains(&batch.id))
+            .collect())
+    }
+
+    /// Has the index go on without these batches, as after a forced recovery. It resumes a moment after this returns.
+    pub async fn give_up_batches(
+        &self,
+        index: Index,
+        batches: BTreeSet<BatchId>,
+        deadline: Instant,
+    ) -> Result<(), LogError> {
+        self.order(index, Action::GiveUpBatches(batches), deadline).await.map(drop)
     }
 
     /// The batches of which no log node has a sound copy. It waits for the survivors, and not for the others.

@@ -18,10 +18,10 @@ const MOST_SKIP: u64 = 1 << 30;
 pub async fn order(log: &LogClient, group: &Group<State>, index: Index, now: Timestamp) -> Option<Action> {
     let survivors = group.read(|state| state.survivors().cloned())?;
     let (last, batches) = group.read(|state| (state.newest(), state.untrimmed_batches()));
-    let lost_batches = match survivors.is_empty() {
-        true => Default::default(),
-        false => log.lost_batches(index, &batches, &survivors).await,
-    };
+    let mut lost_batches = group.read(State::given_up_batches);
+    if !survivors.is_empty() {
+        lost_batches.extend(log.lost_batches(index, &batches, &survivors).await);
+    }
     let writes_through = group.read(|state| state.writes_whole_through(&lost_batches));
     let by_clock = last.commit.0 + (now.millis_since(last.time) / MS_PER_COMMIT).min(MOST_SKIP);
     let commit = Commit(by_clock.max(log.furthest_shard(index).await.0) + LEAST_SKIP);

@@ -329,6 +329,11 @@ impl State {
                     (Some(BTreeSet::new()), Some(*stranded_at));
                 Ok(())
             }
+            Action::GiveUpBatches(batches) => {
+                self.recoveries.interrupted.get_or_insert_default();
+                self.provenance.loss.given_up.extend(batches);
+                Ok(())
+            }
             // These act before the commit is numbered.
             Action::Interrupt(_) | Action::Resume { .. } | Action::Skip(_) => Ok(()),
         }
@@ -482,6 +487,11 @@ impl State {
     /// The log nodes that a forced recovery named, until the index has resumed. There are none if no voter was lost.
     pub fn survivors(&self) -> Option<&BTreeSet<Address>> {
         self.recoveries.interrupted.as_ref()
+    }
+
+    /// The batches that an admin has given up, until the index has resumed without them.
+    pub fn given_up_batches(&self) -> BTreeSet<BatchId> {
+        self.provenance.loss.given_up.clone()
     }
 
     pub fn recoveries(&self, partition: u16) -> Recoveries {

@@ -99,6 +99,6 @@ impl From<Door> for provenance::Door {
 
 impl From<Loss> for provenance::Loss {
     fn from(Loss { last_trimmed, stranded_at, past, unopened, rules_doubted_at, to_rewind }: Loss) -> Self {
-        Self { last_trimmed, stranded_at, past, unopened, rules_doubted_at, to_rewind, writes_through: None }
+        Self { last_trimmed, stranded_at, past, unopened, rules_doubted_at, to_rewind, ..Self::default() }
     }
 }

@@ -18,6 +18,8 @@ pub struct Loss {
     pub last_trimmed: Option<CommitStamp>,
     /// The last commit of a replica that has missed a recovery, while the index is interrupted for its sake.
     pub stranded_at: Option<Commit>,
+    /// The batches that an admin has given up, while the index is interrupted for that.
+    pub given_up: BTreeSet<BatchId>,
     /// Of each recovery, by the commit at which it resumed.
     pub past: BTreeMap<Commit, WholeThrough>,
     /// The time of the last recovery, and what all since the last opening have left.
@@ -62,6 +64,7 @@ impl Loss {
             last.lost.start = last.lost.start.min(missed.lost.start);
             whole = self.past.get(&missed.lost.end).map_or(whole, |its| whole.earliest(*its));
         }
+        self.given_up.clear();
         self.past.insert(last.lost.end, whole);
         self.unopened = Some((now, self.unopened.map_or(whole, |(_, its)| whole.earliest(its))));
         self.rules_doubted_at = Some(now);
