@@ -28,7 +28,7 @@ pub use filter::{Between, Condition, Dates, Filter, Point, Scalar};
 pub use hashed_filter::{HashedFilter, ValueHash};
 pub use index::{Index, PerIndex, UnknownIndex};
 pub use models::{Model, Models};
-pub use numbering::Numbering;
+pub use numbering::{Numbering, Steps};
 pub use put_stamp::{PutStamp, PutVersion};
 pub use read_terms::{Closure, Fence, ReadTerms, WholeThrough};
 pub use rounding::round_to_bytes;

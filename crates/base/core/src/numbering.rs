@@ -1,8 +1,15 @@
-//! The commit numbers that clients see.
+//! The commit numbers that clients see. The log's own are called *inner*, and those of clients *outer*.
 //!
-//! A restored cluster has a history of its own, which its log counts from 1. An `at` is only three numbers, so one from
-//! the old cluster would name other views there, and give other hits. A restore therefore sets offsets that are above
-//! all of the old cluster's numbers. The log's numbers are called *inner*, and those of clients *outer*.
+//! An `at` or a session is only three numbers. If two histories used the same ones, a client of the first would get the
+//! second's hits without a word. So whenever a history may have branched, outer numbers jump far ahead:
+//!
+//! - A restore sets *offsets* that are above all of the old cluster's numbers.
+//! - Log nodes may return with old disks, and nothing need show it. So an index takes a random *step* whenever they might
+//!   have, and after a forced recovery.
+//!
+//! Inner numbers don't jump, because the shards are fastest while those fit 32 bits.
+
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,20 +19,114 @@ use crate::{Commit, Commits, Index, PerIndex};
 pub struct Numbering {
     /// They are 0 unless the cluster was restored.
     pub offsets: PerIndex<u64>,
+    pub steps: PerIndex<Steps>,
 }
 
 impl Numbering {
     /// 0 stands for no commit, inside and out.
     pub fn outer(&self, index: Index, commit: Commit) -> Commit {
-        if commit == Commit::ZERO { commit } else { Commit(commit.0 + self.offsets[index]) }
+        match commit {
+            Commit::ZERO => commit,
+            _ => Commit(commit.0.saturating_add(self.offsets[index] + self.steps[index].added_to(commit))),
+        }
     }
 
     pub fn outer_commits(&self, commits: Commits) -> Commits {
         Commits::from_fn(|index| self.outer(index, commits[index]))
     }
 
-    /// The last commit whose outer number is at most `outer`, or 0 if there is none.
+    /// The last inner number whose outer one is known to be at most `outer`, or 0 if there is none. The log leaves out a
+    /// number before each step, so a number that was stepped over gives one that no commit has.
     pub fn inner(&self, index: Index, outer: Commit) -> Commit {
-        Commit(outer.0.saturating_sub(self.offsets[index]))
+        self.steps[index].undo(outer.0.saturating_sub(self.offsets[index]))
+    }
+
+    pub fn inner_commits(&self, outer: Commits) -> Commits {
+        Commits::from_fn(|index| self.inner(index, outer[index]))
+    }
+}
+
+/// One index's steps, as the stretches of commits between them, oldest first. It is empty until the first step.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steps(Arc<[Stretch]>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stretch {
+    commits: Range<Commit>,
+    /// The sum of the steps before it.
+    added: u64,
+}
+
+impl Steps {
+    /// Every barrier carries the stretches, so older ones are forgotten unless a hold keeps one of their commits.
+    const KEPT: usize = 32;
+
+    /// The inner commit that follows the last step, or 0.
+    pub fn last(&self) -> Commit {
+        self.0.last().map_or(Commit::ZERO, |stretch| stretch.commits.start)
+    }
+
+    pub fn sum(&self) -> u64 {
+        self.added_to(Commit::NEVER)
+    }
+
+    /// Adds `step` to the outer numbers of the commits from `first` on, none of which has been made.
+    pub fn take(&mut self, first: Commit, step: u64, is_held: impl Fn(Range<Commit>) -> bool) {
+        let whole = Stretch { commits: Commit::ZERO..Commit::NEVER, added: 0 };
+        let mut stretches = if self.0.is_empty() { vec![whole] } else { self.0.to_vec() };
+        stretches.retain(|stretch| stretch.commits.start < first);
+        if let Some(last) = stretches.last_mut() {
+            last.commits.end = first.min(last.commits.end);
+        }
+        stretches.push(Stretch { commits: first..Commit::NEVER, added: self.sum() + step });
+        let recent = stretches.split_off(stretches.len().saturating_sub(Self::KEPT));
+        self.0 =
+            stretches.into_iter().filter(|stretch| is_held(stretch.commits.clone())).chain(recent).collect();
+    }
+
+    fn added_to(&self, commit: Commit) -> u64 {
+        self.0.iter().rfind(|stretch| stretch.commits.start <= commit).map_or(0, |stretch| stretch.added)
+    }
+
+    fn undo(&self, stepped: u64) -> Commit {
+        match self.0.iter().rfind(|stretch| stretch.commits.start.0 + stretch.added <= stepped) {
+            Some(stretch) => Commit((stepped - stretch.added).min(stretch.commits.end.0 - 1)),
+            None if self.0.is_empty() => Commit(stepped),
+            None => Commit::ZERO,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INDEX: Index = Index::Dense;
+
+    /// It steps by 1,000 after every ten numbers, and a hold keeps commit 25.
+    fn after_steps(count: u64) -> Numbering {
+        let mut numbering = Numbering { offsets: PerIndex::from_fn(|_| 1_000_000), ..Numbering::default() };
+        for step in 1..=count {
+            numbering.steps[INDEX].take(Commit(10 * step), 1000, |commits| commits.contains(&Commit(25)));
+        }
+        numbering
+    }
+
+    #[test]
+    fn a_number_that_was_stepped_over_names_the_unused_one_before_the_step() {
+        let inner = |outer: u64| after_steps(2).inner(INDEX, Commit(1_000_000 + outer)).0;
+        assert_eq!([8, 10, 1009, 1010, 1020, 2020, 9000].map(inner), [8, 9, 9, 10, 19, 20, 7000]);
+    }
+
+    #[test]
+    fn a_recent_or_held_commit_keeps_its_number_and_a_forgotten_one_is_never_taken_for_a_later() {
+        let latest = after_steps(50);
+        for commit in (1..510).map(Commit) {
+            let shown = after_steps(commit.0 / 10).outer(INDEX, commit);
+            if commit.0 == 25 || commit.0 >= 190 {
+                assert_eq!((latest.outer(INDEX, commit), latest.inner(INDEX, shown)), (shown, commit));
+            }
+            assert!(latest.inner(INDEX, shown) <= commit);
+        }
     }
 }

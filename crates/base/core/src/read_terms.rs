@@ -68,7 +68,10 @@ impl ReadTerms {
     /// Joins what the three sequencers report.
     pub fn of_all(each: PerIndex<&Self>, era: u64) -> Self {
         Self {
-            numbering: each.keyword.numbering.clone(),
+            numbering: Numbering {
+                offsets: each.keyword.numbering.offsets,
+                steps: PerIndex::from_fn(|index| each[index].numbering.steps[index].clone()),
+            },
             fence: each.keyword.fence,
             era,
             lost: each.values().flat_map(|terms| terms.lost.clone()).collect(),

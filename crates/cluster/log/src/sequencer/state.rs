@@ -61,6 +61,15 @@ const MAX_UNTRIMMED_DELETES: u64 = 20_000_000;
 /// Several times as long as a commit waits to be trimmed while the shards are well.
 const TRIMMING_BLOCKED_MS: u64 = 120_000;
 
+/// A step in the numbers that clients see is up to 43 years of commits at their fastest. See [`Numbering`].
+const RANDOM_STEP: u64 = 1 << 36;
+const LEAST_STEP: u64 = 1 << 24;
+/// A forced recovery keeps puts that the lost commits stamped, so it must pass any steps that those took. This passes 32 of
+/// the longest.
+const LEAST_RECOVERY_STEP: u64 = 1 << 41;
+/// Numbers must stay below 2^53, so restarts take no more steps after about 32,000.
+const MOST_STEPPED: u64 = 1 << 50;
+
 /// The rules that a tick was proposed under. Replaying it must make the same record, so a change to what ticks do
 /// leaves those of older formats as they were.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -130,6 +139,11 @@ impl State {
             }
             Some(Action::Skip(through)) => {
                 self.recoveries.skip(*through, tick.time);
+                if tick.orders[0].id != 0 && self.provenance.steps[tick.index].sum() < MOST_STEPPED {
+                    // A step needs an unused number before it, which stands for all those that it passes over.
+                    self.recoveries.skip(previous.commit.next(), tick.time);
+                    self.take_step(&tick, self.recoveries.skipping_through.next(), LEAST_STEP);
+                }
                 return Ticked { stamp: previous, outcomes: Vec::new() };
             }
             Some(Action::Resume { commit, lost_batches, writes_through }) => {
@@ -138,6 +152,9 @@ impl State {
             }
             _ => None,
         };
+        if let Some(first) = resumed.filter(|_| tick.orders[0].id != 0) {
+            self.take_step(&tick, first, LEAST_RECOVERY_STEP);
+        }
         let since = tick.since.filter(|(last, _)| *last == previous.commit);
         let passed_ms = since.map_or(0, |(_, ms)| ms);
         let mut record = Record {
@@ -198,6 +215,17 @@ impl State {
             self.decided.get(&(order.expires, order.id)).cloned().unwrap_or(Err(Rejection::OrderExpired))
         };
         Ticked { stamp, outcomes: tick.orders.iter().map(outcome).collect() }
+    }
+
+    /// Makes the numbers that clients see jump at `first`. The random id of the tick's order gives the jump's length. In
+    /// the logs of releases that took no steps, that id is 0.
+    fn take_step(&mut self, tick: &Tick, first: Commit, least: u64) {
+        let is_held = |commits| self.holds.announced.range(commits).next().is_some();
+        self.provenance.steps[tick.index].take(
+            first,
+            least + tick.orders[0].id as u64 % RANDOM_STEP,
+            is_held,
+        );
     }
 
     /// Returns the commit to make, unless the index has resumed already.
@@ -452,7 +480,7 @@ impl State {
 
     /// It is whole only for the keyword index, which keeps the offsets.
     fn numbering(&self) -> Numbering {
-        Numbering { offsets: self.provenance.offsets }
+        Numbering { offsets: self.provenance.offsets, steps: self.provenance.steps.clone() }
     }
 
     pub fn read_terms(&self) -> ReadTerms {

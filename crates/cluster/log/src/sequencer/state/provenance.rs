@@ -11,7 +11,7 @@ mod restored;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Closure, CommitStamp, Index, PerIndex, Timestamp};
+use tidemark_core::{Closure, CommitStamp, Index, PerIndex, Steps, Timestamp};
 use tidemark_wire::log::{Awaited, StandIn};
 
 pub use self::{door::Door, loss::Loss, restored::Restored};
@@ -20,6 +20,8 @@ pub use self::{door::Door, loss::Loss, restored::Restored};
 pub struct Provenance {
     /// What a restore has added to the commit numbers that clients see. The keyword index keeps those of all three.
     pub offsets: PerIndex<u64>,
+    /// What restarts and forced recoveries have added to them. Each index keeps only its own.
+    pub steps: PerIndex<Steps>,
     /// The ids of the clusters that this one was restored from, directly or not.
     pub ancestors: BTreeSet<u128>,
     /// The ids of the backups whose restore has begun and not ended.
