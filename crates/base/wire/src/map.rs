@@ -169,8 +169,27 @@ pub struct Heartbeat {
     pub map_version: u64,
     /// As the last map that listed the node said. One that has left the map while it was silent returns so.
     pub was_draining: bool,
+    pub allegiance: Allegiance,
     pub report: Report,
     pub vitals: Option<Vitals>,
+}
+
+/// The log that a node has followed so far. One with an empty folder has followed none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Allegiance {
+    /// How many forced recoveries the node knows of.
+    pub era: u64,
+    pub voters: Vec<Address>,
+}
+
+/// To the map's leader: an operator's word that the nodes which it has just turned away for their allegiance may follow
+/// it. The reply names them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Adopt;
+
+impl Call for Adopt {
+    const METHOD: u16 = 212;
+    type Reply = BTreeSet<Address>;
 }
 
 /// For operators alone: nothing is decided from it.
@@ -197,6 +216,8 @@ impl Call for GetVitals {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub version: u64,
+    /// How many recoveries of the map have been forced.
+    pub era: u64,
     pub trim_point: TrimPoint,
 }
 
@@ -249,6 +270,8 @@ pub struct MapUpdate {
     pub whole: bool,
     /// Of all the members, so that a change applied to the wrong map is noticed.
     pub checksum: u32,
+    /// As in [`HeartbeatReply`].
+    pub era: u64,
 }
 
 impl Call for WatchMap {

@@ -181,6 +181,11 @@ impl<M: StateMachine> Group<M> {
         look(&self.state.read())
     }
 
+    /// How many recoveries of this replica's log have been forced.
+    pub fn era(&self) -> u64 {
+        self.replica.lineage().map_or(0, |lineage| lineage.era)
+    }
+
     /// Changes after the local state does.
     pub fn applied(&self) -> watch::Receiver<u64> {
         self.replica.storage.machine.applied_count()

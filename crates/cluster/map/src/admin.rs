@@ -9,14 +9,19 @@ use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
-    map::{Administer, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
+    map::{
+        Administer, Adopt, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings,
+        WatchMap,
+    },
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::{leader_finder::LeaderFinder, receipt_keys};
+use crate::{keeper::strangers::CALLS_WITHIN, leader_finder::LeaderFinder, receipt_keys};
 
 /// Long enough for one commit on slow disks.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+const ADOPTION_PAUSE: Duration = Duration::from_millis(250);
 
 /// As many as the largest cluster has machines.
 const MAX_REPLICAS: u16 = 1000;
@@ -168,9 +173,30 @@ pub async fn force_recovery(
     }
     recovery.finish(deadline).await?;
     // No barrier passes until every index has resumed.
-    match Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await {
-        Ok(_) => Ok(()),
-        Err(error) => Err(AdminError::NotResumed(error.index)),
+    let passed = Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await;
+    passed.map_err(|error| AdminError::NotResumed(error.index))?;
+    adopt(rpc, survivors, deadline).await.map(drop)
+}
+
+/// Lets the nodes that are looking for a leader follow the forced log of `log_nodes`, though they had other voters.
+/// Returns those nodes. If there are any, it goes on for as long as more turn up.
+pub async fn adopt(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    deadline: Instant,
+) -> Result<BTreeSet<Address>, AdminError> {
+    let mut adopted = BTreeSet::new();
+    let mut end = Instant::now();
+    loop {
+        for node in ask_leader(rpc, log_nodes, &Adopt, deadline).await? {
+            if adopted.insert(node) {
+                end = deadline.min(Instant::now() + CALLS_WITHIN);
+            }
+        }
+        if Instant::now() >= end {
+            return Ok(adopted);
+        }
+        sleep(ADOPTION_PAUSE).await;
     }
 }
 

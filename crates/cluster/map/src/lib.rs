@@ -14,7 +14,9 @@ mod shortfall;
 
 use std::time::Duration;
 
-pub use admin::{AdminError, administer, current_map, force_recovery, init, set_voter_count, trust_disks};
+pub use admin::{
+    AdminError, administer, adopt, current_map, force_recovery, init, set_voter_count, trust_disks,
+};
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;
 pub use redundancy::{Redundancy, voters_outlive_a_zone};

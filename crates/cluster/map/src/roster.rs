@@ -241,7 +241,7 @@ impl History {
     }
 
     /// What a client at version `known` lacks.
-    pub fn update_since(&self, known: u64) -> Option<MapUpdate> {
+    pub fn update_since(&self, known: u64, era: u64) -> Option<MapUpdate> {
         if known >= self.version {
             return None;
         }
@@ -258,6 +258,6 @@ impl History {
             settings: self.roster.settings.clone(),
             members,
         };
-        Some(MapUpdate { map, whole, checksum: self.checksum })
+        Some(MapUpdate { map, whole, checksum: self.checksum, era })
     }
 }

@@ -35,6 +35,11 @@ impl SeenRoster {
 }
 
 impl SeenRosters {
+    /// The most recoveries that any index is known to have had forced.
+    pub fn era(&self) -> u64 {
+        self.0.values().flatten().map(|seen| seen.lineage.era).max().unwrap_or(0)
+    }
+
     /// Whether every index has just these voters.
     pub fn are_all(&self, voters: &BTreeSet<Address>) -> bool {
         self.0.values().all(|seen| seen.as_ref().is_some_and(|seen| seen.roster.voters() == *voters))

@@ -41,9 +41,12 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
         let request = WatchMap { known, wait_ms: POLL_WAIT_MS };
         let reply = shared.rpc.call(source, &request, Instant::now() + POLL_TIMEOUT).await;
         let leader_version = *shared.leader_version.borrow();
+        let era = *shared.era.lock();
+        // A seed may lead a forced log of its own.
+        let reply = reply.ok().filter(|update| update.as_ref().is_none_or(|update| update.era == era));
         match reply {
             // Starting afresh must not take the map back to a lagging voter's.
-            Ok(Some(update))
+            Some(Some(update))
                 if base.is_some() || leader_version.is_some_and(|least| update.map.version >= least) =>
             {
                 base = apply(base.as_deref(), update).map(Arc::new);
@@ -53,9 +56,9 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                     return error;
                 }
             }
-            Ok(None) if leader_version == Some(known) => {}
+            Some(None) if leader_version == Some(known) => {}
             // A whole poll after we got this version, the leader has an older one: a forced recovery undid it.
-            Ok(None) if leader_version.is_some_and(|version| version < known) => base = None,
+            Some(None) if leader_version.is_some_and(|version| version < known) => base = None,
             _ => {
                 choice += 1;
                 sleep(RETRY_PAUSE).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_rpc::LinkError;
-use tidemark_wire::map::Heartbeat;
+use tidemark_wire::map::{Allegiance, Heartbeat};
 use tokio::time::{Instant, timeout};
 
 use super::{JoinError, Shared};
@@ -35,12 +35,14 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             start: shared.start,
             map_version,
             was_draining,
+            allegiance: Allegiance { era: *shared.era.lock(), voters: shared.saved_voters() },
             report,
             vitals,
         };
         match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
             Ok(reply) => {
                 (answered, quiet_since) = (Instant::now(), Instant::now());
+                *shared.era.lock() = reply.era;
                 *shared.leader.lock() = finder.leader();
                 shared.leader_version.send_replace(Some(reply.version));
                 shared.trim_point.send_replace(reply.trim_point);

@@ -75,7 +75,9 @@ struct Shared {
     trim_point: watch::Sender<TrimPoint>,
     /// The version of the leader's map at the last heartbeat, if that was answered.
     leader_version: watch::Sender<Option<u64>>,
-    /// Who answered it. It may be a voter that this node has not heard of yet.
+    /// The era of the last leader that answered, and before that the latest which the node had seen.
+    era: Mutex<u64>,
+    /// That leader. It may be a voter that this node has not heard of yet.
     leader: Mutex<Option<Address>>,
 }
 
@@ -94,12 +96,14 @@ impl MapClient {
             }
         }
         let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
+        let seen_rosters = witness::load(&env).await;
         let shared = Arc::new(Shared {
             start: env.random(),
             acquaintances: Mutex::default(),
             membership: Mutex::new(membership),
             remnants,
-            seen_rosters: witness::load(&env).await,
+            era: Mutex::new(seen_rosters.era()),
+            seen_rosters,
             joined: watch::Sender::new(None),
             report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
@@ -220,6 +224,13 @@ impl MapClient {
         was_listed && membership.lock().as_ref().is_some_and(|saved| !saved.voters.contains(&me.address))
     }
 
+    /// The voters that this log node's folder names, if the folder was last used at another address.
+    pub(crate) fn voters_before_a_move(&self) -> Vec<Address> {
+        let known = self.0.acquaintances.lock();
+        let has_moved = !known.is_empty() && !known.contains(&self.0.me.address);
+        if has_moved { self.0.saved_voters() } else { Vec::new() }
+    }
+
     /// Any one of the voters, if this node has joined and is not among them.
     pub(crate) fn another_voter(&self) -> Option<Address> {
         let mut voters = self.log_nodes();
@@ -252,9 +263,13 @@ impl Shared {
         self.joined.borrow().is_some()
     }
 
+    fn saved_voters(&self) -> Vec<Address> {
+        self.membership.lock().as_ref().map_or_else(Vec::new, |saved| saved.voters.clone())
+    }
+
     /// Until it has joined, a node tries the seeds as well as the voters it remembers: either may be outdated.
     fn log_nodes(&self) -> Vec<Address> {
-        let mut nodes = self.membership.lock().as_ref().map_or_else(Vec::new, |saved| saved.voters.clone());
+        let mut nodes = self.saved_voters();
         if nodes.is_empty() || !self.has_joined() {
             nodes.extend(self.seeds.iter().cloned());
             nodes.sort();

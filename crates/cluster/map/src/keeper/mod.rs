@@ -4,8 +4,13 @@ mod acquaintances;
 mod callbacks;
 mod leader;
 mod seekers;
+pub(crate) mod strangers;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, GroupId, OpenError, Voter};
@@ -14,7 +19,7 @@ use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Address, Refusal,
     map::{
-        Administer, GetVitals, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, Role,
+        Administer, Adopt, GetVitals, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, Role,
         SetVoterCount, Vitals, WatchMap, WhichStart,
     },
     receipts::{CompleteRing, ReceiptKey},
@@ -28,6 +33,7 @@ use crate::{
 use callbacks::{Callbacks, Standing};
 use leader::Term;
 use seekers::Seekers;
+use strangers::Strangers;
 
 pub struct Keeper {
     voter: Voter,
@@ -35,6 +41,7 @@ pub struct Keeper {
     client: MapClient,
     callbacks: Callbacks,
     seekers: Seekers,
+    strangers: Strangers,
     /// Present while this node leads.
     term: Mutex<Option<Term>>,
 }
@@ -47,9 +54,12 @@ impl Keeper {
         seekers.guard(&voter, client.clone());
         let group = voter.host(GroupId::Map, MapState::default()).await?;
         let callbacks = Callbacks::new(env.clone(), client.clone());
-        let keeper = Arc::new(Self { voter, group, client, callbacks, seekers, term: Mutex::default() });
+        let strangers = Strangers::new(client.voters_before_a_move());
+        let keeper =
+            Arc::new(Self { voter, group, client, callbacks, seekers, strangers, term: Mutex::default() });
         keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
         keeper.route(router, |keeper, _: GetVitals, _| async move { keeper.vitals() });
+        keeper.route(router, |keeper, _: Adopt, _| async move { keeper.adopt() });
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
@@ -57,7 +67,7 @@ impl Keeper {
         keeper.route(router, Self::complete_ring);
         let rpc = keeper.client.rpc();
         router.pass_on::<Heartbeat>(rpc).pass_on::<WhichStart>(rpc).pass_on::<CompleteRing>(rpc);
-        router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc);
+        router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc).pass_on::<Adopt>(rpc);
         env.spawn(keeper.lead());
         Ok(())
     }
@@ -121,6 +131,8 @@ impl Keeper {
     fn hear(&self, mut heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         self.seekers.note(&heartbeat);
         self.check_leading()?;
+        let era = self.group.era();
+        self.strangers.check(&heartbeat, era, &self.group.status().borrow().voters)?;
         let (version, started_by) = self.read(|history| {
             (history.version, plan::started_by(&heartbeat, &history.roster, history.version))
         })?;
@@ -140,7 +152,12 @@ impl Keeper {
         let mut term = self.term.lock();
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
         term.seen.hear(heartbeat, started_by);
-        Ok(HeartbeatReply { version, trim_point: term.trim_point })
+        Ok(HeartbeatReply { version, era, trim_point: term.trim_point })
+    }
+
+    fn adopt(&self) -> Result<BTreeSet<Address>, Refusal> {
+        self.check_leading()?;
+        Ok(self.strangers.adopt())
     }
 
     fn vitals(&self) -> Result<BTreeMap<Address, Vitals>, Refusal> {
@@ -160,8 +177,9 @@ impl Keeper {
         let mut applied = self.group.applied();
         loop {
             applied.mark_unchanged();
+            let era = self.group.era();
             let update = self.read(|history| {
-                self.is_current(&history.roster).then(|| history.update_since(request.known))
+                self.is_current(&history.roster).then(|| history.update_since(request.known, era))
             });
             if let Ok(Some(Some(update))) = update {
                 return Ok(Some(update));

@@ -1,7 +1,7 @@
 //! A former voter is forced only while a shard is looking for a leader.
 //!
-//! Nodes that miss their voters go over to any log of a later era. One that was forced while the voters worked out of
-//! its sight would lie in wait for that. Silence can't tell lost voters from a cut, but a shard that keeps calling can.
+//! A log that was forced while the voters worked out of its sight would be a second one, which [most nodes](super::strangers)
+//! shun but a new node might join. Silence can't tell lost voters from a cut, but a shard that keeps calling can.
 
 use std::{collections::BTreeMap, time::Duration};
 

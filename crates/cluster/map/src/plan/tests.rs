@@ -58,6 +58,7 @@ impl Cluster {
                     start: 1,
                     map_version: 0,
                     was_draining: false,
+                    allegiance: Default::default(),
                     report: Report::default(),
                     vitals: None,
                 },

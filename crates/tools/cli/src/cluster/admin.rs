@@ -34,6 +34,13 @@ pub enum Command {
         #[command(flatten)]
         caller: CallerArgs,
     },
+    /// After a recovery that was forced on former voters, let the nodes that have returned since follow them
+    ///
+    /// Those nodes give up the log that they had, so run this only if its voters are lost for good.
+    Adopt {
+        #[command(flatten)]
+        caller: CallerArgs,
+    },
     /// Carry on with only the log nodes in --join, when the others are lost for good
     ForceRecovery {
         /// Confirms that writes which only the lost nodes had are gone, deletes among them
@@ -70,6 +77,16 @@ pub async fn run(command: Command) -> Result<()> {
                 return print("A majority of the voters works already, so nothing was changed.");
             }
             print(format!("The log works again, with the disk of {}.", waiting.join(" and of ")))
+        }
+        Command::Adopt { caller } => {
+            let (_env, rpc, deadline) = caller.connect()?;
+            let adopted = Vec::from_iter(tidemark_map::adopt(&rpc, &caller.link.join, deadline).await?);
+            if adopted.is_empty() {
+                return print(
+                    "No node is being turned away. One that waits needs these log nodes in its --join.",
+                );
+            }
+            print(format!("These nodes now follow the forced log: {}.", adopted.join(", ")))
         }
         Command::ForceRecovery { accept_data_loss, caller } => {
             ensure!(

@@ -34,6 +34,7 @@ async fn frames() {
     let identity =
         Identity { address: "shard:1".into(), role: Role::Shard, zone: Some("a".into()), spare: false };
     let request = Heartbeat {
+        allegiance: Default::default(),
         identity,
         start: 1,
         map_version: 1,
@@ -42,7 +43,9 @@ async fn frames() {
         vitals: None,
     };
     let (caller, router) = (Rpc::new(bed.env("caller:1")), Router::new());
-    router.route(|_: Heartbeat, _| ready(Ok(HeartbeatReply { version: 7, trim_point: Default::default() })));
+    router.route(|_: Heartbeat, _| {
+        ready(Ok(HeartbeatReply { version: 7, era: 0, trim_point: Default::default() }))
+    });
     let server = Rpc::new(bed.env("server:1")).listen("server:1", router).await.unwrap();
     let call =
         async |to: &str| caller.call(&to.into(), &request, Instant::now() + Duration::from_secs(1)).await;

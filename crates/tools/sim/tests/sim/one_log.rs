@@ -170,7 +170,6 @@ async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
 
 /// journal/bugs/rival-recovery-takes-over.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the seal is lost")]
 async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() {
     let (cluster, client, former, voters) = with_a_rival_log().await;
     let shards = cluster.with_role(Role::Shard);

@@ -101,3 +101,19 @@ async fn a_former_voter_is_not_forced_while_it_reaches_voters_that_the_operator_
     assert!(refusal.contains(&format!("a newer log is on {}", logs[3])), "{refusal}");
     assert_works_without_filing_0(&client).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_away_follows_the_former_voters_only_once_it_is_adopted() {
+    let (cluster, client, logs) = with_former_voters().await;
+    let away = cluster.with_role(Role::Shard).remove(0);
+    cluster.kill(&away);
+    logs[3..].iter().for_each(|lost| cluster.retire(lost));
+    force_recovery(&cluster, &logs[..3]).await;
+    cluster.boot(&away);
+    sleep(seconds(40)).await;
+    assert!(!cluster.is_ready(&away));
+    let adopted = tidemark_map::adopt(&cluster.operator, &logs[..3], Instant::now() + seconds(20)).await;
+    assert_eq!(adopted.unwrap(), [away].into());
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    assert_works_without_filing_0(&client).await;
+}

@@ -1,0 +1,71 @@
+//! A forced log takes a node that has followed other voters only on an operator's word.
+//!
+//! A recovery can be forced on a former voter while the true ones work out of its sight. Later some node misses its voters
+//! for a while, asks every log node for a leader, and finds that one. If it went over, it would give up all that the true
+//! voters have saved since. No timeout can tell their absence from their loss, so none decides this.
+//!
+//! A *stranger* is a node that knows of fewer recoveries than this log has had, and had none of its voters for a voter. Its
+//! heartbeats are refused until it is *adopted*, which the command that forces the recovery does for those that are calling.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidemark_wire::{Address, Refusal, map::Heartbeat};
+use tokio::time::Instant;
+
+/// A node that has no leader calls each log node at least this often. An adoption lapses after twice as long, so that
+/// a node which has found its own voters again does not come over at their next absence.
+pub(crate) const CALLS_WITHIN: Duration = Duration::from_secs(6);
+
+pub(super) struct Strangers {
+    /// The voters' addresses before they moved, if this node has started at a new one.
+    former_addresses: Vec<Address>,
+    refused: Mutex<BTreeMap<Address, Instant>>,
+    adopted: Mutex<BTreeMap<Address, Instant>>,
+}
+
+impl Strangers {
+    pub fn new(former_addresses: Vec<Address>) -> Self {
+        Self { former_addresses, refused: Mutex::default(), adopted: Mutex::default() }
+    }
+
+    /// Refuses the sender if it is a stranger to the log of this era and these voters, and has not been adopted.
+    pub fn check(&self, heartbeat: &Heartbeat, era: u64, voters: &BTreeSet<Address>) -> Result<(), Refusal> {
+        let Heartbeat { identity, allegiance, .. } = heartbeat;
+        let is_own = |node: &Address| voters.contains(node) || self.former_addresses.contains(node);
+        let may_follow = allegiance.era >= era
+            || allegiance.voters.is_empty()
+            || allegiance.voters.iter().any(is_own)
+            || voters.contains(&identity.address)
+            || self
+                .adopted
+                .lock()
+                .get(&identity.address)
+                .is_some_and(|when| when.elapsed() < 2 * CALLS_WITHIN);
+        if may_follow {
+            return Ok(());
+        }
+        if self.refused.lock().insert(identity.address.clone(), Instant::now()).is_none() {
+            tracing::warn!(node = %identity.address, "turning a node away: {REASON}");
+        }
+        Err(Refusal::NotReady(REASON.into()))
+    }
+
+    /// Adopts the strangers that are calling, and returns them.
+    pub fn adopt(&self) -> BTreeSet<Address> {
+        let refused = std::mem::take(&mut *self.refused.lock());
+        let calling = refused.into_iter().filter(|(_, when)| when.elapsed() < CALLS_WITHIN);
+        let calling = BTreeSet::from_iter(calling.map(|(node, _)| node));
+        for node in &calling {
+            tracing::warn!(target: "audit", %node, "an operator lets a node follow this forced log");
+            self.adopted.lock().insert(node.clone(), Instant::now());
+        }
+        calling
+    }
+}
+
+const REASON: &str = "this log was forced on other log nodes than the caller's voters. If those are lost for good, run \
+                      `tidemark admin adopt`. If not, stop this log's nodes and empty their folders";
