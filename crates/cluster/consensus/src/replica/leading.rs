@@ -19,7 +19,7 @@ use super::Replica;
 use crate::{
     ProposeError,
     messages::Confirm,
-    raft::{Encoded, HEARTBEAT, LEASE, LogId, Raft, Types},
+    raft::{Encoded, HEARTBEAT, LEASE, LogId, Name, Raft, Types},
     roster::Roster,
 };
 
@@ -242,9 +242,12 @@ impl Replica {
     pub(super) async fn hand_over(&self, may_inherit: impl Fn(&Address) -> bool) {
         let Ok(raft) = self.raft() else { return };
         let metrics = raft.metrics().borrow_watched().clone();
-        let is_alive = |voter: &_| {
+        let is_alive = |voter: &Name| {
             let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(voter)?);
-            heard.is_some_and(|heard| heard.elapsed() < LEASE)
+            // openraft dates an answer from when its heartbeat was sent.
+            heard.is_some_and(|heard| {
+                heard.elapsed() < LEASE + self.round_trip_to(&voter.0).unwrap_or_default()
+            })
         };
         let others =
             metrics.membership_config.voter_ids().filter(|voter| voter.0 != self.me && may_inherit(&voter.0));
