@@ -59,6 +59,8 @@ H.R. Res. | H. Res.
 H.R.J. Res. | H.J. Res.
 S. Res.
 S.J. Res.
+Proclamation
+I.R.S. Notice
 Rev. Rul. | Revenue Ruling
 Rev. Proc. | Revenue Procedure
 Priv. Ltr. Rul. | PLR | Private Letter Ruling
@@ -71,6 +73,7 @@ Conn. Gen. Stat. | C.G.S. | C.G.S.A.
 Ga. Code | O.C.G.A.
 Haw. Rev. Stat. | HRS
 Ill. Comp. Stat. | ILCS
+Ind. Code | IC
 Kan. Stat. | Kan. Stat. Ann. | K.S.A.
 Ky. Rev. Stat. | KRS
 La. Rev. Stat. | La. Rev. Stat. Ann. | La. R.S. | LSA-R.S.

@@ -100,6 +100,14 @@ def test_a_receipt_states_both_conditions_on_one_field(url):
         assert client.open_receipt(receipt).request["filter"] == [{"judges": "Lynch"}, {"judges": "Stahl"}]
 
 
+def test_a_page_says_how_its_query_was_read(url):
+    with Client(url) as client:
+        load(client, "replevin", 3)
+        page = client.search("replevin -Roe v. Wade, 410 U.S. 113")
+        assert page.understood == "replevin NOT {Roe v. Wade, 410 U.S. 113}"
+        assert len(page.hits) == 3 and client.search(page.understood, at=page.at).hits == page.hits
+
+
 def test_the_last_page_says_whether_the_list_was_cut(url):
     with Client(url) as client:
         load(client, "laches", 12)

@@ -43,6 +43,7 @@ fn a_name_beside_an_operator_means_what_it_does_in_quotes() {
         "Keyes v. School Dist. No. 1",
         "Arden et al. v. O'Brien",
         "See v. Seattle",
+        "Shelby County, Alabama v. Holder",
         "In re Gault",
         "in re gault",
         "Ex parte Young",

@@ -243,7 +243,7 @@ mod tests {
     ];
     const CLUSTER: u128 = 0x5bf1_0116_d140_e5b9_93a4_3585_ddef_73c5;
 
-    fn resumes(text: &str, ranked: &str, sorted: &str) -> [bool; 2] {
+    fn resumes(cluster: u128, text: &str, ranked: &str, sorted: &str) -> [bool; 2] {
         let settings = Settings {
             partitions: 1,
             replicas: 1,
@@ -258,18 +258,37 @@ mod tests {
             json!({"text": text, "cursor": sorted, "sort": {"filed": "asc"}}),
         ]
         .map(|request| {
-            Plan::new(serde_json::from_str(&request.to_string()).unwrap(), &settings, CLUSTER).is_ok()
+            Plan::new(serde_json::from_str(&request.to_string()).unwrap(), &settings, cluster).is_ok()
         })
+    }
+
+    #[test]
+    fn a_cursor_of_0_3_0_outlasts_new_spellings_but_not_a_new_reading() {
+        const CLUSTER: u128 = 0x616d_c067_e482_2198_2890_7bf5_530d_03b9;
+        for (text, ranked, sorted, works) in [
+            ("Roe v. Wade, 410 U.S. 113 (1973)", "EPgC5R98AbG5izm70", "7vre0Ccry85KQdj0A", true),
+            ("312 F.3d 1052", "EJolV0Vr6lo7ny_UU", "2b4xqqn0zSGfEqKHw", true),
+            ("42 U.S.C. § 1983", "FIhMP3H335ZJBC90E", "1MeWW4N07GHOzZBXw", true),
+            ("Fed. R. Civ. P. 56", "GGFYgsFFN8F5HcKto", "4eQiWqEvU5ARipCAw", true),
+            ("immunity or tax /s court", "EldJM22ghnLtTQbco", "5QdCyrazHmsEVOEbQ", true),
+            ("immunity AND Roe v. Wade", "FNsvXvZc4gjoKrGeI", "8jgDbxBGa1UAyRj8Q", false),
+        ] {
+            // The cursors differ only in their checksums.
+            let ranked = format!("AQMEBAMEBA{ranked}");
+            let sorted =
+                format!("AQMEBAMEBAAbAAIAAAAEMjAwMACAAAAAAAAAA2vhoUvUGwAAQPctWOWFUuvdGf5K09DAE{sorted}");
+            assert_eq!(resumes(CLUSTER, text, &ranked, &sorted), [works; 2], "{text}");
+        }
     }
 
     #[test]
     fn a_released_cursor_works_only_unsorted_and_while_its_query_is_read_alike() {
         for &(text, ranked, sorted) in READ_ALIKE {
-            assert_eq!(resumes(text, ranked, sorted), [true, false], "{text}");
-            assert_eq!(resumes("impunity", ranked, sorted), [false; 2], "{text}");
+            assert_eq!(resumes(CLUSTER, text, ranked, sorted), [true, false], "{text}");
+            assert_eq!(resumes(CLUSTER, "impunity", ranked, sorted), [false; 2], "{text}");
         }
         for &(text, ranked, sorted) in READ_DIFFERENTLY {
-            assert_eq!(resumes(text, ranked, sorted), [false; 2], "{text}");
+            assert_eq!(resumes(CLUSTER, text, ranked, sorted), [false; 2], "{text}");
         }
     }
 }

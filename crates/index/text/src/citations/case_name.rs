@@ -246,7 +246,10 @@ impl Reader<'_, '_> {
             } else if piece.is(PREPOSITIONS) && !piece.has_capital() {
                 Some(Doubt::Ends)
             } else {
-                let is_ending = piece.is(SUFFIXES) || piece.is(&["et"]) || piece.is_dotted();
+                let is_ending = piece.is(SUFFIXES)
+                    || piece.is(&["et"])
+                    || names::is_state(piece.word)
+                    || piece.is_dotted();
                 (piece.gap.contains(',') && !is_body && !is_ending).then_some(Doubt::Ends)
             }
         };

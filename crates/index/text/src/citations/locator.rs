@@ -27,6 +27,8 @@ pub(super) const LARGE_DIVISIONS: &[&str] = &[
 const SMALL_DIVISIONS: &[&str] = &["c", "no", "number", "p", "page", "par", "para", "pp", "r", "rule", "s"];
 /// The only divisions that may follow a section.
 pub(super) const CLAUSES: &[&str] = &["cl", "clause"];
+/// The one division that has no number.
+pub(super) const PREAMBLE: &[&str] = &["pmbl"];
 
 /// What stands before a number.
 #[derive(Clone, Copy, PartialEq)]
@@ -92,6 +94,9 @@ pub(super) fn number_end(words: &[Written<'_>], start: usize) -> Option<usize> {
 /// Reads one number and what leads to it, from `at`. Returns the lead, the number's place and its end.
 fn step(words: &[Written<'_>], at: usize) -> Option<(Lead, usize, usize)> {
     let word = words.get(at)?;
+    if word.is_one_of(PREAMBLE) {
+        return Some((Lead::Division, at, at + 1));
+    }
     // Some services print `P66,984` for `¶ 66,984`, and others letter their pages, as in `D2629`.
     let is_paragraph = word
         .raw
@@ -145,7 +150,10 @@ impl Locator {
             let word = &words[locator.end];
             let goes_on = match locator.is_signed {
                 true => word.is_one_of(CLAUSES),
-                false => next == Lead::Sign || word.is_one_of(LARGE_DIVISIONS) || word.is_one_of(CLAUSES),
+                false => {
+                    next == Lead::Sign
+                        || [LARGE_DIVISIONS, CLAUSES, &["par", "para"]].iter().any(|it| word.is_one_of(it))
+                }
             };
             if !goes_on || !word.follows_only(".,§¶") {
                 break;

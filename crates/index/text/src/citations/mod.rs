@@ -3,7 +3,7 @@
 //! ```text
 //! item      = {lead} ( [case name] citation {detail | "," citation} | case name {detail} )    items.rs
 //! case name = party "v." party | ("In re" | "Ex parte" | "Matter of") party                   case_name.rs
-//! citation  = [volume] name locator | section                                                 authority.rs
+//! citation  = [volume] name locator | section                                                 authority/
 //!           | docket number                                                                   docket.rs
 //! name      = a reporter, a code or a set of rules                                            names.rs
 //! locator   = ["at"] number | {division number} ["§" number]                                  locator.rs
@@ -26,6 +26,7 @@ mod names;
 mod pieces;
 mod provision;
 pub(crate) mod spellings;
+mod title;
 mod unread;
 
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! The other ways in which filings write the parts of a citation. Each spelling is folded words with spaces between them.
 
-use super::{authority::Title, docket::split_docket, names};
+use super::{docket::split_docket, names, title::Title};
 use crate::{
     words::EARLY_REPORTERS,
     written::{Written, joined},

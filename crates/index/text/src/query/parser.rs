@@ -58,11 +58,6 @@ pub(super) fn parse_legal(
     let binds =
         tokens.iter().any(|(_, token)| !token.is_unquoted() && !matches!(token, Token::Open | Token::Close));
     let has_operator = tokens.iter().any(|(_, token)| token.is_operator());
-    let has_lower_case_operator = tokens.iter().any(|(at, token)| {
-        token.is_operator()
-            && text[*at..].chars().take(2).all(char::is_alphabetic)
-            && text[*at..].chars().take(2).any(char::is_lowercase)
-    });
     let citations = if binds { None } else { only_citations(&tokens) };
     let mut parser =
         Parser { text, tokens: tokens.into_iter().peekable(), terms, binds, depth: 0, negations: 0 };
@@ -80,7 +75,7 @@ pub(super) fn parse_legal(
     let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
     let Terms { list: terms, groups, release, .. } = parser.terms;
     let mut query = Query { terms, condition, binds, groups, ..Query::default() };
-    if has_lower_case_operator && release.is_none() {
+    if has_operator && release.is_none() {
         query.drop_unused_terms();
     }
     Ok(query)

@@ -9,6 +9,9 @@ impl Query {
     pub(super) fn drop_unused_terms(&mut self) {
         let mut is_used = Vec::from_iter(self.terms.iter().map(|term| term.repeats > 0));
         self.for_each_id(&mut |id| is_used[*id] = true);
+        if !is_used.contains(&false) {
+            return;
+        }
         let kept = Vec::from_iter((0..is_used.len()).filter(|&id| is_used[id]));
         self.for_each_id(&mut |id| *id = kept.partition_point(|earlier| earlier < id));
         self.terms = kept.iter().map(|&id| self.terms[id].clone()).collect();

@@ -91,6 +91,7 @@ async fn every_eligible_match_is_counted_and_listed_in_order() {
     let lines = Vec::from_iter(printed.lines().map(|line| Vec::from_iter(line.split_whitespace())));
     assert_eq!(lines[1][0], newest_first(100..FILINGS)[0], "{printed}");
     assert!(printed.replace(',', "").contains("Total: 1100 filings."), "{printed}");
+    assert!(printed.contains("Understood as: immunity\n"), "{printed}");
     assert!(lines.contains(&vec!["scotus", "366"]), "{printed}");
 }
 
