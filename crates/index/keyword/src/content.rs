@@ -18,12 +18,13 @@ use zstd::{
     zstd_safe::{DCtx, DDict},
 };
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// These precede the frame of a text under [`Rules::Second`] and later ones. No zstd frame begins with any.
 const SECOND_RULES: u8 = 2;
 const THIRD_RULES: u8 = 3;
 const FOURTH_RULES: u8 = 4;
 const FIFTH_RULES: u8 = 5;
+const SIXTH_RULES: u8 = 6;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 /// Part of the stored format, so it may never change. benchmarks/text_dictionary.py says what it was made from.
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
@@ -85,7 +86,8 @@ pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
         Rules::Second => (2, &[SECOND_RULES]),
         Rules::Third => (3, &[THIRD_RULES]),
         Rules::Fourth => (4, &[FOURTH_RULES]),
-        Rules::Fifth => (VERSION, &[FIFTH_RULES]),
+        Rules::Fifth => (5, &[FIFTH_RULES]),
+        Rules::Sixth => (VERSION, &[SIXTH_RULES]),
     };
     let frame = COMPRESSORS
         .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
@@ -132,6 +134,7 @@ pub(crate) fn rules_of(stored: &[u8]) -> (Rules, &[u8]) {
         [THIRD_RULES, frame @ ..] => (Rules::Third, frame),
         [FOURTH_RULES, frame @ ..] => (Rules::Fourth, frame),
         [FIFTH_RULES, frame @ ..] => (Rules::Fifth, frame),
+        [SIXTH_RULES, frame @ ..] => (Rules::Sixth, frame),
         frame => (Rules::First, frame),
     }
 }

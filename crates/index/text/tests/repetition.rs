@@ -99,6 +99,29 @@ fn a_repetitive_filing_is_read_quickly() {
 }
 
 #[test]
+fn a_filing_of_nothing_but_footnote_numbers_and_page_ends_is_read_quickly() {
+    let pieces = [
+        "A, 1 ",
+        "A, 1 \n\n",
+        "A years1. ",
+        "a years1 ",
+        "Ab.1 c, 2 ",
+        "A.\n",
+        "A.1\r\n ",
+        "a\u{2}1\n",
+        "a\u{200b}",
+        "- 1 -\n",
+        "USC (Supp. 1940 ",
+    ];
+    let titles = String::from_iter((0..BYTES / 20).map(|number| format!("1\nTitle {number} Of It\n")));
+    for text in pieces.map(|piece| piece.repeat(BYTES / piece.len())).into_iter().chain([titles]) {
+        let before = cpu_time();
+        assert!(!tidemark_text::words(&text).is_empty());
+        assert!(cpu_time() - before < LONGEST, "{:?}", text.lines().next().map(|line| line.get(..20)));
+    }
+}
+
+#[test]
 fn a_snippet_of_a_repetitive_filing_is_made_quickly() {
     let query = Query::parse("filing \"a a\" OR 1 U.S. 1", Syntax::Legal).unwrap();
     assert_quick(|text| drop(snippet(&query, text, &mut || Ok::<_, ()>(()))));

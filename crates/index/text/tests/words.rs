@@ -1,4 +1,4 @@
-//! Words, their offsets, and where sentences and paragraphs end.
+//! Words, their offsets, and where sentences and paragraphs end. The cases in `printed.jsonl` are model-written.
 
 use proptest::prelude::*;
 use tidemark_text::{Mark, Query, Rules, Syntax, Words, query_words, snippet, words};
@@ -79,6 +79,79 @@ fn every_character_reads_as_it_always_has() {
     assert_eq!(digest_of_every_character(Rules::Third), 14_866_834_475_070_062_222);
     assert_eq!(digest_of_every_character(Rules::Fourth), 4_912_578_141_767_894_265);
     assert_eq!(digest_of_every_character(Rules::Fifth), 4_912_578_141_767_894_265);
+    assert_eq!(digest_of_every_character(Rules::Sixth), 2_446_217_606_369_949_368);
+}
+
+/// A digest of the words, offsets and marks of texts that are drawn from the pieces which the rules turn on.
+fn digest_of_drawn_texts(rules: Rules) -> u64 {
+    let pieces = "the|The officer had no warrant for the search of| | | |\n|\n\n|\r\n|\u{c}|.|. |,|1|2|3|1983|-|-\n|\u{2}|¬|\u{200b}|\u{ad}|\
+                  é|法|ʻ|’s|”|(|)|[|]|*|§|§§ 101-120|U.S.C.|V.|Supp|ed.|Code|ORS|See|immunity|- 2 -|Page 1 of 3|Cite as|\
+                  Opinion of the Court|Case 1 Doc Filed Page|______|&|１|and|Running Title|5 U.S. (1 Cranch) 137";
+    let pieces = Vec::from_iter(pieces.split('|'));
+    let mut random = 1_u64;
+    let mut pick = |count: usize| {
+        random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (random >> 33) as usize % count
+    };
+    let mut digest = 0xcbf2_9ce4_8422_2325_u64;
+    for _ in 0..50_000 {
+        let some = Vec::from_iter((0..2 + pick(20)).map(|_| pieces[pick(pieces.len())]));
+        let text = String::from_iter((0..pick(60)).map(|_| some[pick(some.len())]));
+        let mut words = Words::under(rules, &text);
+        while let Some((word, marks)) = words.next_with_marks() {
+            let marks = marks.iter().map(|mark| mark as usize);
+            for part in word.text.bytes().map(usize::from).chain([word.start, word.end]).chain(marks) {
+                digest = (digest ^ part as u64).wrapping_mul(0x100_0000_01b3);
+            }
+        }
+    }
+    digest
+}
+
+/// The figures are those of release 0.3.0's code. If this fails, a change to shared code has changed stored rows' words.
+#[test]
+fn earlier_rules_read_as_they_always_have() {
+    let earlier = [Rules::First, Rules::Second, Rules::Third, Rules::Fourth, Rules::Fifth];
+    assert_eq!(
+        earlier.map(digest_of_drawn_texts),
+        [
+            13_906_622_322_140_275_880,
+            14_223_258_769_666_411_884,
+            4_003_571_524_928_883_070,
+            8_233_914_278_965_475_755,
+            12_834_071_824_664_964_168
+        ]
+    );
+}
+
+/// Once they are released, any change to them takes new rules.
+#[test]
+fn the_sixth_rules_read_as_they_always_have() {
+    assert_eq!(digest_of_drawn_texts(Rules::Sixth), 9_158_432_299_118_354_174);
+}
+
+#[test]
+fn text_as_it_really_comes_keeps_its_words_sentences_and_paragraphs() {
+    let is_wrong = |line: &&str| {
+        let (query, text, verdict): (String, String, bool) = serde_json::from_str(line).unwrap();
+        Query::parse(&query, Syntax::Legal).unwrap().matches(&text) != verdict
+    };
+    assert_eq!(Vec::from_iter(include_str!("printed.jsonl").lines().filter(is_wrong)).join("\n"), "");
+}
+
+#[test]
+fn a_highlight_covers_what_the_query_matched_in_such_text() {
+    for (query, text, expected) in [
+        ("immunity", "He claims immunity1 from suit.", "immunity"),
+        ("immunity", "He claims immu\u{fffe}nity from suit.", "immu\u{fffe}nity"),
+        ("\"years and\"", "It rose for years,4 and fell.", "years,4 and"),
+        ("18 U.S.C. § 1001", "See 18 U.S.C. (Supp. V) § 1001.", "18 U.S.C. (Supp. V) § 1001"),
+    ] {
+        let query = Query::parse(query, Syntax::Legal).unwrap();
+        let found = snippet(&query, text, &mut || Ok::<_, ()>(())).unwrap();
+        let [[start, end]] = found.highlights[..] else { panic!("{found:?}") };
+        assert_eq!(String::from_iter(found.text.chars().take(end as usize).skip(start as usize)), expected);
+    }
 }
 
 #[test]
@@ -102,7 +175,7 @@ fn awkward_text() -> impl Strategy<Value = String> {
 
 /// The same, among page marks, headers and lists.
 fn printed_text() -> impl Strategy<Value = String> {
-    let piece = r"\*12|\[\*3\]|\n[1-4] |\n8\n\x0c|\x0cCite as |§§ [1-9]|, [1-9]|\([ab12]\)| \(1 Pet\.\) 2|[a-zA-J]{1,4}| |-|-\n|\u{ad}|\. |\n|\x0c|\nTHOMAS, J\.\n|’s| and |é|\[t\]|ʻ|V\. |-[1-9]|\n\n1 See |\PC";
+    let piece = r"\*12|\[\*3\]|\n[1-4] |\n8\n\x0c|\x0cCite as |§§ [1-9]|, [1-9]|\([ab12]\)| \(1 Pet\.\) 2|[a-zA-J]{1,4}| |-|-\n|\u{ad}|\. |\n|\x0c|\nTHOMAS, J\.\n|’s| and |é|\[t\]|ʻ|V\. |-[1-9]|\n\n1 See |[\x02\x1f\u{fffe}\u{200b}¬]|[.,][12] | The years1|\n1See|\PC";
     prop_oneof![awkward_text(), prop::collection::vec(piece, 0..60).prop_map(|pieces| pieces.concat())]
 }
 

@@ -152,7 +152,15 @@ fn a_filing_that_names_a_section_outranks_one_whose_range_has_it() {
 
 #[test]
 fn the_index_agrees_with_the_text_on_every_spelling() {
-    let cases = include_str!("../../../text/tests/spellings.jsonl");
+    assert_index_agrees(include_str!("../../../text/tests/spellings.jsonl"));
+}
+
+#[test]
+fn the_index_agrees_with_the_text_as_it_really_comes() {
+    assert_index_agrees(include_str!("../../../text/tests/printed.jsonl"));
+}
+
+fn assert_index_agrees(cases: &str) {
     let cases: Vec<(String, String, bool)> =
         cases.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let texts: Vec<String> = cases.iter().map(|case| case.1.clone()).collect();

@@ -42,12 +42,12 @@ const ABBREVIATIONS: &[&str] = &[
 const LOWER_CASE_ABBREVIATIONS: &[&str] =
     &["al", "art", "cert", "ed", "ibid", "id", "op", "para", "rel", "sec", "supp", "tit", "viz", "vol"];
 
-/// A line with this many bytes may have ended at the margin. A longer one is a whole paragraph.
-const FULL_LINE: Range<usize> = 40..120;
-
 pub(super) fn has_blank_line(gap: &str) -> bool {
     if gap.len() < 3 {
         return matches!(gap, "\n\n" | "\r\r");
+    }
+    if gap.as_bytes().windows(2).take(4).any(|pair| pair == b"\n\n") {
+        return true;
     }
     let count = |end| gap.bytes().filter(|&byte| byte == end).count();
     count(b'\n').max(count(b'\r')) >= 2 || (!gap.is_ascii() && gap.contains('\u{2029}'))
@@ -75,6 +75,11 @@ const fn keys<const N: usize>(words: &[&str]) -> [u64; N] {
 pub(crate) fn is_abbreviation(word: &str) -> bool {
     const KEYS: &[u64; ABBREVIATIONS.len()] = &keys(ABBREVIATIONS);
     const LOWER_CASE_KEYS: &[u64; LOWER_CASE_ABBREVIATIONS.len()] = &keys(LOWER_CASE_ABBREVIATIONS);
+    if let [letter] = word.as_bytes()
+        && letter.is_ascii_alphabetic()
+    {
+        return true;
+    }
     let has = |test: fn(&u8) -> bool| word.as_bytes().iter().any(test);
     if has(|&byte| byte == b'.') {
         return true;
@@ -96,57 +101,69 @@ impl Boundary {
         Marks::when(self != Self::None, Mark::Sentence)
             | Marks::when(self == Self::Paragraph, Mark::Paragraph)
     }
+}
 
-    /// As [`Self::between`], where a header or the like begins at `gap_end`. The blank lines around that end nothing.
-    pub fn across(text: &str, previous: Range<usize>, gap_end: usize, next: usize) -> Self {
-        let gap = &text[previous.end..gap_end];
-        let is_stopped =
-            gap.contains(['?', '!']) || (gap.contains('.') && !is_abbreviation(&text[previous.clone()]));
-        if is_stopped || gap.starts_with(']') {
-            Self::of_gap(text, previous, gap_end, next)
+/// Whether the text ends in a stop, or in quotes and brackets that close after one.
+pub(super) fn ends_in_stop(text: &str) -> bool {
+    text.trim_end().trim_end_matches(['"', '”', '\'', '’', ')', ']']).ends_with(['.', '?', '!'])
+}
+
+pub(super) fn without_number(text: &str) -> &str {
+    text.trim_end_matches(|last: char| last.is_ascii_digit())
+}
+
+/// Whether a sentence ends between the word at `previous` and the one that starts at `next`.
+///
+/// The gap after the first ends at `gap_end`, where a header may begin. If the first `is_call`, the stop may stand before it.
+#[inline]
+pub(super) fn ends_sentence(
+    text: &str,
+    previous: &Range<usize>,
+    gap_end: usize,
+    next: usize,
+    is_call: bool,
+) -> bool {
+    let word = &text[previous.clone()];
+    let gap = &text[previous.end..gap_end];
+    let lower_case = |text: &str| text.starts_with(unicode::is_lowercase);
+    if is_call || gap.starts_with(']') {
+        let before = &text[..previous.start];
+        let before = if is_call {
+            // Two calls may stand together.
+            let first =
+                before.strip_suffix(',').filter(|it| it.ends_with(|last: char| last.is_ascii_digit()));
+            Some(first.map_or(before, without_number))
         } else {
-            Self::None
-        }
-    }
-
-    /// Judges the gap between the word at `previous` and the one that starts at `next`.
-    #[inline]
-    pub fn between(text: &str, previous: Range<usize>, next: usize) -> Self {
-        Self::of_gap(text, previous, next, next)
-    }
-
-    fn of_gap(text: &str, previous: Range<usize>, gap_end: usize, next: usize) -> Self {
-        let (word, gap, following) = (&text[previous.clone()], &text[previous.end..gap_end], &text[next..]);
-        if word.is_empty() || gap.len() < 2 || gap == ", " {
-            return Self::None;
-        }
-        // A footnote mark is a word, which may stand between a sentence's stop and the space after it.
-        let before_mark = gap.strip_prefix(']').and_then(|_| text[..previous.start].strip_suffix('['));
-        if before_mark.is_some_and(|before| before.trim_end_matches(['"', '”', ')']).ends_with('.'))
-            && following.starts_with(unicode::is_uppercase)
-        {
-            return if has_blank_line(gap) { Self::Paragraph } else { Self::Sentence };
-        }
-        let stop = gap.bytes().rposition(|byte| matches!(byte, b'.' | b'?' | b'!')).map(|at| &gap[at..]);
-        let spaced = |stop: &&str| {
-            *stop == ". " || (stop.contains(char::is_whitespace) && !stop.contains([',', ';', ':']))
+            before.strip_suffix('[').filter(|it| !it.ends_with(char::is_whitespace))
         };
-        let lower_case = |text: &str| text.starts_with(unicode::is_lowercase);
-        let ends_sentence = stop.filter(spaced).is_some_and(|stop| {
-            let continues = lower_case(following) && !lower_case(word);
-            !(continues || (stop.starts_with('.') && gap.starts_with('.') && is_abbreviation(word)))
-        });
-        if has_blank_line(gap) {
-            // Double-spaced filings have a blank line after every line.
-            let line = text.as_bytes()[..previous.end].iter().rev().take(FULL_LINE.end);
-            let full_line = FULL_LINE.contains(&line.take_while(|&&byte| byte != b'\n').count());
-            let runs_on = lower_case(following) || (stop.is_none() && !gap.contains(':'));
-            if ends_sentence || !(full_line && runs_on) {
-                return Self::Paragraph;
-            }
+        if before.is_some_and(ends_in_stop) && gap.contains(char::is_whitespace) && !lower_case(&text[next..])
+        {
+            return true;
         }
-        if ends_sentence { Self::Sentence } else { Self::None }
     }
+    let stop = gap.bytes().rposition(|byte| matches!(byte, b'.' | b'?' | b'!')).map(|at| &gap[at..]);
+    let spaced = |stop: &&str| {
+        *stop == ". " || (stop.contains(char::is_whitespace) && !stop.contains([',', ';', ':']))
+    };
+    stop.filter(spaced).is_some_and(|stop| {
+        if stop.starts_with('.') && gap.starts_with('.') {
+            dot_ends_sentence(word, &text[next..])
+        } else {
+            !continues(word, &text[next..])
+        }
+    })
+}
+
+/// Whether the text goes on in lower case after a name or a number, so that a stop between them ends nothing.
+#[inline]
+fn continues(word: &str, following: &str) -> bool {
+    following.starts_with(unicode::is_lowercase) && !word.starts_with(unicode::is_lowercase)
+}
+
+/// Whether a dot and a space after the word end a sentence.
+#[inline]
+pub(super) fn dot_ends_sentence(word: &str, following: &str) -> bool {
+    !continues(word, following) && !is_abbreviation(word)
 }
 
 #[cfg(test)]

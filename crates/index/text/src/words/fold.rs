@@ -2,9 +2,9 @@
 
 use unicode_normalization::char::{decompose_compatible, is_combining_mark};
 
-use super::{Rules, unicode};
+use super::unicode;
 
-/// Ends the folded form of a character that is a word by itself. No word has it under [`Rules::First`], so a
+/// Ends the folded form of a character that is a word by itself. No word has it under the first rules, so a
 /// query's single characters never score in a filing that was split by those rules.
 const UNSPACED_END: char = '_';
 
@@ -28,7 +28,7 @@ pub(super) fn starts_word(character: char) -> bool {
 }
 
 /// Whether a word that begins with this character begins with a letter, of a script that has spaces.
-pub(super) fn is_spaced_letter(character: char, rules: Rules) -> bool {
+pub(super) fn is_spaced_letter(character: char) -> bool {
     if character.is_ascii() {
         return character.is_ascii_alphabetic();
     }
@@ -39,12 +39,12 @@ pub(super) fn is_spaced_letter(character: char, rules: Rules) -> bool {
         && unicode::is_alphabetic(character)
         && !unicode::is_unspaced(character)
         && !folded.is_empty()
-        && !is_glottal_stop(character, rules)
+        && !is_glottal_stop(character)
 }
 
-/// Whether it is the ʻokina of `Hawaiʻi` or a like sign, which from [`Rules::Fourth`] counts as an accent does.
-fn is_glottal_stop(character: char, rules: Rules) -> bool {
-    rules >= Rules::Fourth && matches!(character, 'ʻ' | 'ʽ' | 'ʾ' | 'ʿ')
+/// Whether it is the ʻokina of `Hawaiʻi` or a like sign, which counts as an accent does.
+pub(super) fn is_glottal_stop(character: char) -> bool {
+    matches!(character, 'ʻ' | 'ʽ' | 'ʾ' | 'ʿ')
 }
 
 pub(super) fn continues_word(character: char) -> bool {
@@ -61,15 +61,15 @@ fn is_ignored(character: char) -> bool {
 
 /// Appends the folded form of the word that `text` starts with, and returns its width in `text`.
 #[inline(always)]
-pub(super) fn fold_word(text: &str, rules: Rules, folded: &mut String) -> usize {
+pub(super) fn fold_word(text: &str, folded: &mut String) -> usize {
     for (at, character) in text.char_indices() {
         if character.is_ascii_alphanumeric() {
             folded.push(character.to_ascii_lowercase());
         } else if character.is_ascii() {
             return at;
-        } else if rules != Rules::First && unicode::is_unspaced(character) && starts_word(character) {
+        } else if unicode::is_unspaced(character) && starts_word(character) {
             return if at == 0 { fold_unspaced(text, folded) } else { at };
-        } else if !is_glottal_stop(character, rules) && !fold_beyond_ascii(character, folded) {
+        } else if !is_glottal_stop(character) && !fold_beyond_ascii(character, folded) {
             return at;
         }
     }
@@ -77,7 +77,7 @@ pub(super) fn fold_word(text: &str, rules: Rules, folded: &mut String) -> usize 
 }
 
 /// Appends the first character of `text` with the marks that attach to it, and returns their width.
-fn fold_unspaced(text: &str, folded: &mut String) -> usize {
+pub(super) fn fold_unspaced(text: &str, folded: &mut String) -> usize {
     // Korean syllables may be spelled out letter by letter, and narrow kana have voicing marks of their own.
     let attaches = |next| {
         is_combining_mark(next) || is_ignored(next) || matches!(next, '\u{1160}'..='\u{11ff}' | 'ﾞ' | 'ﾟ')
@@ -100,7 +100,7 @@ pub(crate) fn is_unspaced_word(word: &str) -> bool {
 }
 
 /// Returns false if the character ends the word.
-fn fold_beyond_ascii(character: char, folded: &mut String) -> bool {
+pub(super) fn fold_beyond_ascii(character: char, folded: &mut String) -> bool {
     let belongs = |character| starts_word(character) || is_combining_mark(character);
     if is_ignored(character) {
         return true;

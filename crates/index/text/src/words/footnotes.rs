@@ -4,46 +4,62 @@
 
 use std::ops::Range;
 
-use super::{
-    Mark, Marks, Rules,
-    boundary::{Boundary, has_blank_line, is_abbreviation},
-    fold,
-    pages::{has_label, is_line_end},
-};
+use memchr::memrchr;
 
-/// No page holds more.
-const MAX_PAGE_BYTES: usize = 8 << 10;
+use super::{
+    Mark, Marks,
+    boundary::{ends_in_stop, has_blank_line, is_abbreviation},
+    calls::Calls,
+    lines::{FORM_FEED, MAX_SPACE_BYTES, is_line_end, leading_digits},
+    pages::{self, MAX_PAGE_BYTES, has_label},
+    paragraphs::Paragraphs,
+    unicode,
+};
 
 #[derive(Default)]
 pub(super) struct Footnotes {
     /// Where those of this page start.
-    start: Option<usize>,
+    start: Option<Start>,
+    /// Whether this page has any, in mid-sentence or not.
+    is_below_text: bool,
+    /// Those of the last page broke off in mid-sentence, so this page has the rest.
+    runs_on: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Start {
+    at: usize,
+    /// A start that is only a guess gives way to a later one, and counts only if the page's end bears it out.
+    is_sure: bool,
+}
+
+/// Two words of the text with a line end between them. Only signs, space and what the printer put there part them.
+pub(super) struct LineBreak {
+    pub previous: Range<usize>,
+    pub word: Range<usize>,
+    pub ends_sentence: bool,
+    /// Whether a form feed is less than a page ahead.
+    pub is_before_feed: bool,
 }
 
 /// The lines of a gap that neither word beside it stands on.
-fn whole_lines(gap: &str) -> &str {
+pub(super) fn whole_lines(gap: &str) -> &str {
     gap.split_once('\n').and_then(|(_, rest)| rest.rsplit_once('\n')).unwrap_or_default().0
 }
 
 /// Whether a line of the gap is a rule.
-fn has_rule(gap: &str) -> bool {
-    whole_lines(gap)
-        .lines()
-        .map(str::trim)
-        .any(|line| line.len() >= 6 && line.chars().all(|sign| "—–-_".contains(sign)))
+pub(super) fn has_rule(gap: &str) -> bool {
+    gap.bytes().any(|byte| matches!(byte, b'-' | b'_' | 0x80..))
+        && whole_lines(gap)
+            .lines()
+            .map(str::trim)
+            .any(|line| line.len() >= 6 && line.chars().all(|sign| matches!(sign, '—' | '–' | '-' | '_')))
 }
 
-/// Whether the gap has a form feed or a header. Letters on a word's own line, such as a possessive's, are no header's.
-fn turns_page(gap: &str, rules: Rules) -> bool {
-    let lines =
-        if rules >= Rules::Fifth { gap.trim_matches(|sign| sign != '\n' && sign != '\r') } else { gap };
-    gap.contains('\u{c}') || lines.contains(|next: char| next.is_ascii_alphabetic())
-}
-
-/// Whether the word is a number that begins a paragraph, and is no citation's volume.
-fn is_numbered(text: &str, gap: &str, word: &Range<usize>) -> bool {
+/// Whether the word is a number that may begin a footnote, and is no citation's volume.
+pub(super) fn is_numbered(text: &str, word: &Range<usize>) -> bool {
     let is_number = word.len() <= 3 && text[word.clone()].bytes().all(|byte| byte.is_ascii_digit());
-    if !is_number || !has_blank_line(gap) || !gap.ends_with(char::is_whitespace) {
+    if !is_number || !text[..word.start].ends_with(char::is_whitespace) {
         return false;
     }
     let rest = text[word.end..].trim_start();
@@ -55,53 +71,96 @@ fn is_numbered(text: &str, gap: &str, word: &Range<usize>) -> bool {
         && rest.starts_with(|first: char| first.is_ascii_uppercase() || "\"“".contains(first))
 }
 
-fn begins_with_letter(text: &str) -> bool {
-    text.starts_with(|first| fold::is_spaced_letter(first, Rules::Fifth))
+/// Whether the gap has a form feed, a header, or a page's number where there are no form feeds.
+/// Letters on a word's own line, such as a possessive's, are no header's.
+fn turns_page(text: &str, gap: Range<usize>, is_before_feed: bool) -> bool {
+    let signs = &text[gap.clone()];
+    if !signs.bytes().any(|byte| byte == FORM_FEED || byte.is_ascii_alphanumeric()) {
+        return false;
+    }
+    let lines = signs.trim_matches(|sign| sign != '\n' && sign != '\r');
+    signs.contains('\u{c}')
+        || lines.contains(|next: char| next.is_ascii_alphabetic())
+        || (!is_before_feed && pages::has_page_number(text, gap))
 }
 
-/// Whether a hyphen breaks off the word that stands before footnotes.
-pub(super) fn is_first_half(text: &str, word: &Range<usize>) -> bool {
-    let (written, rest) = (&text[word.clone()], &text[word.end..]);
-    let has_hyphen =
-        rest.strip_prefix(['-', '‐', '‑']).is_some_and(|rest| rest.starts_with(char::is_whitespace));
-    begins_with_letter(written) && (has_hyphen || written.ends_with('\u{ad}'))
+/// Whether the blank line in the gap is one of many, as in double-spaced text.
+fn is_double_spaced(text: &str, gap: Range<usize>) -> bool {
+    let bytes = text.as_bytes();
+    let above = &bytes[gap.start.saturating_sub(MAX_SPACE_BYTES)..gap.start];
+    let follows_blank = memrchr(b'\n', above).is_some_and(|end| {
+        matches!(above[..end], [.., b'\n'] | [.., b'\n', b'\r']) || above.get(end + 1) == Some(&FORM_FEED)
+    });
+    follows_blank && bytes[gap].iter().filter(|&&byte| byte == b'\n').count() == 2
 }
 
-/// The folded word whose halves start at these places, if the second is one of letters.
-pub(super) fn whole(text: &str, first: usize, second: usize) -> Option<String> {
-    begins_with_letter(&text[second..]).then(|| {
-        let mut whole = String::new();
-        for half in [first, second] {
-            fold::fold_word(&text[half..], Rules::Fifth, &mut whole);
-        }
-        whole
-    })
+fn ends_line_in_stop(gap: &str) -> bool {
+    gap.lines().next().is_some_and(ends_in_stop)
 }
 
 impl Footnotes {
-    /// Notes what stands before the second half of a broken word. Footnotes that end in a hyphen still end with their page.
-    pub fn pass_break(&mut self, between: &str, rules: Rules) {
-        self.start.take_if(|_| rules >= Rules::Fifth && turns_page(between, rules));
+    /// Whether the rest of the last page's footnotes is still to come on this one.
+    pub fn awaits_rest(&self) -> bool {
+        self.runs_on && !self.is_below_text
     }
 
-    /// The marks of `word`. Only signs, space and what the printer put there part it from `previous`.
-    pub fn marks(&mut self, text: &str, previous: Range<usize>, word: &Range<usize>, rules: Rules) -> Marks {
+    /// Notes what stands before the second half of a broken word. Footnotes that end in a hyphen still end with their page.
+    pub fn pass_break(&mut self, text: &str, between: Range<usize>, is_before_feed: bool, calls: &mut Calls) {
+        if turns_page(text, between, is_before_feed) {
+            self.end_page(false, calls);
+        }
+    }
+
+    fn end_page(&mut self, ends_sentence: bool, calls: &mut Calls) {
+        *self = Self { runs_on: self.is_below_text && !ends_sentence, ..Self::default() };
+        calls.end_page();
+    }
+
+    /// The marks of the word after the break.
+    pub fn marks(&mut self, text: &str, at: LineBreak, calls: &mut Calls) -> Marks {
+        let LineBreak { previous, word, ends_sentence, is_before_feed } = at;
         let gap = &text[previous.end..word.start];
-        if previous.is_empty() || !gap.bytes().any(is_line_end) {
-            return Marks::NONE;
+        self.start.take_if(|start| word.start - start.at > MAX_PAGE_BYTES);
+        if turns_page(text, previous.end..word.start, is_before_feed) {
+            let is_stopped = ends_sentence || ends_line_in_stop(gap);
+            let resumes = self.start.is_some_and(|start| {
+                // No sentence begins in lower case, so such a page goes on from further up.
+                let is_borne_out = is_stopped && text[word.start..].starts_with(unicode::is_lowercase);
+                // A label among them shows that a header was missed, and that the sentence went on there.
+                (start.is_sure
+                    || self.runs_on
+                    || (is_borne_out && (self.is_below_text || !is_abbreviation(&text[previous.clone()]))))
+                    && !has_label(whole_lines(&text[start.at..previous.end]))
+            });
+            self.end_page(is_stopped, calls);
+            return Marks::when(resumes, Mark::Resumed);
         }
-        self.start.take_if(|start| word.start - *start > MAX_PAGE_BYTES);
-        if turns_page(gap, rules) {
-            // A label among them shows that a header was missed, and that the sentence went on there.
-            let is_one_page =
-                |start: usize| rules < Rules::Fifth || !has_label(whole_lines(&text[start..previous.end]));
-            return Marks::when(self.start.take().is_some_and(is_one_page), Mark::Resumed);
-        }
-        let begins = self.start.is_none()
-            && (has_rule(gap) || is_numbered(text, gap, word))
-            && Boundary::across(text, previous, word.start, word.start) == Boundary::None;
+        let answers = calls.answer(text, &word);
+        let is_numbered = is_numbered(text, &word);
+        let is_set_apart = has_blank_line(gap);
+        // Captions have typed rules too, but above capitals.
+        let is_below_rule =
+            || (!gap.is_ascii() || !text.as_bytes()[word.start].is_ascii_uppercase()) && has_rule(gap);
+        let is_sure = answers || (is_set_apart && (is_numbered || is_below_rule()));
+        let is_among_them = self.is_below_text || self.start.is_some_and(|start| start.is_sure);
+        self.is_below_text |= answers || (self.runs_on && is_sure);
+        let is_likely = || {
+            // The numbers of three short footnotes look like those of ruled paper, which are passed over.
+            let is_passed_over = gap
+                .bytes()
+                .position(|byte| byte.is_ascii_digit())
+                .is_some_and(|at| calls.is_unanswered(&gap[at..at + leading_digits(&gap[at..])]));
+            let may_run_on = || is_set_apart && !is_double_spaced(text, previous.end..word.start);
+            is_passed_over
+                || (is_before_feed && (is_numbered || may_run_on()))
+                || (self.awaits_rest() && Paragraphs::is_in_smaller_type(text, word.start))
+        };
+        // A footnote that runs on may begin in lower case, which must not hide the end of a sentence above it.
+        let has_ended =
+            || ends_line_in_stop(gap) && !(gap.starts_with('.') && is_abbreviation(&text[previous.clone()]));
+        let begins = !ends_sentence && !is_among_them && (is_sure || is_likely()) && !has_ended();
         if begins {
-            self.start = Some(word.start);
+            self.start = Some(Start { at: word.start, is_sure });
         }
         Marks::when(begins, Mark::Footnotes)
     }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::{
     Mark, is_abbreviation,
-    pages::skip_printed,
+    pages::Skip,
     ranges::{Member, Sections},
 };
 
@@ -56,24 +56,27 @@ impl Lead {
 /// Whatever its case, dots and spaces.
 pub(super) fn is_any_of(word: &str, names: &[&str]) -> bool {
     let letters = || word.bytes().filter(u8::is_ascii_alphanumeric).map(|byte| byte.to_ascii_lowercase());
-    names.iter().any(|name| letters().eq(name.bytes()))
+    let first = letters().next();
+    names.iter().any(|name| name.bytes().next() == first && letters().eq(name.bytes()))
 }
 
 pub(super) fn leading(text: &str, belongs: fn(&u8) -> bool) -> &str {
     &text[..text.bytes().take_while(belongs).count()]
 }
 
-/// The end of one of `words` at `at`, in any case.
+/// The end of one of `words` at `at`, in any case. They are given in lower case.
 pub(super) fn word_end(text: &str, at: usize, words: &[&str]) -> Option<usize> {
+    let first = text.as_bytes().get(at).map(u8::to_ascii_lowercase);
     let is_there = |word: &&&str| {
-        text.get(at..at + word.len()).is_some_and(|found| found.eq_ignore_ascii_case(word))
+        first == Some(word.as_bytes()[0])
+            && text.get(at..at + word.len()).is_some_and(|found| found.eq_ignore_ascii_case(word))
             && !text[at + word.len()..].starts_with(char::is_alphabetic)
     };
     words.iter().find(is_there).map(|word| at + word.len())
 }
 
 /// Whether a reporter's or a code's name begins at `at`.
-pub(super) fn is_reporter(text: &str, mut at: usize) -> bool {
+pub(super) fn is_reporter(text: &str, mut at: usize, skip_printed: Skip) -> bool {
     let is_capitalised = |word: &str| word.starts_with(|first: char| first.is_ascii_uppercase());
     for place in 0..4 {
         let word = leading(&text[at..], u8::is_ascii_alphanumeric);
@@ -112,6 +115,7 @@ struct Part {
 
 struct List<'a, 'm> {
     text: &'a str,
+    skip_printed: Skip,
     /// The end of what has been read.
     at: usize,
     parts: Vec<Part>,
@@ -126,8 +130,9 @@ pub(super) fn read(
     lead: Option<Lead>,
     marks: &mut Vec<(usize, Mark)>,
     ranges: Option<&mut Vec<Sections>>,
+    skip_printed: Skip,
 ) -> usize {
-    let mut list = List { text, at: start, parts: Vec::new(), marks };
+    let mut list = List { text, skip_printed, at: start, parts: Vec::new(), marks };
     let (mut last, mut is_complete) = (start, false);
     let mut members = Vec::new();
     let mut read_section = |list: &mut List<'_, '_>, lead_here, ends_range| {
@@ -156,7 +161,7 @@ pub(super) fn read(
     let mut has_range = false;
     if let Some(ranges) = ranges {
         ranges.clear();
-        ranges.extend(Sections::among(text, &members));
+        ranges.extend(Sections::among(text, &members, skip_printed));
         ranges.reverse();
         has_range = !ranges.is_empty();
     }
@@ -226,13 +231,14 @@ impl<'a> List<'a, '_> {
             let range = Joint { end: self.text.len() - rest.len(), ..Joint::default() };
             return rest.starts_with('(').then_some(range);
         }
-        let mut at = skip_printed(self.text, self.at);
+        let mut at = (self.skip_printed)(self.text, self.at);
         // Most numbers are in no list.
         if !self.text[at..].starts_with([',', ';', '&', 'a', 'A', 'o', 'O', 't', 'T', 'e']) {
             return None;
         }
         let mut take = |words: &[&str]| {
-            word_end(self.text, at, words).map(|end| std::mem::replace(&mut at, skip_printed(self.text, end)))
+            word_end(self.text, at, words)
+                .map(|end| std::mem::replace(&mut at, (self.skip_printed)(self.text, end)))
         };
         take(&["et seq.", "et seq"]);
         let (has_comma, has_semicolon) = (take(&[","]).is_some(), take(&[";"]).is_some());
@@ -250,7 +256,7 @@ impl<'a> List<'a, '_> {
 
     /// The word after `end`, unless punctuation, a new paragraph or a word of the list itself comes first.
     fn word_after(&self, end: usize) -> Option<(usize, &'a str)> {
-        let at = skip_printed(self.text, end);
+        let at = (self.skip_printed)(self.text, end);
         let word = leading(&self.text[at..], u8::is_ascii_alphanumeric);
         let goes_on = word_end(self.text, at, JOINING_WORDS).or(word_end(self.text, at, &["et"])).is_some();
         (!word.is_empty() && !goes_on).then_some((at, word))
@@ -274,7 +280,7 @@ impl<'a> List<'a, '_> {
             // `§ 301 of the Labor Act` is another law's.
             let names_law = |(at, word): (usize, &str)| {
                 word == "of"
-                    && word_end(self.text, skip_printed(self.text, at + 2), &["this", "that", "title"])
+                    && word_end(self.text, (self.skip_printed)(self.text, at + 2), &["this", "that", "title"])
                         .is_none()
             };
             return !joint.has_semicolon && !next.is_some_and(names_law);
@@ -287,7 +293,7 @@ impl<'a> List<'a, '_> {
         if is_amount || is_ordinal || self.text[end..].starts_with(['%', '/']) {
             return false;
         }
-        if is_bare && next.is_some_and(|(at, _)| is_reporter(self.text, at)) {
+        if is_bare && next.is_some_and(|(at, _)| is_reporter(self.text, at, self.skip_printed)) {
             return false;
         }
         let is_alike = digits.len() == self.digits(last).len();

@@ -4,7 +4,7 @@ use std::ops::{BitOr, Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Rules, Unit, boundary::Boundary, fold, pages};
+use super::Unit;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
@@ -117,18 +117,6 @@ impl Marks {
         })
     }
 
-    /// Those of the word at `start` if a sentence or a paragraph ends between `previous` and it.
-    #[inline]
-    pub(super) fn of_stops(text: &str, previous: Range<usize>, start: usize) -> Self {
-        let gap = &text[previous.end..start];
-        if gap.len() < 2 {
-            return Self::NONE;
-        }
-        // These stops have no space after them.
-        let ends_sentence = previous.end > 0 && !gap.is_ascii() && gap.contains(['。', '！', '？']);
-        Boundary::between(text, previous, start).marks() | Self::when(ends_sentence, Mark::Sentence)
-    }
-
     /// Those that a sign gives the word at `start`. The word before it ends at `previous_end`.
     #[inline]
     pub(super) fn of_signs(text: &str, previous_end: usize, start: usize) -> Self {
@@ -149,9 +137,6 @@ impl BitOr for Marks {
     }
 }
 
-/// The most bytes of space, dashes and a page's number that may part the halves of a word.
-const MAX_BREAK_BYTES: usize = 256;
-
 /// Recognises `*692`, `[*692]`, a footnote's `[6]`, and `-8-` at the foot of a page.
 pub(super) fn is_aside(text: &str, word: Range<usize>) -> bool {
     let (before, number, after) = (&text[..word.start], &text[word.clone()], &text[word.end..]);
@@ -170,6 +155,7 @@ pub(super) fn is_aside(text: &str, word: Range<usize>) -> bool {
         || ((before.ends_with('-') || before.ends_with("- ")) && after_dash.is_some_and(ends_page))
 }
 
+#[inline]
 pub(super) fn is_thousands(text: &str, previous: Range<usize>, word: Range<usize>) -> bool {
     let is_digits = |place: &Range<usize>| text[place.clone()].bytes().all(|byte| byte.is_ascii_digit());
     word.len() == 3
@@ -177,54 +163,4 @@ pub(super) fn is_thousands(text: &str, previous: Range<usize>, word: Range<usize
         && (1..=3).contains(&previous.len())
         && is_digits(&previous)
         && is_digits(&word)
-}
-
-/// A word that goes on after a hyphen.
-pub(super) struct Break {
-    /// Where its second half starts.
-    pub resumes: usize,
-    /// The hyphen is soft, and no page number follows it: the halves are certainly one word.
-    pub is_certain: bool,
-}
-
-/// The break after the word that ends at `end`, if a hyphen and a line's or page's end part it from more letters,
-/// or a page mark alone does.
-pub(super) fn break_after(text: &str, end: usize, rules: Rules) -> Option<Break> {
-    if text[..end].trim_end_matches('\u{ad}').ends_with(|last: char| last.is_ascii_digit()) {
-        return None;
-    }
-    let is_letter = |at: usize| text[at..].starts_with(|next| fold::is_spaced_letter(next, rules));
-    let resuming = |resumes: usize| {
-        let goes_on = rules >= Rules::Third && is_letter(resumes);
-        goes_on.then_some(Break { resumes, is_certain: false })
-    };
-    // A soft hyphen is read as part of the first half.
-    let (rest, is_soft) = match text[end..].strip_prefix(['-', '‐', '‑']) {
-        Some(rest) => (rest, false),
-        None if text[..end].ends_with('\u{ad}') => (&text[end..], true),
-        None => return resuming(pages::page_mark_end(text, end)?),
-    };
-    if rules >= Rules::Third {
-        let resumes = pages::skip_printed_under(rules, text, text.len() - rest.len());
-        if text[end..resumes].contains(char::is_alphanumeric) {
-            return resuming(resumes);
-        }
-    }
-    let limit = text.len() - rest.len() + rest.floor_char_boundary(MAX_BREAK_BYTES);
-    let skip =
-        |from: usize, skipped: fn(char) -> bool| limit - text[from..limit].trim_start_matches(skipped).len();
-    let next = skip(text.len() - rest.len(), char::is_whitespace);
-    if is_letter(next) {
-        let ends_line = text[end..next].contains(['\n', '\r', '\u{c}', '\u{85}', '\u{2028}']);
-        return (is_soft || ends_line).then_some(Break { resumes: next, is_certain: is_soft });
-    }
-    // Two hyphens are a dash.
-    if rest.starts_with('-') {
-        return None;
-    }
-    let number = skip(next, |sign| matches!(sign, '*' | '[' | '-') || sign.is_whitespace());
-    let number = number..skip(number, |digit| digit.is_ascii_digit());
-    let resumes = skip(number.end, |sign| matches!(sign, ']' | '-') || sign.is_whitespace());
-    let goes_on = !number.is_empty() && resumes > number.end && is_letter(resumes);
-    (goes_on && is_aside(text, number)).then_some(Break { resumes, is_certain: false })
 }

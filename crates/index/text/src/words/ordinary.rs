@@ -1,9 +1,9 @@
 //! Reads runs of ordinary words 64 bytes at a time. It is only a short cut: the words are those of [`Words`].
 //!
-//! An ordinary word is short and ASCII, begins with a letter, follows a space or a comma and a space, and is followed by a space or a
-//! comma. No rule can join, split or mark it.
+//! An ordinary word is short and ASCII, and begins with a letter. The signs beside it are such that no rule can join,
+//! split or mark it: most often, a space on each side.
 
-use super::Words;
+use super::{Words, lines::plain_wrap};
 
 const WINDOW: usize = 64;
 /// A word's head is loaded whole, wherever in the window it starts.
@@ -14,8 +14,8 @@ const LOADED: usize = WINDOW + size_of::<u128>();
 struct Classes {
     alphanumeric: u64,
     digits: u64,
-    spaces: u64,
-    commas: u64,
+    /// Spaces and commas.
+    separators: u64,
 }
 
 impl Classes {
@@ -26,8 +26,7 @@ impl Classes {
         Self {
             alphanumeric,
             digits: bits(u8::is_ascii_digit),
-            spaces: bits(|&byte| byte == b' '),
-            commas: bits(|&byte| byte == b','),
+            separators: bits(|&byte| byte == b' ' || byte == b','),
         }
     }
 
@@ -55,8 +54,8 @@ impl Classes {
                 let digits = bits(within(part, b'0', b'9'));
                 classes.alphanumeric |= bits(letters) | digits;
                 classes.digits |= digits;
-                classes.spaces |= bits(_mm_cmpeq_epi8(part, each(b' ')));
-                classes.commas |= bits(_mm_cmpeq_epi8(part, each(b',')));
+                let equal = |byte| _mm_cmpeq_epi8(part, each(byte));
+                classes.separators |= bits(_mm_or_si128(equal(b' '), equal(b',')));
             }
         }
         classes
@@ -73,48 +72,94 @@ const HEAD_MASKS: [u128; 16] = {
     masks
 };
 
-impl Words<'_> {
-    /// The longest word that [`Self::read_ordinary`] takes.
-    pub const ORDINARY_BYTES: usize = 12;
+/// A reader's place in its text.
+pub(super) struct Run<'r> {
+    pub text: &'r [u8],
+    /// Where the search for the next word begins.
+    pub at: &'r mut usize,
+    /// The byte range of the word last read.
+    pub last: &'r mut (usize, usize),
+    /// Whether a word such as `immunity1` is left to the reader.
+    pub stops_at_glued_numbers: bool,
+    /// Before this place, a [`plain_wrap`] gives the next word no mark.
+    pub wraps_end: usize,
+}
 
-    /// Visits the [heads](super::Word::head) of the next words, for as long as they are ordinary ones, which have no
-    /// marks. It may stop sooner, so call it before each [`Self::next_word`] or [`Self::next_with_marks`].
+/// Whether a word of this length surely ends where `rest` begins.
+#[inline(always)]
+fn ends_plainly(rest: &[u8], length: usize) -> bool {
+    match *rest {
+        [b'\n' | b'\r' | b';' | b':' | b'"' | b')' | b' ' | b',', ..] => true,
+        [b'.', b' ' | b'\n' | b'\r' | b',' | b'"', ..] => length > 1,
+        [b'-', next, ..] => next.is_ascii_alphanumeric(),
+        _ => false,
+    }
+}
+
+impl Run<'_> {
+    /// Where the next word starts, if it begins with a letter and the signs before it can give it no mark.
     #[inline(always)]
-    pub fn read_ordinary(&mut self, mut visit: impl FnMut(u128)) {
-        if self.layout.is_interrupted() {
-            return;
+    fn next_start(&self) -> Option<usize> {
+        let rest = self.text.get(*self.at..).filter(|_| *self.at == self.last.1)?;
+        let signs =
+            rest.iter().position(|byte| !matches!(byte, b' ' | b',' | b';' | b':' | b'"' | b')' | b'-'))?;
+        if rest[signs].is_ascii_alphabetic() {
+            return (signs > 0).then_some(*self.at + signs);
         }
-        while self.at == self.last.1 && matches!(self.quick.get(self.at), Some(b' ' | b',')) {
-            let (base, mut padded) = (self.at, [0; LOADED]);
-            let rest = &self.quick[base..];
-            let bytes = rest.first_chunk().unwrap_or_else(|| {
-                padded[..rest.len()].copy_from_slice(rest);
-                &padded
-            });
-            let Classes { alphanumeric, digits, spaces, commas } = Classes::of(bytes);
-            // The window starts at the end of the last word.
-            let (starts, ends) = (alphanumeric & !(alphanumeric << 1), !alphanumeric & (alphanumeric << 1));
-            let commas_between = commas & (ends | 1) & (spaces >> 1);
-            let spaces_between = spaces & (ends | 1 | commas_between << 1);
-            let run = (alphanumeric & !(starts & digits) | commas_between | spaces_between).trailing_ones();
+        let start = *self.at + plain_wrap(rest)?;
+        (start < self.wraps_end).then_some(start)
+    }
+
+    #[inline(always)]
+    pub fn read(self, mut visit: impl FnMut(u128)) {
+        while let Some(base) = self.next_start() {
+            let mut padded;
+            let rest = &self.text[base..];
+            let bytes = match rest.first_chunk() {
+                Some(bytes) => bytes,
+                None => {
+                    padded = [0; LOADED];
+                    padded[..rest.len()].copy_from_slice(rest);
+                    &padded
+                }
+            };
+            let Classes { alphanumeric, digits, separators } = Classes::of(bytes);
+            let mut starts = alphanumeric & !(alphanumeric << 1);
+            let mut unusual = starts & digits;
+            if digits != 0 && self.stops_at_glued_numbers {
+                let letters = alphanumeric & !digits;
+                unusual |= digits & letters << 1 & letters << 2 & letters << 3;
+            }
+            let run = (alphanumeric & !unusual | separators).trailing_ones();
             let through_run = u64::MAX >> (u64::BITS - 1).saturating_sub(run);
-            let (mut starts, mut ends) = (starts, ends & (spaces | commas) & through_run);
+            let mut ends = !alphanumeric & (alphanumeric << 1) & through_run;
+            if ends & !separators != 0 {
+                // Some other sign ends both the run and its last word.
+                let length = (alphanumeric << (u64::BITS - run)).leading_ones();
+                if !ends_plainly(&bytes[run as usize..], length as usize) {
+                    ends &= separators;
+                }
+            }
             if ends == 0 {
                 return;
             }
+            let mut last = *self.last;
             while ends != 0 {
-                let (start, end) =
-                    (starts.trailing_zeros() as usize % WINDOW, ends.trailing_zeros() as usize);
-                if end - start > Self::ORDINARY_BYTES {
-                    return;
+                let start = starts.trailing_zeros() as usize % WINDOW;
+                let end = ends.trailing_zeros() as usize;
+                if end - start > Words::ORDINARY_BYTES {
+                    break;
                 }
                 let written = u128::from_le_bytes(*bytes[start..].first_chunk().expect("it was loaded"));
                 // Digits have the bit of lower case already.
                 visit((written | (0x20 * (u128::MAX / 255))) & HEAD_MASKS[end - start]);
-                (self.last, self.at) = ((base + start, base + end), base + end);
-                (starts, ends) = (starts & (starts - 1), ends & (ends - 1));
+                last = (base + start, base + end);
+                starts &= starts - 1;
+                ends &= ends - 1;
             }
-            if run < u64::BITS - 1 {
+            *self.last = last;
+            *self.at = last.1;
+            if ends != 0 {
                 return;
             }
         }
@@ -137,18 +182,18 @@ mod tests {
     #[test]
     fn the_short_cut_changes_no_word_or_mark() {
         let words = "the Court a U v I 347 2d twelveletter thirteenchars unconstitutionality Inc Smith's café 法院 immu-\nnity \
-                     im\u{ad}mune *692 [6] § & s sections and (b) 12(a) \u{c}8\n \nCite as [t]he A. V. §§101-120";
+                     im\u{ad}mune *692 [6] § & s sections and (b) 12(a) \u{c}8\n \nCite as [t]he A. V. §§101-120 immunity1 law2 3 1See im\u{2}mune";
         let words: Vec<&str> = words.split(' ').collect();
         let gaps = [
             " ", " ", " ", " ", " ", " ", " ", ", ", ", ", ". ", ".", ",", "  ", " ,", ",, ", "\n\n", "-",
-            "- ", "'", "", "; ", "\0",
+            "- ", "'", "", "; ", "\0", "\n", " \r\n", ") ", " \"", ": ", ".\"", " (",
         ];
         let (mut random, mut taken) = (1_u64, 0);
         let mut pick = |count: usize| {
             random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
             (random >> 33) as usize % count
         };
-        for round in 0..25_000 {
+        for round in 0..50_000 {
             let (kinds_of_word, kinds_of_gap) = (1 + pick(words.len()), 1 + pick(gaps.len()));
             let mut text = String::new();
             for _ in 0..pick(60) {
@@ -157,7 +202,14 @@ mod tests {
             let mut read = |short_cut: bool| {
                 let (mut reader, mut all) = (
                     Words::under(
-                        [Rules::First, Rules::Second, Rules::Third, Rules::Fourth, Rules::Fifth][round % 5],
+                        [
+                            Rules::First,
+                            Rules::Second,
+                            Rules::Third,
+                            Rules::Fourth,
+                            Rules::Fifth,
+                            Rules::Sixth,
+                        ][(round % 10).min(5)],
                         &text,
                     ),
                     Vec::new(),

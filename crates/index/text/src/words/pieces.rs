@@ -2,7 +2,7 @@
 //!
 //! Nothing in the text decides, so both readings are kept, as they are for a word that a hyphen broke.
 
-use super::{Rules, boundary::has_blank_line, fold, pages::is_line_end};
+use super::{boundary::has_blank_line, fold, lines::is_line_end};
 
 /// No word has more pieces, and no name more initials. It keeps the pieces within a phrase's step.
 const MAX_PIECES: usize = 12;
@@ -15,23 +15,30 @@ pub(super) struct Pieces {
     pub end: usize,
 }
 
-/// Where the word goes on, if a bracket, or an apostrophe between vowels, parts it at `end`.
-fn next_piece(text: &str, end: usize) -> Option<usize> {
+/// Where the word goes on, if a bracket, an apostrophe between vowels, or one of `signs` parts it at `end`.
+fn next_piece(text: &str, end: usize, signs: &[char]) -> Option<usize> {
     let (before, rest) = text.split_at(end);
+    if rest.starts_with([' ', '.', ',']) {
+        return None;
+    }
     let is_vowel = |letter: char| "aeiouAEIOU".contains(letter);
     let after_apostrophe = || {
         rest.strip_prefix(fold::is_apostrophe)
             .filter(|rest| before.ends_with(is_vowel) && rest.starts_with(is_vowel))
     };
-    let rest = rest.strip_prefix("[]").or_else(|| rest.strip_prefix(['[', ']'])).or_else(after_apostrophe)?;
-    rest.starts_with(|next| fold::is_spaced_letter(next, Rules::Fourth)).then_some(text.len() - rest.len())
+    let rest = rest
+        .strip_prefix("[]")
+        .or_else(|| rest.strip_prefix(['[', ']']))
+        .or_else(|| rest.strip_prefix(signs))
+        .or_else(after_apostrophe)?;
+    rest.starts_with(fold::is_spaced_letter).then_some(text.len() - rest.len())
 }
 
 /// The pieces of a word whose first ends at `first_end`, if it has more.
-pub(super) fn of_word(text: &str, first_end: usize) -> Option<Pieces> {
-    let second_start = next_piece(text, first_end)?;
-    let end_of = |start: usize| start + fold::fold_word(&text[start..], Rules::Fourth, &mut String::new());
-    let starts = std::iter::successors(Some(second_start), |&start| next_piece(text, end_of(start)));
+pub(super) fn of_word(text: &str, first_end: usize, signs: &[char]) -> Option<Pieces> {
+    let second_start = next_piece(text, first_end, signs)?;
+    let end_of = |start: usize| start + fold::fold_word(&text[start..], &mut String::new());
+    let starts = std::iter::successors(Some(second_start), |&start| next_piece(text, end_of(start), signs));
     let last_start = starts.take(MAX_PIECES).last()?;
     Some(Pieces { second_start, last_start, end: end_of(last_start) })
 }
@@ -60,7 +67,8 @@ fn next_initial(text: &str, previous: usize) -> Option<Initial<'_>> {
 /// The pieces of the initials that begin with the letter at `start`, if a `V.` among them may be a case name's, or if
 /// a sentence may end among them. In a query, none does.
 pub(super) fn of_initials(text: &str, start: usize, is_query: bool) -> Option<Pieces> {
-    let later = std::iter::successors(next_initial(text, start), |last| next_initial(text, last.start));
+    let later =
+        std::iter::successors(Some(next_initial(text, start)?), |last| next_initial(text, last.start));
     let later = Vec::from_iter(later.take(MAX_PIECES));
     let end = later.last().filter(|_| later.len() < MAX_PIECES)?.start + 1;
     let pieces = |first: usize, last: usize| Pieces {
@@ -68,7 +76,8 @@ pub(super) fn of_initials(text: &str, start: usize, is_query: bool) -> Option<Pi
         last_start: later[last].start,
         end,
     };
-    let next = text[end..].trim_start_matches(|sign: char| sign.is_whitespace() || ".,\"“§".contains(sign));
+    let next = text[end..]
+        .trim_start_matches(|sign: char| sign.is_whitespace() || matches!(sign, '.' | ',' | '"' | '“' | '§'));
     let is_before_capital = next.starts_with(|first: char| first.is_ascii_uppercase());
     let mut spaced = (0..later.len()).filter(|&place| !later[place].gap.is_empty());
 

@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::{
     lists::{DASHES, JOINING_WORDS, Lead, word_end},
-    pages::skip_printed,
+    pages::Skip,
 };
 
 const BLOCK_SIZES: [u32; 5] = [256, 64, 16, 4, 1];
@@ -76,7 +76,7 @@ pub(crate) fn blocks_with(number: &str) -> Vec<String> {
 }
 
 /// Whether a number goes on after `end` with a part of its own, as in `13-703, -705`, `13-703 to -705` or `2-19- 119`.
-fn has_later_part(text: &str, end: usize) -> bool {
+fn has_later_part(text: &str, end: usize, skip_printed: Skip) -> bool {
     let skip =
         |at: usize, words: &[&str]| word_end(text, at, words).map_or(at, |end| skip_printed(text, end));
     let next = skip_printed(text, end);
@@ -113,7 +113,7 @@ impl Sections {
 
     /// Many states write one section as `53-30`, and list them as `§§ 53-30, 54-196`. So a dash after a number that
     /// short makes a range only where `§§` has nothing else to be plural for, or where the list `has_undashed` sections.
-    fn dashed(text: &str, members: &[Member], place: usize, has_undashed: bool) -> Option<Self> {
+    fn dashed(text: &str, members: &[Member], place: usize, has_undashed: bool, skip: Skip) -> Option<Self> {
         let Member { number: at, lead, has_subsection, .. } = &members[place];
         let number = Some(&text[at.clone()]).filter(|number| number.len() <= MAX_NUMBER_BYTES)?;
         number.match_indices(DASHES).find_map(|(dash, sign)| {
@@ -132,7 +132,7 @@ impl Sections {
             let is_alone = members.len() == 1 && !has_subsection && !text[at.end..].starts_with(" et");
             let digits = without_letter(high).len();
             let is_doubtful = digits > low.len() || (low.len() < 3 && (*has_subsection || !has_undashed));
-            let goes_on = low.len() < 4 && has_later_part(text, at.end);
+            let goes_on = low.len() < 4 && has_later_part(text, at.end, skip);
             if in_chapter.count() > 1 || goes_on || (is_doubtful && !is_alone) {
                 return None;
             }
@@ -143,7 +143,7 @@ impl Sections {
     }
 
     /// The ranges among a list's members, in order.
-    pub fn among(text: &str, members: &[Member]) -> impl Iterator<Item = Self> {
+    pub fn among(text: &str, members: &[Member], skip: Skip) -> impl Iterator<Item = Self> {
         let has_undashed = members.iter().any(|member| !text[member.number.clone()].contains(DASHES));
         (0..members.len()).filter_map(move |place| {
             let number = |place: usize| &text[members[place].number.clone()];
@@ -151,7 +151,7 @@ impl Sections {
                 return Self::between(number(place - 1), number(place), members[place - 1].number.end);
             }
             let begins_range = members.get(place + 1).is_some_and(|next| next.ends_range);
-            (!begins_range).then(|| Self::dashed(text, members, place, has_undashed))?
+            (!begins_range).then(|| Self::dashed(text, members, place, has_undashed, skip))?
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! sections = lead number { {detail} joint {detail} number }
-//! lead     = "§" | "section", or an abbreviation of it | a code's name | "Code"
+//! lead     = "§" | "section", or an abbreviation of it | a code's name
 //! detail   = a parenthesis | "et seq." | a bracket or a quote
 //! ```
 //!
@@ -12,18 +12,17 @@
 use std::ops::Range;
 
 use super::{
-    Mark, Marks, Rules,
-    lists::{CODES, DASHES, JOINING_WORDS, is_any_of, is_reporter, leading, word_end},
-    pages::skip_printed,
+    Mark, Marks,
+    codes::{is_lead, names_code},
+    lists::{DASHES, JOINING_WORDS, is_reporter, leading, word_end},
+    pages::{Skip, skip_printed},
 };
 
 /// No parenthesis between two sections is longer.
-const MAX_BETWEEN_BYTES: usize = 400;
+pub(super) const MAX_BETWEEN_BYTES: usize = 400;
 
 #[derive(Default)]
 pub(super) struct SectionNumbers {
-    /// Whether `Code` is a lead.
-    follows_code: bool,
     /// The first word of the last section.
     last: Option<Range<usize>>,
     /// The end of an aside that stands where a section may, or of a lead that is in pieces.
@@ -32,20 +31,11 @@ pub(super) struct SectionNumbers {
     is_due_after_footnotes: bool,
 }
 
-fn is_lead(word: &str) -> bool {
-    if word.len() > 16 || !word.starts_with(['s', 'S', 'u', 'U', 'c', 'C']) {
-        return false;
-    }
-    let lower = word.to_ascii_lowercase().replace('\u{ad}', "");
-    let word = lower.strip_prefix("sub").unwrap_or(&lower);
-    let singular = word.strip_suffix('s').filter(|rest| !rest.is_empty()).unwrap_or(word);
-    (!singular.is_empty() && "section".starts_with(singular)) || is_any_of(&lower, CODES)
-}
-
 /// Whether only details and a joint stand between the section at `last` and the word at `start`.
-fn is_joined(text: &str, last: &Range<usize>, start: usize) -> bool {
+pub(super) fn is_joined(text: &str, last: &Range<usize>, start: usize, skip_printed: Skip) -> bool {
     let number = |at: usize| leading(&text[at..], u8::is_ascii_digit);
-    let is_part = |next: char| next.is_ascii_alphanumeric() || ".:".contains(next) || DASHES.contains(&next);
+    let is_part =
+        |next: char| next.is_ascii_alphanumeric() || matches!(next, '.' | ':') || DASHES.contains(&next);
     let rest = text[last.end..start].trim_start_matches(is_part);
     if rest.is_empty() {
         // `1-16` may be a range, but `2000e-5` is one section.
@@ -64,8 +54,8 @@ fn is_joined(text: &str, last: &Range<usize>, start: usize) -> bool {
         match next {
             '(' => depth += 1,
             ')' => depth = depth.saturating_sub(1),
-            _ if depth > 0 || "[]\"“”".contains(next) => {}
-            _ if ",;".contains(next) || DASHES.contains(&next) => has_joint = true,
+            _ if depth > 0 || matches!(next, '[' | ']' | '"' | '“' | '”') => {}
+            _ if matches!(next, ',' | ';') || DASHES.contains(&next) => has_joint = true,
             _ => {
                 let joint = word_end(text, at, JOINING_WORDS);
                 let Some(word) = joint.or_else(|| word_end(text, at, &["et", "seq.", "seq"])) else {
@@ -79,10 +69,6 @@ fn is_joined(text: &str, last: &Range<usize>, start: usize) -> bool {
 }
 
 impl SectionNumbers {
-    pub fn under(rules: Rules) -> Self {
-        Self { follows_code: rules >= Rules::Fifth, ..Self::default() }
-    }
-
     /// Notes the whole of a word in pieces, which ends at `end`.
     pub fn note_rejoined(&mut self, word: &str, end: usize) {
         if is_lead(word) {
@@ -104,19 +90,20 @@ impl SectionNumbers {
             return Marks::NONE;
         }
         let is_listed = |last: &Range<usize>| {
-            let is_volume = || word.len() <= 3 && is_reporter(text, skip_printed(text, word.end));
-            word.start - last.end <= MAX_BETWEEN_BYTES && is_joined(text, last, word.start) && !is_volume()
+            let is_volume =
+                || word.len() <= 3 && is_reporter(text, skip_printed(text, word.end), skip_printed);
+            word.start - last.end <= MAX_BETWEEN_BYTES
+                && is_joined(text, last, word.start, skip_printed)
+                && !is_volume()
         };
         let gap = text.get(previous.end..word.start).unwrap_or_default();
-        // A sentence may end in `Code`, and the next begin with a volume.
-        let is_after_code = || {
-            text[previous.clone()].eq_ignore_ascii_case("code") && gap.trim_end_matches('*').trim().is_empty()
-        };
-        let is_led = gap.contains('§')
-            || (self.follows_code && is_after_code())
+        let is_led = (!gap.is_ascii() && gap.contains('§'))
             || self.lead_end == Some(previous.end)
             || (marks.has(Mark::Resumed) && self.is_due_after_footnotes)
-            || is_lead(&text[previous]);
+            || is_lead(&text[previous.clone()])
+            || names_code(text, &previous, word.start)
+            // Illinois writes an act's number first, as in `735 ILCS 5/2-619`.
+            || (gap == "/" && self.last.as_ref() == Some(&previous));
         let is_due = is_led || self.last.as_ref().is_some_and(is_listed);
         if marks.has(Mark::Footnotes) {
             self.is_due_after_footnotes = is_due;
