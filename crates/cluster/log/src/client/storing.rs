@@ -1,6 +1,6 @@
 //! Storing a batch on enough log nodes, in enough zones, that it may be ordered.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidemark_core::record::BatchId;
@@ -8,7 +8,7 @@ use tidemark_map::Redundancy;
 use tidemark_wire::{
     Address, Refusal,
     log::StoreBatch,
-    map::{Member, NodeState},
+    map::{ClusterMap, Member, NodeState},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -79,11 +79,35 @@ impl LogClient {
         id: BatchId,
         deadline: Instant,
     ) -> Result<(Vec<Address>, BTreeSet<Address>), LogError> {
+        let terms = |map: &ClusterMap| {
+            let nodes = Vec::from_iter(placement::log_nodes(map).map(|node| node.address.clone()));
+            (placement::needed_to_order(map), nodes)
+        };
+        let mut maps = self.map.clone();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            // A batch that waits for nodes which are gone starts afresh once the map has others.
+            let is_outdated =
+                |newer: &Arc<ClusterMap>| !Arc::ptr_eq(newer, &map) && terms(newer) != terms(&map);
+            tokio::select! {
+                biased;
+                stored = self.store_by(&map, &request, id, deadline) => return stored,
+                Ok(()) = async { maps.wait_for(is_outdated).await.map(drop) } => {}
+            }
+        }
+    }
+
+    async fn store_by(
+        &self,
+        map: &ClusterMap,
+        request: &StoreBatch,
+        id: BatchId,
+        deadline: Instant,
+    ) -> Result<(Vec<Address>, BTreeSet<Address>), LogError> {
         let index = request.index;
         let patience = patience(request.batch.len());
-        let map = self.map();
-        let needed = placement::needed_to_order(&map);
-        let (mut untried, doubted) = self.indexes[index].slow_for_batches.sort(&map, &id.0);
+        let needed = placement::needed_to_order(map);
+        let (mut untried, doubted) = self.indexes[index].slow_for_batches.sort(map, &id.0);
         let mut pending = Vec::new();
         placement::spread(&mut pending, &mut untried);
         untried.extend(doubted.into_iter().filter(|node| placement::keeps_copies(node)));

@@ -130,7 +130,8 @@ impl Keeper {
 
     fn hear(&self, mut heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         self.seekers.note(&heartbeat);
-        self.check_leading()?;
+        self.check_leading()
+            .inspect_err(|_| self.strangers.note_seeker(&heartbeat, &self.client.identity().address))?;
         let era = self.group.era();
         self.strangers.check(&heartbeat, era, &self.group.status().borrow().voters)?;
         let (version, started_by) = self.read(|history| {

@@ -54,6 +54,15 @@ impl Strangers {
         Err(Refusal::NotReady(REASON.into()))
     }
 
+    /// Notes a call to this node while it does not lead. A caller that has it for no voter has lost its own, and will be a
+    /// stranger if a recovery is forced here.
+    pub fn note_seeker(&self, heartbeat: &Heartbeat, me: &Address) {
+        let Heartbeat { identity, allegiance, .. } = heartbeat;
+        if identity.address != *me && !allegiance.voters.is_empty() && !allegiance.voters.contains(me) {
+            self.refused.lock().insert(identity.address.clone(), Instant::now());
+        }
+    }
+
     /// Adopts the strangers that are calling, and returns them.
     pub fn adopt(&self) -> BTreeSet<Address> {
         let refused = std::mem::take(&mut *self.refused.lock());
