@@ -21,9 +21,24 @@ Nothing is judged after the recovery, so a rightful one can't be turned down lat
 ## Cost
 A recovery from former voters needs a running shard that knows one of them, and takes 3 s longer.
 
-## What remains
-If a shard is cut off together with that node, or the node never learnt that it was replaced, the recovery is accepted. From there it looks just like the loss of the voters.
-`one_log::nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` is expected to fail: a read of the index then shows a filing that was sealed since. Asking for most of the shards would block a recovery after the loss of a site.
+## The second fix
+If a shard was cut off together with that node, or the node never learnt that it was replaced, the recovery was still accepted. From there it looks just like the loss of the voters,
+so the rival log can't always be prevented. It is now harmless instead.
+
+Each heartbeat names the era and the voters that its sender has followed. The leader of a later era refuses a sender that had none of its voters, until an operator adopts that node.
+The recovery adopts those that are calling for a leader while it runs, and `tidemark admin adopt` any later ones. A node that has its true voters is not calling, so it is never adopted.
+A recovery on a true voter has no such strangers, and takes no longer than before. One on former voters takes 6 s more.
+
+`nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` and `a_node_that_was_away_follows_the_former_voters_only_once_it_is_adopted` test this.
+
+A node with an empty folder, or one that has been away since the rival was a voter, knows no better and may join the rival, whose cluster is closed to searches.
+
+| Other design | Why not |
+| --- | --- |
+| The operator's word for every node, after every recovery | A shard that was down during an ordinary recovery would no longer return by itself |
+| Welcoming all nodes for 30 s after the recovery | The voters may go away within those 30 s, as they do in the test |
+| The command calls each node | It has only the former voter's map, which may lack most of them |
+| Adopting only those that the new leader has refused | This was built first. A recovery can end before any node has called its leader, so a node now also notes who calls while it does not lead |
 
 ## What failed
 The leader of a recovered map turned nodes away if it saw a leader of an earlier era before any shard or gateway had come to it. An independent test of recoveries
