@@ -21,6 +21,7 @@ from ._landing import Landing
 from ._requests import Op, Put, Query, encode, encode_op, encode_write, several
 from ._results import Document, Held, Hold, Json, OpenedReceipt, Page, Saved
 from ._session import Commits, Index
+from ._stamps import Stamps
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -66,6 +67,7 @@ class Calls:
         self._models = models
         self._lock = threading.Lock()
         self._landings: dict[Index, Landing] = {index: Landing() for index in get_args(Index)}
+        self._stamps: dict[Index, Stamps] = {index: Stamps() for index in get_args(Index)}
         self.session = Commits()
 
     def advance(self, session: Commits | str) -> None:
@@ -179,20 +181,29 @@ class Calls:
     def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Call[Saved]:
         """One batch, which lands whole or not at all. `writer` takes any number of ops, and retries."""
         ops = list(ops)
+        given = time.monotonic()
+        encoded = [encode_op(op) for op in ops]
         has_puts = any(isinstance(op, Put) for op in ops)
-        return self.write_encoded(index, [encode_op(op) for op in ops], has_puts=has_puts, wait=wait)
+        stamp = (yield from self.take_stamp(index, given)) if has_puts else None
+        return (yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait))
 
-    def write_encoded(
-        self, index: Index, ops: list[bytes], *, has_puts: bool = False, **options: Any
-    ) -> Call[Saved]:
-        """Deletes alone are sent at once, since a late copy of them changes nothing."""
+    def take_stamp(self, index: Index, given: float) -> Call[int]:
+        """A stamp for puts that the caller gave at that time, by the monotonic clock."""
+        stamps = self._stamps[index]
+        while (stamp := stamps.for_ops_given(given)) is None:
+            if not (pause := stamps.pause_before_empty_write(given)):
+                return (yield from self.write_encoded(index, [])).commit
+            yield pause
+        return stamp
+
+    def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:
+        """A late copy of deletes or of stamped puts does no harm, so only a watermark needs a last commit."""
 
         def attempt(url: str, seconds: float) -> Call[Saved]:
             def save(terms: Json) -> Call[Saved]:
                 return self._save(url, index, ops, options | terms, seconds)
 
-            can_undo = has_puts or "complete_through" in options
-            return self._in_order(url, index, save, seconds) if can_undo else save({})
+            return self._in_order(url, index, save, seconds) if "complete_through" in options else save({})
 
         patience = ANSWER_SECONDS if options.get("wait") == "searchable" else SAVE_SECONDS
         return self._fail_over(attempt, ANSWER_SECONDS, patience, is_write=True)
@@ -201,6 +212,7 @@ class Calls:
         # The answer moves the session on, so this is the last chance to learn that its commit was lost.
         session = str(Commits(**{index: getattr(self.session, index)}))
         body = encode_write(ops, {"models": self._models, "session": session, **options})
+        sent = time.monotonic()
         try:
             answer = yield from self._ask(url, "POST", f"/v1/indexes/{index}/write", body, seconds)
         except ApiError as error:
@@ -209,6 +221,7 @@ class Calls:
             raise
         saved = Saved.from_json(answer)
         self._landings[index].note_commit(saved.commit)
+        self._stamps[index].note_saved(saved.commit, sent)
         return saved
 
     def _settle(self, url: str, index: Index, seconds: float) -> Call[None]:

@@ -4,7 +4,7 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from itertools import islice
@@ -31,9 +31,22 @@ class Place:
     """A call's place in line. Its ops stay there if the call ends before its turn, and go with the next."""
 
     ops: list[Op] = field(default_factory=list)
+    # When the last of the ops was given, by the monotonic clock.
+    given: float = -math.inf
 
     def add(self, ops: Iterable[Op]) -> None:
-        self.ops.extend(map(copied, ops))
+        try:
+            self.ops.extend(map(copied, ops))
+        finally:
+            self.given = time.monotonic()
+
+
+@dataclass(frozen=True)
+class Stamped:
+    """The first `puts` of a writer's pending puts have been sent with `stamp`, and may have been saved."""
+
+    puts: int
+    stamp: int
 
 
 class Delivery:
@@ -49,6 +62,9 @@ class Delivery:
         self._line: deque[Place] = deque()
         # Ops leave only once saved. So after a failure, no later watermark can pass over them.
         self._pending: deque[Op] = deque()
+        # When the last of the pending ops was given.
+        self._given = -math.inf
+        self._stamped: Stamped | None = None
         # The latest commit time, and when it was heard by the monotonic clock.
         self._heard: tuple[float, float] | None = None
 
@@ -66,10 +82,12 @@ class Delivery:
         while taken is not place:
             taken = self._line.popleft()
             self._pending.extend(taken.ops)
+            self._given = max(self._given, taken.given)
 
     def discard(self, place: Place) -> list[Op]:
         self._take_ops_through(place)
         dropped, self._pending = self._pending, deque()
+        self._stamped = None
         return list(dropped)
 
     def write(self, place: Place, complete_through: datetime | None) -> Call[None]:
@@ -92,10 +110,13 @@ class Delivery:
                 pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 
     def _send_next(self, complete_through: datetime | None) -> Call[bool]:
-        batch = _batch(self._pending, self._batch_bytes)
+        # Puts that were given after an attempt need a newer stamp than its own, so they don't join it.
+        ops = _through_puts(self._pending, self._stamped.puts) if self._stamped else self._pending
+        batch = _batch(ops, self._batch_bytes)
         last = len(batch) == len(self._pending)
         watermark: dict[str, object] = {}
         try:
+            stamp = yield from self._stamp(len(batch))
             if last and complete_through:
                 lead = yield from self._clock_lead_ms()
                 watermark = {
@@ -103,9 +124,11 @@ class Delivery:
                     "complete_through": complete_through,
                     "clock_lead_ms": lead,
                 }
-            has_puts = any(isinstance(op, Put) for op in islice(self._pending, len(batch)))
-            yield from self._save(batch, has_puts=has_puts, **watermark)
+            yield from self._save(batch, stamp=stamp, **watermark)
         except ApiError as error:
+            # The cluster may have been replaced, and would then refuse this stamp for ever.
+            if error.status == 400 or error.unknown_session:
+                self._stamped, self._given = None, time.monotonic()
             if self._shrink(error, batch):
                 return False
             if error.status in (429, 503) and any(isinstance(op, Put) for op in self._pending):
@@ -113,7 +136,16 @@ class Delivery:
             raise
         for _ in batch:
             self._pending.popleft()
+        self._stamped = None
         return last
+
+    def _stamp(self, ops: int) -> Call[int | None]:
+        """The stamp for a batch of the first pending ops. Every attempt at it gets the same."""
+        if self._stamped is None:
+            if not (puts := sum(isinstance(op, Put) for op in islice(self._pending, ops))):
+                return None
+            self._stamped = Stamped(puts, (yield from self._calls.take_stamp(self._index, self._given)))
+        return self._stamped.stamp
 
     def _shrink(self, error: ApiError, batch: list[bytes]) -> bool:
         """Halves later batches if this one was too large and can be split, and says whether it did."""
@@ -155,6 +187,15 @@ class Delivery:
 def _lead_ms(commit_time: float, heard: float) -> int:
     cluster_time = commit_time + (time.monotonic() - heard) * (1 - DRIFT)
     return max(0, math.ceil((time.time() - cluster_time) * 1000))
+
+
+def _through_puts(ops: Iterable[Op], puts: int) -> Iterator[Op]:
+    """The first ops, with no more than that many puts among them."""
+    for op in ops:
+        puts -= isinstance(op, Put)
+        if puts < 0:
+            return
+        yield op
 
 
 def _batch(ops: Iterable[Op], most_bytes: int) -> list[bytes]:

@@ -1,8 +1,8 @@
-"""Keeps a put, a watermark or an admin's call that went unanswered from landing after a later one.
+"""Keeps a watermark or an admin's call that went unanswered from landing after a later one.
 
-A gateway that freezes with a request in hand may save it long after another gateway has. Of two puts with one
-revision the later wins, so that copy would undo a correction made in between. Each attempt therefore names
-the last commit that it may land in, and the client waits for that commit if the outcome is unknown.
+A gateway that freezes with a request in hand may save it long after another gateway has. That copy could
+bring back a writer that has been removed, or lift a rule that has been made again. Each attempt therefore
+names the last commit that it may land in, and the client waits for that commit if the outcome is unknown.
 """
 
 import math

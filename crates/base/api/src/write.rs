@@ -126,6 +126,11 @@ pub struct WriteRequest {
     pub wait: Option<Wait>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
+    /// The `commit` of an empty write made just before this batch's first attempt. Retries send the same one. Of two puts
+    /// with one revision the higher stamp wins, so a late copy of this batch can't undo a correction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub stamp: Option<Commit>,
     /// The batch is saved within this many commits after the one in `session`, or never.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub land_within: Option<u64>,
@@ -138,6 +143,10 @@ pub struct WriteRequest {
 }
 
 impl WriteRequest {
+    pub fn has_puts(&self) -> bool {
+        self.ops.iter().any(|op| op.op == OpKind::Put)
+    }
+
     pub fn landing(&self) -> Landing {
         Landing { session: self.session, land_within: self.land_within }
     }
@@ -182,7 +191,7 @@ pub struct WriteResponse {
     #[schema(value_type = String, format = DateTime)]
     pub commit_time: Timestamp,
     pub session: Session,
-    /// The ids of puts that lost to a higher revision or a delete. Only with `"wait": "searchable"`.
+    /// The ids of puts that lost to a higher revision, a higher stamp or a seal. Only with `"wait": "searchable"`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded: Option<Vec<String>>,
 }

@@ -7,7 +7,7 @@ use tidemark_api::{
     ApiError, DocumentResponse, Erasure, ErrorCode, Hold, HoldRequest, MissingResponse, ReadRequest,
     ReadResponse, SearchRequest, SearchResponse, Session, WriteRequest, WriteResponse,
 };
-use tidemark_client::{Client, Error};
+use tidemark_client::{Client, Error, Request};
 use tidemark_core::Index;
 
 /// Why a request has no answer.
@@ -92,7 +92,8 @@ impl Gateway for (String, Client) {
     }
 
     async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, Failure> {
-        Ok(self.1.write(index, &request).await?)
+        // The driver chooses which batches have a stamp.
+        Ok(self.1.call(&Request::write(index, &request)).await?)
     }
 
     async fn search(&self, request: SearchRequest) -> Result<SearchResponse, Failure> {

@@ -7,7 +7,7 @@ use tidemark_api::{Landing, OpKind, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, Index, Timestamp};
 use tokio::time::Instant;
 
-use crate::{Client, Error, Request};
+use crate::{Client, Error, Request, stamps::lacks_stamp};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// Short, so that writes resume soon after an election.
@@ -31,8 +31,16 @@ struct WithTerms<'a> {
     write: &'a WriteRequest,
     #[serde(skip_serializing_if = "Option::is_none")]
     clock_lead_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stamp: Option<Commit>,
     #[serde(flatten)]
     landing: Landing,
+}
+
+impl<'a> WithTerms<'a> {
+    fn new(write: &'a WriteRequest, clock_lead_ms: Option<u64>) -> Self {
+        Self { write, clock_lead_ms, stamp: None, landing: Landing::default() }
+    }
 }
 
 /// The growing pauses between the attempts at one batch.
@@ -68,6 +76,13 @@ fn wall_clock() -> Timestamp {
 }
 
 impl Client {
+    /// Offers a batch to each gateway once. [`Client::deliver`] keeps trying. Both take a stamp for puts that have none.
+    pub async fn write(&self, index: Index, write: &WriteRequest) -> Result<WriteResponse, Error> {
+        let mut batch = WithTerms::new(write, None);
+        self.stamp_once(index, &mut batch).await?;
+        self.call(&Request::write(index, &batch)).await
+    }
+
     /// Sends a batch until it is saved, it is rejected, or `patience` runs out.
     ///
     /// A seal must not wait behind puts, so the deletes of a batch that gets 429 or 503 go ahead alone, without
@@ -98,8 +113,9 @@ impl Client {
         let mut pauses = Pauses::until(Instant::now() + patience);
         let mut deletes_ahead = None;
         let (mut throttled, mut failed) = (0, 0);
+        let mut batch = WithTerms::new(write, clock_lead_ms);
         loop {
-            let error = match self.send_once(index, write, clock_lead_ms, &mut failed).await {
+            let error = match self.send_once(index, &mut batch, &mut failed).await {
                 Ok(response) => {
                     self.commit_times().note(index, &response);
                     return Ok(Delivered { response, throttled, failed, deletes_ahead });
@@ -108,8 +124,7 @@ impl Client {
                 Err(error) => return Err(error),
             };
             throttled += u32::from(error.status() == Some(429));
-            let has_puts = write.ops.iter().any(|op| op.op == OpKind::Put);
-            if matches!(error.status(), Some(429 | 503)) && has_puts && deletes_ahead.is_none() {
+            if matches!(error.status(), Some(429 | 503)) && write.has_puts() && deletes_ahead.is_none() {
                 deletes_ahead = self.send_deletes_alone(index, write, &mut failed).await;
             }
             if !pauses.wait(&error).await {
@@ -118,20 +133,27 @@ impl Client {
         }
     }
 
+    async fn stamp_once(&self, index: Index, batch: &mut WithTerms<'_>) -> Result<(), Error> {
+        if batch.stamp.is_none() && lacks_stamp(batch.write) {
+            batch.stamp = Some(self.take_stamp(index).await?);
+        }
+        Ok(())
+    }
+
     async fn send_once(
         &self,
         index: Index,
-        write: &WriteRequest,
-        clock_lead_ms: Option<u64>,
+        batch: &mut WithTerms<'_>,
         failed: &mut u32,
     ) -> Result<WriteResponse, Error> {
-        let is_bounded_here = write.complete_through.is_some() && write.landing() == Landing::default();
-        let landing = if is_bounded_here { self.watermark_landing(index).await? } else { Landing::default() };
-        let (request, failed_before) =
-            (Request::write(index, &WithTerms { write, clock_lead_ms, landing }), *failed);
-        let outcome = self.call_counting(&request, failed).await;
+        self.stamp_once(index, batch).await?;
+        if batch.write.complete_through.is_some() && batch.write.landing() == Landing::default() {
+            batch.landing = self.watermark_landing(index).await?;
+        }
+        let failed_before = *failed;
+        let outcome = self.call_counting(&Request::write(index, batch), failed).await;
         if *failed > failed_before {
-            self.note_unanswered(index, landing);
+            self.note_unanswered(index, batch.landing);
         }
         outcome
     }

@@ -13,7 +13,7 @@ use tidemark_core::{Commit, Index};
 use crate::{Client, Error, Request, transport::parse};
 
 /// Two seconds of a busy index, which is also how long an unanswered attempt is waited out.
-pub(crate) const FIRST_LAND_WITHIN: u64 = 100;
+const FIRST_LAND_WITHIN: u64 = 100;
 /// A healthy gateway answers in a fraction of this.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(6);
 /// For a call that the first terms were too short for. These outlast a gateway's wait for the log.

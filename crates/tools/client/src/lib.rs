@@ -13,6 +13,7 @@ mod load;
 mod options;
 mod routes;
 mod speed;
+mod stamps;
 mod transport;
 
 pub use deliver::Delivered;

@@ -1,9 +1,7 @@
-//! Bulk loading: parts of a size that the link takes, none of which can land after it was reported saved.
+//! Bulk loading: parts of a size that the link takes.
 //!
-//! A gateway that freezes with a request in hand may save it long after another gateway has. Of two puts with one
-//! revision the later wins, so that copy would undo a correction made in between. Each attempt therefore names the
-//! last commit that it may land in, and a part counts as saved only once the index has reached that commit for
-//! every attempt that went unanswered.
+//! A loader is for content that was fixed before the loader was made, such as that of files. Each of its writes is then
+//! sent after the content's time, so the commit of one is a sound stamp for the next. Only the first needs an empty write.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -14,12 +12,8 @@ use tidemark_api::{
 use tidemark_core::{Commit, Index, PerIndex};
 use tokio::time::Instant;
 
-use crate::{Client, Error, deliver::Pauses, landing::FIRST_LAND_WITHIN};
+use crate::{Client, Error, deliver::Pauses};
 
-/// Minutes, and so longer than any request is waited for.
-const MOST_LAND_WITHIN: u64 = 6400;
-/// For this long, a commit that was heard of stands for the newest.
-const RECENT: Duration = Duration::from_millis(200);
 /// An attempt that fails after this long is put down to the link.
 const SLOW_FAILURE: Duration = Duration::from_secs(5);
 /// On a slow link, parts go one at a time, starting at this size.
@@ -38,7 +32,6 @@ pub struct Loader {
     patience: Duration,
     learned: Mutex<Learned>,
     slow_turn: tokio::sync::Mutex<()>,
-    on_widening: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 struct Learned {
@@ -46,54 +39,43 @@ struct Learned {
     most_bytes: usize,
     /// The size of a part, while the link is slow.
     slow_bytes: Option<usize>,
-    land_within: u64,
-    newest: PerIndex<Option<(Session, Instant)>>,
-    /// The last commit that any request may land in.
-    last: PerIndex<Option<Commit>>,
+    /// The newest commit of each index that this loader has written in, or 0.
+    written: Session,
 }
 
 #[derive(Debug, Default)]
 pub struct Loaded {
     pub session: Session,
-    /// The ids of the puts that lost to a higher revision or a delete, if the writes waited to be searchable.
+    /// The ids of the puts that lost to a higher revision, a higher stamp or a seal, if the writes waited to be searchable.
     pub superseded: Vec<String>,
 }
 
 impl Loader {
     pub fn new(client: Client, patience: Duration) -> Self {
-        let learned = Learned {
-            most_bytes: usize::MAX,
-            slow_bytes: None,
-            land_within: FIRST_LAND_WITHIN,
-            newest: PerIndex::default(),
-            last: PerIndex::default(),
-        };
-        Self {
-            client,
-            patience,
-            learned: learned.into(),
-            slow_turn: Default::default(),
-            on_widening: Box::new(drop),
-        }
+        let learned = Learned { most_bytes: usize::MAX, slow_bytes: None, written: Session::default() };
+        Self { client, patience, learned: learned.into(), slow_turn: Default::default() }
     }
 
-    /// Calls `note` with each larger `land_within`, before any request has it. A load that follows an unfinished
-    /// one needs the last of these for [`Self::outwait_earlier_loads`].
-    pub fn on_widening(self, note: impl Fn(u64) + Send + Sync + 'static) -> Self {
-        Self { on_widening: Box::new(note), ..self }
-    }
-
-    /// Saves each id's ops in order, in as many batches as it takes. Neighbouring ops on one id stay in one batch.
+    /// Saves the ops in as many batches as it takes. They replace those of this loader's earlier calls that have returned.
     /// The write must have no watermark, since its first part would claim the rest.
     pub async fn load(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {
         assert!(write.complete_through.is_none(), "a write with a watermark can't be split");
-        if write.only_if_newer {
-            // In a later batch, a put would yield to this load's own earlier one.
-            write.ops.sort_by(|one, other| one.id.cmp(&other.id));
+        let written = || self.learned.lock().written.0[index];
+        if written() == Commit::ZERO {
+            self.next_commit(index).await?;
         }
-        let (mut rest, mut loaded) = (VecDeque::from(std::mem::take(&mut write.ops)), Loaded::default());
+        let mut session = Session::default();
+        session.0[index] = written();
+        write.stamp = Some(session.0[index]);
+        // With the session, the load stops if the cluster has lost its earlier parts.
+        write.session = Some(session);
+        // All parts have one stamp, so the ops of one id keep their order only within a part.
+        write.ops.sort_by(|one, other| one.id.cmp(&other.id));
+        let mut rest = VecDeque::from(std::mem::take(&mut write.ops));
+        let mut loaded = Loaded::default();
         while !rest.is_empty() {
             let saved = self.save_part(index, &mut write, &mut rest).await?;
+            self.learned.lock().note_written(saved.session);
             loaded.session = loaded.session.merge(saved.session);
             loaded.superseded.extend(saved.superseded.unwrap_or_default());
         }
@@ -173,39 +155,11 @@ impl Loader {
         Ok(held)
     }
 
-    /// A session that covers all that the index had saved a moment ago.
-    async fn newest(&self, index: Index) -> Result<Session, Error> {
-        let known = self.learned.lock().newest[index].filter(|(_, heard)| heard.elapsed() < RECENT);
-        match known {
-            Some((session, _)) => Ok(session),
-            None => self.next_commit(index).await,
-        }
-    }
-
-    /// Returns once the requests of a load that stopped before this call can't land. `widened` is the last figure
-    /// that it gave to [`Self::on_widening`], if any.
-    pub async fn outwait_earlier_loads(&self, index: Index, widened: Option<u64>) -> Result<(), Error> {
-        let newest = self.next_commit(index).await?.0[index];
-        let land_within = widened.unwrap_or(0).clamp(FIRST_LAND_WITHIN, MOST_LAND_WITHIN);
-        self.reach(index, Commit(newest.0 + land_within)).await
-    }
-
-    /// Returns once no copy of this load's requests can land. A proxy may keep a copy even of one that was answered.
-    pub async fn outwait_copies(&self, index: Index) -> Result<(), Error> {
-        let Some(last) = self.learned.lock().last[index] else { return Ok(()) };
-        self.reach(index, last).await
-    }
-
-    /// Empty writes make an idle index commit sooner.
-    async fn reach(&self, index: Index, commit: Commit) -> Result<(), Error> {
-        while self.next_commit(index).await?.0[index] < commit {}
-        Ok(())
-    }
-
+    /// A session that covers all that the index has saved.
     async fn next_commit(&self, index: Index) -> Result<Session, Error> {
         let session =
             self.client.deliver(index, &WriteRequest::default(), self.patience).await?.response.session;
-        self.learned.lock().newest[index] = Some((session, Instant::now()));
+        self.learned.lock().note_written(session);
         Ok(session)
     }
 
@@ -216,30 +170,21 @@ impl Loader {
         write: &mut WriteRequest,
         rest: &mut VecDeque<Op>,
     ) -> Result<WriteResponse, Error> {
-        let (mut pauses, mut in_doubt_through) = (None, Commit::ZERO);
+        let mut pauses = None;
         loop {
             let is_slow = self.learned.lock().slow_bytes.is_some();
             let turn = if is_slow { Some(self.slow_turn.lock().await) } else { None };
-            let (session, started) = (self.newest(index).await?, Instant::now());
+            let started = Instant::now();
             let pauses = pauses.get_or_insert_with(|| Pauses::until(started + self.patience));
-            let (part_bytes, land_within) = self.learned.lock().terms();
+            let part_bytes = self.learned.lock().part_bytes();
             let bytes;
             (write.ops, bytes) = take_part(rest, part_bytes);
-            (write.session, write.land_within) = (Some(session), Some(land_within));
-            let last = Commit(session.0[index].0 + land_within);
-            self.learned.lock().note_last(index, last);
             let outcome = self.client.deliver(index, write, Duration::ZERO).await;
             drop(turn);
 
-            if outcome.as_ref().map_or_else(Error::outcome_unknown, |saved| saved.failed > 0) {
-                in_doubt_through = in_doubt_through.max(last);
-            }
             let error = match outcome {
                 Ok(saved) => {
                     self.learned.lock().note_speed(bytes, started.elapsed());
-                    if in_doubt_through > saved.response.commit {
-                        self.reach(index, in_doubt_through).await?;
-                    }
                     return Ok(saved.response);
                 }
                 Err(error) => error,
@@ -256,26 +201,17 @@ impl Loader {
             if !error.is_transient() || !pauses.wait(&error).await {
                 return Err(error);
             }
-            if error.outcome_unknown() && self.newest(index).await?.0[index] > last {
-                let learned = &mut self.learned.lock().land_within;
-                let wider = (2 * land_within).min(MOST_LAND_WITHIN);
-                if wider > *learned {
-                    (self.on_widening)(wider);
-                    *learned = wider;
-                }
-            }
         }
     }
 }
 
 impl Learned {
-    fn note_last(&mut self, index: Index, last: Commit) {
-        self.last[index] = self.last[index].max(Some(last));
+    fn note_written(&mut self, session: Session) {
+        self.written = self.written.merge(session);
     }
 
-    /// The size of the next part, and the commits that it has to land in.
-    fn terms(&self) -> (usize, u64) {
-        (self.slow_bytes.map_or(self.most_bytes, |bytes| bytes.min(self.most_bytes)), self.land_within)
+    fn part_bytes(&self) -> usize {
+        self.slow_bytes.map_or(self.most_bytes, |bytes| bytes.min(self.most_bytes))
     }
 
     fn note_speed(&mut self, bytes: usize, took: Duration) {

@@ -9,7 +9,7 @@ use tidemark_api::{
     DocumentResponse, Erasure, ErrorCode, Hold, HoldList, HoldRequest, HoldsToErase, Landing, ListRequest,
     ListResponse, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport,
     SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse,
-    Session, Status, Usage, WaiverRequest, WaiverResponse, WithholdRequest, WriteRequest, WriteResponse,
+    Session, Status, Usage, WaiverRequest, WaiverResponse, WithholdRequest,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -42,11 +42,6 @@ impl Client {
 
     pub async fn open_receipt(&self, receipt: &str) -> Result<OpenedReceipt, Error> {
         self.call(&Request::post("/v1/receipts/open", &ReceiptRequest { receipt: receipt.into() })).await
-    }
-
-    /// Sends a batch once. [`Client::deliver`] keeps trying.
-    pub async fn write(&self, index: Index, write: &WriteRequest) -> Result<WriteResponse, Error> {
-        self.call(&Request::write(index, write)).await
     }
 
     pub async fn read(&self, index: Index, read: &ReadRequest) -> Result<ReadResponse, Error> {

@@ -4,7 +4,7 @@ use axum::{extract::Request, http::StatusCode};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_api::{ErrorCode, Op, WriteRequest};
-use tidemark_core::{Index, Revision, Timestamp};
+use tidemark_core::{Commit, Index, Revision, Timestamp};
 use tokio::sync::watch;
 
 use crate::{Client, ClientOptions};
@@ -58,7 +58,8 @@ async fn throttled_deletes_go_ahead_once_and_without_the_watermark() {
     let delivered = client.deliver(Index::Keyword, &redaction(), Duration::from_secs(60)).await.unwrap();
     assert_eq!((delivered.throttled, delivered.failed), (2, 1));
     let session = "7.0.0".parse().ok();
-    let whole = json!(WriteRequest { session, land_within: Some(1000), ..redaction() });
+    let whole =
+        json!(WriteRequest { session, stamp: Some(Commit(7)), land_within: Some(1000), ..redaction() });
     let alone = json!({"ops": [{"op": "delete", "id": "a", "revision": 1}]});
     let bodies: Vec<Value> = seen.lock().iter().map(|request| request.2.clone()).collect();
     assert_eq!(bodies, [&json!({"ops": []}), &whole, &alone, &whole, &whole, &whole].map(Value::clone));
@@ -95,12 +96,12 @@ async fn requests_move_on_from_a_dead_gateway() {
     for _ in 0..4 {
         client.write(Index::Dense, &redaction()).await.unwrap();
     }
-    assert_eq!(seen.lock().len(), 4);
+    assert_eq!(seen.lock().len(), 8, "four empty writes and four batches");
 }
 
 #[tokio::test]
 async fn a_later_refusal_does_not_hide_that_a_write_may_be_saved() {
-    let (url, _) = gateway(&[Some(ErrorCode::Unavailable), Some(ErrorCode::IndexLagging)]).await;
+    let (url, _) = gateway(&[None, Some(ErrorCode::Unavailable), Some(ErrorCode::IndexLagging)]).await;
     let client = Client::new(&ClientOptions::new([&url, &url])).unwrap();
     assert!(client.write(Index::Dense, &redaction()).await.unwrap_err().outcome_unknown());
 }
@@ -128,7 +129,33 @@ async fn a_crowd_of_requests_is_served_through_few_openings() {
     let write = |client: Client| async move { client.write(Index::Dense, &redaction()).await };
     let crowd: tokio::task::JoinSet<_> = (0..300).map(|_| write(client.clone())).collect();
     assert!(crowd.join_all().await.iter().all(Result::is_ok));
-    assert_eq!(seen.lock().len(), 300);
+    assert_eq!(seen.lock().iter().filter(|request| request.2["stamp"] == 7).count(), 300);
+}
+
+#[tokio::test]
+async fn batches_share_an_empty_write_only_if_it_is_sent_after_they_began() {
+    let (url, seen) = gateway(&[]).await;
+    let client = Client::for_url(&url).unwrap();
+    let write = redaction();
+    let send = async || client.write(Index::Dense, &write).await.unwrap();
+    let empty_writes = || seen.lock().iter().filter(|request| request.2 == json!({"ops": []})).count();
+    send().await;
+    send().await;
+    assert_eq!(empty_writes(), 2);
+    // The first may go at once, and alone.
+    tokio::join!(send(), send(), send(), send(), send(), send(), send(), send());
+    assert!((3..=5).contains(&empty_writes()), "{}", empty_writes());
+}
+
+#[tokio::test]
+async fn a_load_makes_one_empty_write_and_waits_for_no_unanswered_attempt() {
+    let (url, seen) = gateway(&[None, Some(ErrorCode::Unavailable)]).await;
+    let loader = crate::Loader::new(Client::for_url(&url).unwrap(), Duration::from_secs(60));
+    for _ in 0..2 {
+        loader.load(Index::Keyword, redaction().ops.into()).await.unwrap();
+    }
+    let stamps = Vec::from_iter(seen.lock().iter().map(|request| request.2["stamp"].as_u64()));
+    assert_eq!(stamps, [None, Some(7), Some(7), Some(7)]);
 }
 
 #[tokio::test]
@@ -214,13 +241,13 @@ async fn a_load_goes_on_in_smaller_batches_after_a_slow_upload() {
 }
 
 #[tokio::test]
-async fn puts_that_yield_are_not_parted_from_others_of_their_id() {
+async fn puts_are_not_parted_from_others_of_their_id() {
     let (url, seen) = gateway(&[None, Some(ErrorCode::TooLarge)]).await;
     let loader = crate::Loader::new(Client::for_url(&url).unwrap(), Duration::from_secs(60));
     let puts = [("a", "first"), ("b", "other"), ("c", "other"), ("a", "final")];
     let ops = Vec::from(puts.map(|(id, text)| Op::put_text(id, Revision(1), text, None)));
     let both = [ops[0].clone(), ops[3].clone()];
-    loader.load(Index::Keyword, WriteRequest { only_if_newer: true, ..ops.into() }).await.unwrap();
+    loader.load(Index::Keyword, ops.into()).await.unwrap();
     let sent =
         |request: &(_, _, Value)| serde_json::from_str::<WriteRequest>(&request.2.to_string()).unwrap().ops;
     let parts = Vec::from_iter(seen.lock()[2..].iter().map(sent));

@@ -15,7 +15,7 @@ use hyper::{Method, Uri, header, header::HeaderValue};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::ErrorBody;
-use tidemark_core::{Commit, PerIndex};
+use tidemark_core::{Commit, Index, PerIndex};
 use tokio::time::Instant;
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
     connections::{Connections, tls_config},
     liveness::Liveness,
     speed::{Speed, choose},
+    stamps::Stamps,
 };
 
 /// Long enough for the largest batch on a slow link.
@@ -71,6 +72,7 @@ struct Shared {
     turn: AtomicU64,
     authorization: Option<HeaderValue>,
     commit_times: CommitTimes,
+    stamps: PerIndex<Stamps>,
     /// The last commit that an unanswered watermark may land in.
     in_doubt_through: Mutex<PerIndex<Commit>>,
 }
@@ -103,6 +105,7 @@ impl Client {
                 turn,
                 authorization,
                 commit_times: CommitTimes::default(),
+                stamps: PerIndex::default(),
                 in_doubt_through: Mutex::default(),
             }),
             timeout: None,
@@ -116,6 +119,10 @@ impl Client {
 
     pub(crate) fn commit_times(&self) -> &CommitTimes {
         &self.shared.commit_times
+    }
+
+    pub(crate) fn stamps(&self, index: Index) -> &Stamps {
+        &self.shared.stamps[index]
     }
 
     pub(crate) fn in_doubt_through(&self) -> &Mutex<PerIndex<Commit>> {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryFutureExt, future::try_join_all, stream::FuturesOrdered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesOrdered};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
@@ -26,7 +26,6 @@ use crate::{
     conflicts::{Compared, Conflicts, Uncovered, forget_redactions, replacing_nothing},
     error::excerpt,
     resume,
-    unfinished::Mark,
 };
 
 /// Each waits some tens of milliseconds for its commit to become readable. This also bounds the memory.
@@ -44,7 +43,7 @@ pub struct Import {
     pub made_by: Option<MadeBy>,
     /// Where bookmarks are kept.
     pub bookmarks: Option<PathBuf>,
-    /// Where imports note, for each cluster, the origins of text files, their redactions and whether they finished.
+    /// Where imports note, for each cluster, the origins of text files and their redactions.
     pub history: Option<PathBuf>,
     /// How long one batch is retried.
     pub patience: Duration,
@@ -58,7 +57,7 @@ pub struct Outcome {
     pub resumed_after: u64,
     /// The puts that this run saved.
     pub written: PerIndex<u64>,
-    /// Those among them that lost to a higher revision or a delete.
+    /// Those among them that lost to a higher revision, a later put or a seal.
     pub superseded: PerIndex<u64>,
     /// Filings of which a put lost in that way, in this run or the earlier one.
     #[serde(skip)]
@@ -78,26 +77,6 @@ struct Saved {
     parts: Vec<(Index, u64, Loaded)>,
 }
 
-/// Returns once no request of those imports can land in the index, if this key may write there.
-async fn outwait_abandoned(
-    loader: &Loader,
-    marks: &[Mark],
-    index: Index,
-) -> Result<(), tidemark_client::Error> {
-    let unsettled = Vec::from_iter(marks.iter().filter(|mark| !mark.is_settled(index)));
-    if unsettled.is_empty() {
-        return Ok(());
-    }
-    let widened = unsettled.iter().filter_map(|mark| mark.land_within()).max();
-    match loader.outwait_earlier_loads(index, widened).await {
-        Ok(()) => unsettled.iter().for_each(|mark| mark.note_settled(index)),
-        // This import can then put nothing there for a late request to undo.
-        Err(error) if error.status() == Some(403) => {}
-        Err(error) => return Err(error),
-    }
-    Ok(())
-}
-
 impl Import {
     /// Returns once every filing is readable.
     pub async fn run(self) -> Result<Outcome, Error> {
@@ -106,15 +85,10 @@ impl Import {
             .history
             .as_ref()
             .map(|all| all.join(blake3::hash(self.cluster.as_bytes()).to_hex().as_str()));
-        let marks = history.as_ref().map(|history| history.join("unfinished"));
-        let abandoned = marks.as_deref().map(Mark::abandoned).unwrap_or_default();
-        try_join_all(Index::ALL.map(|index| outwait_abandoned(&loader, &abandoned, index))).await?;
-        let is_settled = |mark: &&Mark| Index::ALL.into_iter().all(|index| mark.is_settled(index));
-        abandoned.iter().filter(is_settled).for_each(Mark::remove);
-        let (history, marks) = (history.as_deref(), marks.as_deref());
+        let history = history.as_deref();
         if !self.input.redact && self.survey.whole_files == 0 {
             let uncovered = SetOnce::new_with(Some(HashSet::new()));
-            return self.deliver(loader, history, marks, &Compared::default(), &uncovered).await;
+            return self.deliver(loader, history, &Compared::default(), &uncovered).await;
         }
         let mut conflicts = Conflicts::new(&self.input, history);
         let compared = conflicts.check_texts(&loader).await?;
@@ -145,7 +119,7 @@ impl Import {
             Ok(found.faults)
         };
         let (faults, outcome) =
-            tokio::try_join!(check, self.deliver(loader, history, marks, &compared, &uncovered))?;
+            tokio::try_join!(check, self.deliver(loader, history, &compared, &uncovered))?;
         if faults.is_empty() { Ok(outcome) } else { Err(Error::VectorsLeft(faults)) }
     }
 
@@ -154,7 +128,6 @@ impl Import {
         &self,
         loader: Loader,
         history: Option<&Path>,
-        marks: Option<&Path>,
         compared: &Compared,
         uncovered: &SetOnce<HashSet<String>>,
     ) -> Result<Outcome, Error> {
@@ -175,10 +148,7 @@ impl Import {
             };
             Index::ALL.into_iter().filter(is_fed).for_each(|index| forget_redactions(history, index));
         }
-        let mark = Arc::new(marks.and_then(Mark::place));
-        let noted = mark.clone();
-        let note = move |commits| noted.iter().for_each(|mark| mark.note_land_within(commits));
-        let loader = Arc::new(loader.on_widening(note));
+        let loader = Arc::new(loader);
         let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
         let (input, encode, progress, hash) =
             (self.input.clone(), self.encode.clone(), self.progress.clone(), self.survey.hash);
@@ -201,7 +171,7 @@ impl Import {
         let (mut in_flight, mut keys_in_flight) = (FuturesOrdered::new(), VecDeque::<HashSet<DocKey>>::new());
         let (mut next, mut has_more) = (None::<Batch>, true);
         while has_more || next.is_some() || !in_flight.is_empty() {
-            // Of two puts with one revision the later wins, so they must reach every index in the same order.
+            // A later put of one revision needs a higher stamp, which it gets once the earlier one is saved.
             let may_go = |batch: &mut Batch| {
                 in_flight.len() < BATCHES_IN_FLIGHT
                     && keys_in_flight.iter().all(|keys| keys.is_disjoint(&batch.keys))
@@ -227,11 +197,6 @@ impl Import {
                 }
             }
         }
-        let outwait = |index| {
-            loader.outwait_copies(index).map_err(move |cause| Error::Unsettled { index, cause: cause.into() })
-        };
-        try_join_all(Index::ALL.map(outwait)).await?;
-        mark.iter().for_each(Mark::remove);
         reader.await.expect("the reader does not panic")?;
         bookmark.remove();
         Ok(outcome)

@@ -69,11 +69,6 @@ pub enum Error {
     )]
     Unsaved { index: Index, from: Place, cause: Box<tidemark_client::Error> },
     #[error(
-        "the filings were written, but the {index} index failed while a late copy of a request could still land: \
-         {cause}. Run the same command again"
-    )]
-    Unsettled { index: Index, cause: Box<tidemark_client::Error> },
-    #[error(
         "nothing was imported, because the input could not be compared with what the cluster holds: {0}. Text files \
          and --redact need a key that also has the role search"
     )]

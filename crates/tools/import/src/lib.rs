@@ -17,7 +17,6 @@ mod options;
 mod resume;
 mod source;
 mod survey;
-mod unfinished;
 mod value;
 
 pub use batch::Encode;

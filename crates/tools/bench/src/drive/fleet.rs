@@ -126,6 +126,8 @@ impl Writer {
 
             let after = Block(next.0 + blocks * plan.traffic.writers);
             let mut write = WriteRequest::from(ops);
+            // The plan fixed every change before the run, so the last batch was sent after these were made.
+            write.stamp = batches.last().map(|batch| batch.commit);
             if !plan.traffic.no_watermarks {
                 write.writer = Some(writer_name(self.index, self.number));
                 write.complete_through = Some(plan.timestamp(now.min(plan.due(after) - 0.001)));

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use tidemark_core::{Index, PerIndex, Revision, Timestamp};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::{Run, WRITERS_PER_INDEX};
@@ -27,6 +27,8 @@ pub struct Delivery {
     pub due: Instant,
     /// The cluster's time when the source made them.
     pub made: Option<Timestamp>,
+    /// Set for a late copy of a draft that is being corrected.
+    pub stamp: Option<Commit>,
     _undelivered: Rc<()>,
 }
 
@@ -34,6 +36,8 @@ struct Filing {
     doc: Doc,
     revision: u64,
     present: bool,
+    /// The newest acknowledged commits when its revision was made.
+    revised_after: Commits,
     /// Shared with each of its deliveries, until that is acknowledged.
     undelivered: Rc<()>,
 }
@@ -54,8 +58,13 @@ impl Filing {
 impl<G: Gateway> Run<'_, G> {
     pub(super) async fn source(&self) {
         let mut random = self.fork_random();
-        let new_filing =
-            || Filing { doc: self.new_doc(), revision: 0, present: false, undelivered: Rc::default() };
+        let new_filing = || Filing {
+            doc: self.new_doc(),
+            revision: 0,
+            present: false,
+            revised_after: Commits::default(),
+            undelivered: Rc::default(),
+        };
         let mut filings: Vec<_> = (0..FILINGS).map(|_| new_filing()).collect();
         self.filings.replace(filings.iter().map(|filing| filing.doc).collect());
         let mut stalled_until = PerIndex::from_fn(|_| Instant::now());
@@ -75,11 +84,12 @@ impl<G: Gateway> Run<'_, G> {
             let place = GAUGE_LENGTHS.len() + random.below(FILINGS - GAUGE_LENGTHS.len());
             let filing = &mut filings[place];
             let may_delete = filing.doc.0 >= LASTING;
+            let revision_before = filing.revision;
             let changes = match random.below(100) {
                 _ if !filing.present => vec![filing.edit()],
-                // Other content under the same revision: the later put wins. No client can tell which is later
-                // within one commit, so this waits until the first is saved.
+                // A correction: other content under the same revision. It waits until the draft is saved, so that it must win.
                 0..5 if Rc::strong_count(&filing.undelivered) == 1 => {
+                    self.hand_out_late_draft(filing);
                     vec![Change::Put(filing.doc, Revision(filing.revision), 1)]
                 }
                 5..17 if may_delete => vec![filing.delete(&mut random), filing.edit()],
@@ -91,6 +101,9 @@ impl<G: Gateway> Run<'_, G> {
                 }
                 _ => vec![filing.edit()],
             };
+            if filing.revision != revision_before {
+                filing.revised_after = self.newest.get();
+            }
             self.hand_out(&changes, filing, &stalled_until, &mut random);
         }
     }
@@ -101,8 +114,22 @@ impl<G: Gateway> Run<'_, G> {
             changes,
             due,
             made,
+            stamp: None,
             _undelivered: Rc::default(),
         });
+    }
+
+    /// Repeats a filing's draft with the stamp that it first had, as a proxy might. It mostly lands after the correction.
+    fn hand_out_late_draft(&self, filing: &Filing) {
+        for index in Index::ALL {
+            self.backlogs[index][0].borrow_mut().push(Delivery {
+                changes: vec![Change::Put(filing.doc, Revision(filing.revision), 0)],
+                due: Instant::now() + 3 * USUAL_DELAY,
+                made: self.cluster_time.get(),
+                stamp: Some(filing.revised_after[index]),
+                _undelivered: filing.undelivered.clone(),
+            });
+        }
     }
 
     fn hand_out(
@@ -121,6 +148,7 @@ impl<G: Gateway> Run<'_, G> {
                     changes: changes.into(),
                     due,
                     made: self.cluster_time.get(),
+                    stamp: None,
                     _undelivered: filing.undelivered.clone(),
                 };
                 self.backlogs[index][random.below(WRITERS_PER_INDEX)].borrow_mut().push(delivery);

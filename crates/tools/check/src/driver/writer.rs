@@ -39,7 +39,13 @@ impl<G: Gateway> Run<'_, G> {
         while !(self.stopped() && backlog.borrow().is_empty() || self.out_of_patience()) {
             self.pause(&mut random).await;
             let is_due = |delivery: &mut Delivery| self.stopped() || delivery.due <= Instant::now();
-            let due: Vec<_> = backlog.borrow_mut().extract_if(.., is_due).collect();
+            // A late copy keeps its own stamp, so it goes alone.
+            let late_copy = backlog.borrow_mut().extract_if(.., |it| it.stamp.is_some() && is_due(it)).next();
+            let late_stamp = late_copy.as_ref().and_then(|copy| copy.stamp);
+            let due: Vec<_> = match late_copy {
+                Some(copy) => vec![copy],
+                None => backlog.borrow_mut().extract_if(.., |it| it.stamp.is_none() && is_due(it)).collect(),
+            };
             let mut changes: Vec<_> = due.iter().flat_map(|delivery| &delivery.changes).copied().collect();
             let (deletes_alone, spoiled) = (throttled, !throttled && random.percent(2));
             if deletes_alone {
@@ -48,7 +54,11 @@ impl<G: Gateway> Run<'_, G> {
                 changes.push(Change::Put(random.pick(&self.filings.borrow()), POISON, 0));
             }
             let watermark = self.watermark(index, number).filter(|_| !deletes_alone);
-            let batch = Batch { index, changes, watermark, spoiled };
+            // Nobody else writes these filings, so the last acknowledged commit is a sound stamp. Every other writer leaves
+            // the stamping to its gateway.
+            let sent_after = self.newest.get()[index];
+            let stamp = late_stamp.or(number.is_multiple_of(2).then_some(sent_after));
+            let batch = Batch { index, changes, watermark, spoiled, stamp, sent_after };
             match self.send(batch, &mut receipt, &mut random).await {
                 Ok(_) if !deletes_alone => continue,
                 Ok(_) => throttled = false,
@@ -83,7 +93,7 @@ impl<G: Gateway> Run<'_, G> {
     ) -> Result<WriteResponse, Failure> {
         let (index, corpus) = (batch.index, &self.options.corpus);
         let spares = self.seal_spare_receipts(&mut batch);
-        let stamped = self.add_receipt(&mut batch, receipt);
+        let enclosed = self.add_receipt(&mut batch, receipt);
         let mut ops: Vec<_> = batch.changes.iter().map(|&change| corpus.op(index, change)).collect();
         if batch.spoiled {
             ops.insert(random.below(ops.len() + 1), Op::delete(corpus.id(Doc(0)), Revision(0)));
@@ -92,6 +102,7 @@ impl<G: Gateway> Run<'_, G> {
         let land_within = batch.watermark.map(|_| WATERMARK_LAND_WITHIN);
         let request = WriteRequest {
             land_within,
+            stamp: batch.stamp,
             ops,
             writer: batch.watermark.map(|(number, _)| self.writer_name(number)),
             complete_through: batch.watermark.map(|(_, time)| time),
@@ -129,7 +140,7 @@ impl<G: Gateway> Run<'_, G> {
                 if let Some(commits) = land_within {
                     self.watermarks_land_by[index].update(|it| it.max(Commit(session.0[index].0 + commits)));
                 }
-                self.receipts[index].borrow_mut().follow(name, stamped, session.0[index], spoiled);
+                self.receipts[index].borrow_mut().follow(name, enclosed, session.0[index], spoiled);
             }
             Err(_) => {}
         }

@@ -109,6 +109,12 @@ pub struct Batch {
     pub watermark: Option<(usize, Timestamp)>,
     /// It also has an invalid op, so none of it may be saved.
     pub spoiled: bool,
+    /// Without one, the gateway stamps the batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamp: Option<Commit>,
+    /// The index's newest commit that had been acknowledged when the batch was sent.
+    #[serde(default)]
+    pub sent_after: Commit,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

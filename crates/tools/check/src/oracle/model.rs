@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};
+use tidemark_core::{Commit, Commits, Index, PerIndex, PutStamp, Revision, Timestamp};
 
 use super::watermarks::Watermarks;
 use crate::{
@@ -26,8 +26,34 @@ pub struct Put {
     variant: u8,
     pub content: Arc<Content>,
     pub landing: Landing,
-    /// Another put of this revision, with other content, may have come after it in the same commit.
+    /// The bounds of its stamp. They differ if the gateway chose it.
+    least_stamp: PutStamp,
+    most_stamp: PutStamp,
+    /// The index may hold another put of this revision instead, with other content.
     pub disputed: bool,
+}
+
+impl Put {
+    /// The higher stamp wins. On a tie an index keeps what it has, and no client can tell the order within one commit.
+    fn surely_beats(&self, other: &Self) -> bool {
+        self.least_stamp > other.most_stamp
+            || self.least_stamp == other.most_stamp && self.landing.latest < other.landing.earliest
+    }
+
+    /// What an index holds once `next`, a put of the same revision, has landed too.
+    fn against(&self, next: &Self) -> Self {
+        if self.surely_beats(next) {
+            return self.clone();
+        } else if next.surely_beats(self) {
+            return next.clone();
+        }
+        Self {
+            least_stamp: self.least_stamp.max(next.least_stamp),
+            most_stamp: self.most_stamp.max(next.most_stamp),
+            disputed: self.disputed || self.variant != next.variant,
+            ..next.clone()
+        }
+    }
 }
 
 /// One document in one index.
@@ -43,11 +69,7 @@ impl State {
             None => self.deleted = self.deleted.max(Some(step.revision)),
             Some(put) => match &self.held {
                 Some(held) if held.revision > put.revision => {}
-                Some(held) if held.revision == put.revision => {
-                    let rivals = held.variant != put.variant;
-                    let disputed = put.landing.earliest <= held.landing.latest && (rivals || held.disputed);
-                    self.held = Some(Put { disputed, ..put.clone() });
-                }
+                Some(held) if held.revision == put.revision => self.held = Some(held.against(put)),
                 _ => self.held = Some(put.clone()),
             },
         }
@@ -249,6 +271,8 @@ impl Model {
     }
 
     pub fn landed(&mut self, corpus: &Corpus, batch: &Batch, landing: Landing) {
+        let least_stamp = batch.stamp.map_or(PutStamp::after(batch.sent_after), PutStamp::at);
+        let most_stamp = batch.stamp.map_or(PutStamp::before(landing.latest), PutStamp::at);
         for (place, &change) in batch.changes.iter().enumerate() {
             // Only a batch's last put of a revision competes with other batches' puts.
             if batch.changes[place + 1..].iter().any(|&later| replaces(later, change)) {
@@ -258,7 +282,18 @@ impl Model {
             let (revision, put) = match change {
                 Change::Put(doc, revision, variant) => {
                     let content = Arc::new(corpus.content(doc, revision, variant));
-                    (revision, Some(Put { revision, variant, content, landing, disputed: false }))
+                    (
+                        revision,
+                        Some(Put {
+                            revision,
+                            variant,
+                            content,
+                            landing,
+                            least_stamp,
+                            most_stamp,
+                            disputed: false,
+                        }),
+                    )
                 }
                 Change::Delete(_, revision) => {
                     record.deletes.insert((revision, landing.batch), (batch.index, Some(landing)));
@@ -308,25 +343,49 @@ pub fn keep_from<T>(by_commit: &mut BTreeMap<Commit, T>, horizon: Commit) {
 mod tests {
     use super::*;
 
+    /// The variants that a batch puts, its stamp, the commit that it was sent after and the one that it landed in.
+    type Sent<'a> = (&'a [u8], Option<u64>, u64, u64);
+
+    /// The variant that is held in the end, unless that is disputed.
+    fn held(batches: [Sent; 2]) -> Option<u8> {
+        let mut model = Model::default();
+        let corpus = crate::Options::new(1, 4, 4).corpus;
+        for (name, (variants, stamp, sent_after, commit)) in (1..).zip(batches) {
+            let batch = Batch {
+                index: Index::Dense,
+                changes: variants.iter().map(|&variant| Change::Put(Doc(5), Revision(1), variant)).collect(),
+                watermark: None,
+                spoiled: false,
+                stamp: stamp.map(Commit),
+                sent_after: Commit(sent_after),
+            };
+            let landing = Landing {
+                batch: Moment(name),
+                earliest: Commit(commit),
+                latest: Commit(commit),
+                acknowledged: None,
+            };
+            model.landed(&corpus, &batch, landing);
+        }
+        let put = model.record(Doc(5)).at(Index::Dense, Commit(9)).held.clone().unwrap();
+        (!put.disputed).then_some(put.variant)
+    }
+
     #[test]
     fn content_is_disputed_when_the_order_of_two_batches_in_a_commit_decides_it() {
-        let disputed = |batches: [&[u8]; 2]| {
-            let (mut model, corpus) = (Model::default(), crate::Options::new(1, 4, 4).corpus);
-            for (name, variants) in (1..).zip(batches) {
-                let changes =
-                    variants.iter().map(|&variant| Change::Put(Doc(5), Revision(1), variant)).collect();
-                let batch = Batch { index: Index::Dense, changes, watermark: None, spoiled: false };
-                let landing = Landing {
-                    batch: Moment(name),
-                    earliest: Commit(7),
-                    latest: Commit(7),
-                    acknowledged: None,
-                };
-                model.landed(&corpus, &batch, landing);
-            }
-            model.record(Doc(5)).at(Index::Dense, Commit(7)).held.as_ref().unwrap().disputed
-        };
-        assert!(disputed([&[1], &[1, 0]]));
-        assert!(!disputed([&[1], &[0, 1]]));
+        for stamp in [None, Some(6)] {
+            assert_eq!(held([(&[1], stamp, 6, 7), (&[1, 0], stamp, 6, 7)]), None);
+            assert_eq!(held([(&[1], stamp, 6, 7), (&[0, 1], stamp, 6, 7)]), Some(1));
+        }
+    }
+
+    #[test]
+    fn a_later_put_wins_only_with_a_higher_stamp() {
+        let after_correction = |draft| held([(&[1], Some(6), 6, 7), draft]);
+        assert_eq!(after_correction((&[0], Some(5), 7, 8)), Some(1));
+        assert_eq!(after_correction((&[0], Some(6), 7, 8)), Some(1));
+        assert_eq!(after_correction((&[0], Some(7), 7, 8)), Some(0));
+        assert_eq!(after_correction((&[0], None, 7, 8)), Some(0));
+        assert_eq!(after_correction((&[0], None, 3, 8)), None);
     }
 }
