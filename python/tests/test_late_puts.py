@@ -3,6 +3,7 @@
 import asyncio
 import json
 import threading
+import time
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,6 +12,7 @@ import httpx
 import pytest
 
 from tidemark import AsyncClient, Client, Put, Unreachable
+from tidemark._stamps import Stamps
 
 
 class Proxy(ThreadingHTTPServer):
@@ -26,6 +28,7 @@ class Proxy(ThreadingHTTPServer):
         self.hangs_up.set()
         # If set, no batch is kept, but each arrives this many commits late.
         self.delay_commits = 0
+        self.empty_writes = 0
 
     def forward(self, body: bytes) -> httpx.Response:
         return httpx.post(f"{self.gateway}/v1/indexes/keyword/write", content=body, timeout=30)
@@ -51,6 +54,8 @@ class Relay(BaseHTTPRequestHandler):
                 proxy.has_kept.set()
                 proxy.hangs_up.wait()
                 return
+        else:
+            proxy.empty_writes += 1
         answer = proxy.forward(body)
         self.send_response(answer.status_code)
         self.end_headers()
@@ -110,10 +115,51 @@ def test_nor_does_a_draft_that_was_cancelled(url: str, proxy: Proxy) -> None:
     assert held_text(url, "cancelled") == "corrected"
 
 
-def test_a_batch_on_a_slow_link_is_given_more_commits_to_land_in(url: str, proxy: Proxy) -> None:
-    proxy.delay_commits = 101
+def test_a_writers_next_call_repeats_an_unanswered_batch_with_its_first_stamp(url: str, proxy: Proxy) -> None:
+    with Client(proxy.url) as client, Client(url) as other:
+        writer = client.writer("keyword", patience=0)
+        with pytest.raises(Unreachable):
+            writer.write([Put("repeated", 1, text="draft")])
+        proxy.deliver_kept()
+        other.write("keyword", [Put("repeated", 1, text="corrected"), Put("added", 1, text="draft")])
+        writer.write([Put("added", 1, text="corrected")])
+    assert [held_text(url, id) for id in ("repeated", "added")] == ["corrected"] * 2
+
+
+def test_a_correction_beats_a_draft_that_was_just_acknowledged_to_another_client(url: str) -> None:
+    with Client(url) as first, Client(url) as second:
+        writer = first.writer("keyword")
+        writer.write([Put("turns", 1, text="first")])
+        second.write("keyword", [Put("turns", 1, text="draft")])
+        writer.write([Put("turns", 1, text="corrected")])
+    assert held_text(url, "turns") == "corrected"
+
+
+def test_a_writer_with_a_backlog_makes_one_empty_write(
+    url: str, proxy: Proxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    proxy.kept = b"nothing more"
     with Client(proxy.url) as client:
-        client.write("keyword", [Put("slow", 1, text="landed")])
+        client.writer("keyword").write(Put("backlog", 1, text=str(number)) for number in range(10))
+    assert proxy.empty_writes == 1
+    assert held_text(url, "backlog") == "9"
+
+
+def test_calls_that_begin_together_share_an_empty_write() -> None:
+    stamps, given = Stamps(), time.monotonic() - 1
+    assert stamps.pause_before_empty_write(given) == 0
+    assert stamps.pause_before_empty_write(given) > 0
+    stamps.note_saved(7, sent := time.monotonic())
+    assert (stamps.for_ops_given(given), stamps.for_ops_given(sent)) == (7, None)
+
+
+def test_a_watermark_on_a_slow_link_is_given_more_commits_to_land_in(url: str, proxy: Proxy) -> None:
+    proxy.delay_commits = 101
+    with Client(proxy.url) as client, Client(url) as direct:
+        writer = client.writer("keyword", "slow")
+        writer.write([Put("slow", 1, text="landed")], complete_through=datetime.now(UTC))
+        direct.remove_writer("keyword", "slow")
     assert held_text(url, "slow") == "landed"
 
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidemark_api::{
     ApiError, ErrorCode, HeldDocument, Op, ReadRequest, Session, Status, WriteRequest, WriteResponse,
 };
-use tidemark_core::{Commit, Index, PerIndex};
+use tidemark_core::{Commit, Index};
 use tokio::time::Instant;
 
 use crate::{Client, Error, deliver::Pauses};

@@ -154,19 +154,67 @@ async fn assert_corrected(cluster: &Cluster) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the draft has undone the correction")]
-async fn a_kept_copy_that_is_within_its_last_commit_undoes_no_correction() {
+async fn a_stamped_copy_that_was_kept_whole_undoes_no_correction() {
     let cluster = Cluster::start().await;
     let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
-    let session = cluster.write("keyword", json!([])).await["session"].take();
-    let kept = json!({"ops": put("draft"), "session": session, "land_within": 1000});
-    cluster.write("keyword", put("corrected")).await;
-    let _ = cluster.try_write("keyword", kept).await;
+    let take_stamp = async || cluster.write("keyword", json!([])).await["commit"].take();
+    for is_correction_stamped in [true, false] {
+        let draft = json!({"ops": put("draft"), "stamp": take_stamp().await, "wait": "searchable"});
+        assert_eq!(cluster.try_write("keyword", draft.clone()).await.unwrap()["superseded"], json!([]));
+        assert_eq!(cluster.try_write("keyword", draft.clone()).await.unwrap()["superseded"], json!([]));
+        let stamp = if is_correction_stamped { take_stamp().await } else { Value::Null };
+        cluster.gateways[1].try_write("keyword", json!({"ops": put("corrected"), "stamp": stamp})).await.unwrap();
+        assert_eq!(cluster.try_write("keyword", draft).await.unwrap()["superseded"], json!(["a"]));
+        assert_corrected(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stamp_from_the_future_is_refused() {
+    let cluster = Cluster::start().await;
+    let newest = cluster.write("keyword", json!([])).await["commit"].as_u64().unwrap();
+    for stamp in [newest + 100_000, u64::MAX] {
+        let draft = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": "draft"}], "stamp": stamp});
+        cluster.try_write("keyword", draft).await.unwrap_err().assert(400, "invalid_request", "empty write");
+    }
     assert_corrected(&cluster).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the draft has undone the correction")]
+async fn a_correction_beats_a_draft_that_was_just_acknowledged_to_another_client() {
+    let cluster = Cluster::start().await;
+    let mut commits = Vec::new();
+    for turn in 0..40 {
+        let batch = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": turn.to_string()}]});
+        let gateway = &cluster.gateways[turn % 2];
+        // Batches with a stamp and without one follow each other in all four ways.
+        let commit = match turn % 4 {
+            0 | 1 => json!(gateway.client.write(Index::Keyword, &parsed(&batch)).await.unwrap().commit),
+            _ => eventually("the batch is saved", async || gateway.try_write("keyword", batch.clone()).await.ok()).await["commit"].take(),
+        };
+        commits.push(commit);
+    }
+    for (turn, commit) in commits.into_iter().enumerate() {
+        let read = cluster.read("keyword", json!({"ids": ["a"], "at": commit})).await;
+        assert_eq!(read["documents"][0]["text"], turn.to_string());
+    }
+}
+
+#[tokio::test]
+async fn a_held_up_batch_is_saved_in_any_index_if_only_its_own_retry_came_first() {
+    let cluster = Cluster::start().await;
+    for index in ["keyword", "dense", "token"] {
+        let ops = json!([Filing::ranked(0).put(index)]);
+        let finish = send_head_to(&cluster, index, json!({"ops": ops})).await;
+        cluster.write(index, json!([])).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.write(index, ops).await;
+        let answer = finish().await;
+        assert!(answer.starts_with("HTTP/1.1 200"), "{index}: {answer}");
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_sends_its_batch_again_undoes_no_correction() {
     let cluster = Cluster::start().await;
     let draft = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": "draft"}]});
@@ -216,9 +264,13 @@ async fn body_after(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> S
 
 /// Calling the result sends the body, and gives the answer.
 async fn send_head(gateway: &Gateway, batch: Value) -> impl AsyncFnOnce() -> String + use<> {
+    send_head_to(gateway, "keyword", batch).await
+}
+
+async fn send_head_to(gateway: &Gateway, index: &str, batch: Value) -> impl AsyncFnOnce() -> String + use<> {
     let body = batch.to_string();
     let head = format!(
-        "POST /v1/indexes/keyword/write HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
+        "POST /v1/indexes/{index}/write HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
          expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
         body.len()
     );
@@ -306,12 +358,12 @@ async fn a_held_up_batch_undoes_no_correction_though_it_is_within_its_last_commi
     let finish = send_head(&cluster, draft).await;
     cluster.write("keyword", put("corrected")).await;
     tokio::time::sleep(Duration::from_millis(100)).await;
-    let answer = finish().await;
-    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+    finish().await;
+    assert_corrected(&cluster).await;
 }
 
 #[tokio::test]
-async fn a_held_up_batch_is_judged_without_waiting_for_a_lagging_index() {
+async fn a_lagging_index_neither_lets_a_held_up_draft_win_nor_refuses_another_batch() {
     let delay = |node: &mut tidemark_local::Node| {
         let is_shard = node.plan.role == Role::Shard;
         node.arguments.extend(is_shard.then(|| "--apply-delay=keyword=6s".into()));
@@ -322,8 +374,9 @@ async fn a_held_up_batch_is_judged_without_waiting_for_a_lagging_index() {
         cluster.write("keyword", put("a", "draft")).await;
         cluster.write("keyword", put("a", "corrected")).await;
     };
-    let answer = body_after(&cluster, &put("a", "draft"), correct).await;
-    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+    body_after(&cluster, &put("a", "draft"), correct).await;
+    cluster.try_write("keyword", json!({"ops": [], "wait": "searchable"})).await.unwrap();
+    assert_eq!(cluster.read("keyword", json!({"ids": ["a"]})).await["documents"][0]["text"], "corrected");
 
     let answer = held_up(&cluster, &put("b", "draft"), cluster.write("keyword", put("c", "other"))).await;
     assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
