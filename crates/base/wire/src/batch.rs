@@ -118,17 +118,6 @@ pub fn encode(id: BatchId, expires: Commit, puts: &[Put], directives: &[Bytes]) 
     if out.len() > MAX_BYTES { Err(BatchError::TooLarge(out.len())) } else { Ok(out.into()) }
 }
 
-/// The same, with stamp 0 for every put.
-pub fn encode_yielding(
-    id: BatchId,
-    expires: Commit,
-    puts: &[Put],
-    directives: &[Bytes],
-) -> Result<Bytes, BatchError> {
-    let puts = Vec::from_iter(puts.iter().map(|put| Put { stamp: PutStamp::ZERO, ..put.clone() }));
-    encode(id, expires, &puts, directives)
-}
-
 /// No less than the encoded size.
 pub fn size_bound(puts: &[Put], directives: &[Bytes]) -> usize {
     const OVERHEAD: usize = 80;

@@ -8,7 +8,6 @@ mod call;
 pub mod erasure;
 pub mod log;
 pub mod map;
-pub mod overtaking;
 pub mod receipts;
 pub mod recovery;
 pub mod replica;

@@ -125,10 +125,6 @@ pub fn from_log(error: LogError) -> ApiError {
             ApiError::too_large(format!("the batch takes {bytes} bytes once encoded; split it"))
         }
         LogError::NotSaved(Refusal::Overloaded) => overloaded("the log is busy, and nothing was saved"),
-        error @ LogError::Overtaken { .. } => unavailable(format!(
-            "the batch was held up on its way, and {error}, so it might undo a correction. Send it \
-             again if it is still wanted"
-        )),
         error if error.maybe_saved() => unavailable(format!(
             "the log did not confirm the change ({error}). It may have been saved; sending it again is safe"
         )),

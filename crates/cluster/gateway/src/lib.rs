@@ -25,3 +25,4 @@ mod view;
 
 pub use encoder::QueryEncoder;
 pub use gateway::Gateway;
+pub use ingest::{Head, Moment};

@@ -5,7 +5,6 @@ mod erasure;
 mod fetch;
 mod holds;
 mod leader;
-mod overtaking;
 mod peers;
 mod records;
 mod recovery;
@@ -30,8 +29,8 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
-use self::{leader::Leader, overtaking::Reading, peers::Suspects, window::Window};
-pub use self::{overtaking::Arrival, screen::Screen, submit::Submission};
+use self::{leader::Leader, peers::Suspects, window::Window};
+pub use self::{screen::Screen, submit::Submission};
 use crate::placement::{self, COPIES};
 
 /// Encoding or checking this much takes about as long as handing it to another thread and back.
@@ -43,9 +42,6 @@ const STORING_BYTES: usize = 12 << 20;
 /// The orders for one index that a client sends at once: thousands a second at the usual pace of commits.
 const ORDERS_AT_ONCE: usize = 256;
 
-/// The commits of one index that a client reads at once in search of puts that overtook its own. Each may be large.
-const LOOKS_AT_ONCE: usize = 4;
-
 /// Why something was not acknowledged. See [`LogError::maybe_saved`] for whether it took effect.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LogError {
@@ -55,9 +51,6 @@ pub enum LogError {
     DiskFull,
     #[error("the batch takes {bytes} bytes when encoded, which is too many; split it")]
     TooLarge { bytes: usize },
-    /// If `in_doubt`, an earlier attempt may have landed, though only before that request.
-    #[error("a request that may have come later has put other content at the same revision")]
-    Overtaken { in_doubt: bool },
     #[error("the log did not save it: {0}")]
     NotSaved(Refusal),
     #[error("the log may or may not have saved it: {0}")]
@@ -66,7 +59,7 @@ pub enum LogError {
 
 impl LogError {
     pub fn maybe_saved(&self) -> bool {
-        matches!(self, Self::Unknown(_) | Self::Overtaken { in_doubt: true })
+        matches!(self, Self::Unknown(_))
     }
 }
 
@@ -89,12 +82,10 @@ pub struct LogClient {
 #[derive(Default)]
 struct Knowledge {
     leader: Leader,
-    clock: Mutex<Option<Reading>>,
     slow_for_records: Suspects,
     slow_for_batches: Suspects,
     storing: Window<STORING_BYTES>,
     ordering: Window<ORDERS_AT_ONCE>,
-    looking: Window<LOOKS_AT_ONCE>,
 }
 
 impl LogClient {

@@ -15,7 +15,6 @@ use tidemark_wire::{
         FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
     },
     map::{ClusterMap, Report},
-    overtaking::SubmitPuts,
     recovery::{GetMissingBatches, GetRecoveries},
     seals::{GetRule, GetRules},
 };
@@ -128,7 +127,7 @@ impl LogNode {
         let mut queues = PerIndex::default();
         let sequencers = PerIndex::from_fn(|index| {
             let Opened { group, store } = opened[index].clone();
-            let (sequencer, queue) = Sequencer::new(index, me.clone(), group, store, self.env.now());
+            let (sequencer, queue) = Sequencer::new(index, me.clone(), group, store);
             queues[index] = Some(queue);
             sequencer
         });
@@ -154,7 +153,6 @@ impl LogNode {
                 trim_point: self.map.trim_point(),
                 room: room.clone(),
                 refuses_deletes: sequencers[index].refuses_deletes.clone(),
-                clock: sequencers[index].clock.clone(),
             };
             self.env.spawn(driver.run());
             self.env.spawn(sequencers[index].clone().watch_untrimmed_deletes());
@@ -267,7 +265,6 @@ struct LeaderRoutes<'a> {
 impl LeaderRoutes<'_> {
     fn add_all(&self, archive_room: watch::Receiver<u64>) {
         self.add(|it, call: Submit| async move { it.submit(call).await });
-        self.add(|it, call: SubmitPuts| async move { it.submit_puts(call).await });
         self.add(|it, call: GetRules| async move { it.seal_rules(call.known_edition).await });
         self.add(|it, GetRule(id)| async move { it.seal_rule(id).await });
         self.add(|it, call: GetRecoveries| async move { it.recoveries(call.partition).await });

@@ -3,7 +3,6 @@
 mod commit_clock;
 mod driver;
 mod holdback;
-mod recent_puts;
 mod resumption;
 mod slack;
 mod state;
@@ -23,7 +22,6 @@ use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
-    overtaking::{LeaderTime, SubmitPuts, Verdict},
     recovery::Recoveries,
     seals::{FilterSeals, RuleChange, RuleId},
 };
@@ -32,13 +30,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use self::state::{Outcome, Tick, Ticked, format1};
 pub use self::{
     driver::Driver,
     state::{ORDER_LIFETIME_COMMITS, State, one_reply},
-};
-use self::{
-    recent_puts::{DatedPuts, LeaderClock},
-    state::{Outcome, Tick, Ticked, format1},
 };
 use crate::{placement, store::BatchStore};
 
@@ -115,15 +110,13 @@ pub struct Sequencer {
     queue: mpsc::UnboundedSender<Waiting>,
     queue_room: Arc<Semaphore>,
     pub refuses_deletes: Arc<AtomicBool>,
-    pub clock: LeaderClock,
 }
 
 /// An order on its way to the driver.
 pub struct Waiting {
     order: Arc<Order>,
     leads: Leads,
-    puts: Option<DatedPuts>,
-    done: oneshot::Sender<Result<Verdict, Refusal>>,
+    done: oneshot::Sender<Result<Outcome, Refusal>>,
     room: OwnedSemaphorePermit,
 }
 
@@ -134,12 +127,10 @@ impl Sequencer {
         me: Address,
         group: Group<State>,
         store: BatchStore,
-        now: Timestamp,
     ) -> (Self, mpsc::UnboundedReceiver<Waiting>) {
         let (queue, waiting) = mpsc::unbounded_channel();
         let queue_room = Arc::new(Semaphore::new(QUEUE_WEIGHT));
-        let clock = LeaderClock::start(me.clone(), now);
-        (Self { index, me, group, store, queue, queue_room, refuses_deletes: Arc::default(), clock }, waiting)
+        (Self { index, me, group, store, queue, queue_room, refuses_deletes: Arc::default() }, waiting)
     }
 
     pub async fn watch_untrimmed_deletes(self) {
@@ -153,20 +144,8 @@ impl Sequencer {
         }
     }
 
-    pub async fn submit(&self, submit: Submit) -> Result<Outcome, Refusal> {
-        match self.decide(submit, None).await? {
-            Verdict::Decided(outcome) => Ok(outcome),
-            verdict => unreachable!("an order without puts was turned away: {verdict:?}"),
-        }
-    }
-
-    pub async fn submit_puts(&self, call: SubmitPuts) -> Result<(Verdict, LeaderTime), Refusal> {
-        let puts = self.clock.date(&call);
-        Ok((self.decide(call.submit, Some(puts)).await?, self.clock.now()))
-    }
-
     /// Decides only by a tick that a majority has applied, also for an order that is already in a commit.
-    async fn decide(&self, submit: Submit, puts: Option<DatedPuts>) -> Result<Verdict, Refusal> {
+    pub async fn submit(&self, submit: Submit) -> Result<Outcome, Refusal> {
         let Submit { order, leads, .. } = submit;
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
@@ -191,7 +170,7 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ = self.queue.send(Waiting { order, leads, puts, done, room });
+        let _ = self.queue.send(Waiting { order, leads, done, room });
         outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))
     }
 

@@ -18,6 +18,7 @@ pub use cells::{
 };
 pub use dense::{
     DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Subset, encode_dense,
+    is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};

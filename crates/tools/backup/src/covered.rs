@@ -15,7 +15,7 @@ use tidemark_core::{
     record::{Delete, Put},
     sealing::may_be_in_use,
 };
-use tidemark_log::{Arrival, LogError, Submission};
+use tidemark_log::Submission;
 use tidemark_wire::{
     seals::PastSeal,
     shard::{Content, ExportPuts, GetStandings, Held, Read, ShardCall, Standing},
@@ -205,11 +205,9 @@ impl Cover<'_> {
 
     async fn copy(&self, put: Put, replaced: &Version, copies: &mut Copies) -> Result<()> {
         let is_yielding = put.revision > replaced.revision;
-        let mut arrival = None;
         let mut stamp = PutStamp::ZERO;
         if !is_yielding {
-            // A writer may have come while the old cluster was asked. The log looks out for one that comes later.
-            arrival = Some(Arrival::yielding_to_puts_after(self.cluster.newest().await?.keyword.commit));
+            // A writer may have come while the old cluster was asked. One that comes later gets a higher stamp.
             let passed = self.cluster.passed().await?;
             stamp = PutStamp::after(tidemark_core::Commit(
                 passed.stamps.keyword.commit.0 + passed.terms.numbering.offsets.keyword,
@@ -220,10 +218,8 @@ impl Cover<'_> {
         }
         let (puts, text_bytes) =
             (vec![Put { stamp, ..put.clone() }], tidemark_keyword::text_bytes(&put.content));
-        let submission = Submission { puts, is_yielding, arrival, text_bytes, ..Submission::default() };
-        if self.cluster.submit_unless_overtaken(Index::Keyword, submission).await?.is_none() {
-            return Ok(());
-        }
+        let submission = Submission { puts, text_bytes, ..Submission::default() };
+        self.cluster.submit(Index::Keyword, submission).await?;
 
         let ended = self.seals.binding.iter().filter(|seal| seal.swept_before.is_some());
         let outlived = ended.filter(|&seal| !matching(std::iter::once(seal), &[&put]).is_empty());
@@ -281,21 +277,16 @@ fn delete(put: &Put) -> Delete {
 impl Cluster {
     /// Saves a restore's submission. A keyword put that matches one of this cluster's rules becomes a delete.
     pub(crate) async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
-        let commit = self.submit_unless_overtaken(index, submission).await?;
-        Ok(commit.expect("only a submission with an arrival is overtaken"))
-    }
-
-    async fn submit_unless_overtaken(&self, index: Index, submission: Submission) -> Result<Option<Commit>> {
         let submit = async |_| {
             let mut submission = submission.clone();
             if index == Index::Keyword && !submission.puts.is_empty() {
                 self.screen(&mut submission).await.map_err(Failure::passing)?;
             }
-            match self.window.carry(async |deadline| self.log.submit(index, submission, deadline).await).await
-            {
-                Err(LogError::Overtaken { .. }) => Ok(None),
-                stamp => Ok(Some(stamp?.commit)),
-            }
+            Ok(self
+                .window
+                .carry(async |deadline| self.log.submit(index, submission, deadline).await)
+                .await?
+                .commit)
         };
         self.retry("write to the log", submit).await
     }

@@ -201,7 +201,7 @@ impl<'a> Restore<'a> {
         }
         let mut commit = Commit::ZERO;
         for submission in submissions(index, puts) {
-            commit = self.cluster.submit(index, Submission { is_yielding: true, ..submission }).await?;
+            commit = self.cluster.submit(index, submission).await?;
         }
         let obstacle = |progress: &Progress| match progress.room {
             Room::DeletesOnly => Some("its disk is nearly full"),

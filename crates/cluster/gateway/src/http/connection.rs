@@ -244,7 +244,7 @@ mod tests {
     use crate::{http::dating::Attention, ingest::Moment};
 
     fn dates() -> Arc<Dates> {
-        let now = || Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() };
+        let now = || Moment { instant: Instant::now(), time: Default::default() };
         Dates::new(Attention::new(now), now())
     }
 

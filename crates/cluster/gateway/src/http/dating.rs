@@ -2,7 +2,7 @@
 //!
 //! **A request is dated from the last moment at which the gateway knows that it had not come.** That is when its socket
 //! or the queue of connections was found empty, or when the last probe was sent that the kernel reported before it. The
-//! request came between that moment and the reading of its head, and replaces only what came before both.
+//! request came between that moment and the reading of its head, and a batch without `stamp` is stamped by those two.
 //!
 //! The kernel's own times of arrival won't do: TCP merges unread segments, and keeps only the time of the newest.
 
@@ -162,7 +162,7 @@ impl Dates {
     pub fn head(&self) -> Head {
         let (date, now) = (self.looks.lock().date, self.bell.attention.now());
         let has_waited = now.instant - date.instant >= LEAST_WAIT;
-        Head { earliest: if has_waited { date } else { now }, read: now.instant }
+        Head { earliest: if has_waited { date } else { now }, read: now }
     }
 
     /// Runs what reads the socket. It must hand on all the heads that it has before it waits for more bytes.
@@ -274,7 +274,7 @@ mod tests {
     }
 
     fn now() -> Moment {
-        Moment { instant: Instant::now(), time: Default::default(), saved: Default::default() }
+        Moment { instant: Instant::now(), time: Default::default() }
     }
 
     fn probing() -> Arc<Attention> {
@@ -282,15 +282,6 @@ mod tests {
         let prober = attention.clone();
         tokio::spawn(async move { prober.probe_forever(&UnixStream::pair().unwrap()).await });
         attention
-    }
-
-    #[test]
-    #[should_panic(expected = "the request passes for newer than a correction")]
-    fn a_request_that_lay_unread_for_60_ms_is_dated_from_before_that() {
-        let came = now();
-        let read = Moment { instant: came.instant + Duration::from_millis(60), ..came };
-        let head = Dates::new(Attention::new(move || read), came).head();
-        assert!(head.earliest.instant == came.instant, "the request passes for newer than a correction");
     }
 
     #[tokio::test]

@@ -180,9 +180,9 @@ async fn document(
 async fn write(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
     let head = request.extensions().get::<Head>().copied();
-    let upload = head.unwrap_or_else(|| service.gateway.moment().into()).arrival(index);
+    let head = head.unwrap_or_else(|| service.gateway.moment().into());
     let (key, body) = service.body(request, Role::Write(index)).await?;
-    done(&service.gateway.write_upload(index, body, upload).instrument(caller(&key)).await?)
+    done(&service.gateway.write_upload(index, body, head).instrument(caller(&key)).await?)
 }
 
 /// Reads documents as one index has them at one commit.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Landing, OpKind, Wait, WriteRequest, parse_write};
-use tidemark_core::Index;
+use tidemark_core::{Commit, Index};
 use tidemark_env::Lane;
 use tidemark_log::Submission;
 
@@ -34,7 +34,7 @@ impl Batch {
             Self::Parsed(request) => request,
         };
         target.check(&request)?;
-        if let Some(refusal) = throttle.filter(|_| request.ops.iter().any(|op| op.op == OpKind::Put)) {
+        if let Some(refusal) = throttle.filter(|_| request.has_puts()) {
             return Err(refusal);
         }
         let (landing, wait) = (request.landing(), request.wait.unwrap_or_default());
@@ -44,12 +44,16 @@ impl Batch {
             .iter()
             .filter(|op| op.op == OpKind::Delete)
             .for_each(|op| deletes.push(&op.id, op.revision));
-        Ok(Prepared { landing, wait, deletes, submission: target.encode(request)? })
+        let stamp = if request.only_if_newer { Some(Commit::ZERO) } else { request.stamp };
+        Ok(Prepared { stamp, landing, wait, deletes, submission: target.encode(request)? })
     }
 }
 
 pub struct Prepared {
+    /// Its puts have yet to be stamped.
     pub submission: Submission,
+    /// The commit that its writer has named as the stamp.
+    pub stamp: Option<Commit>,
     pub landing: Landing,
     pub wait: Wait,
     /// For the audit log.

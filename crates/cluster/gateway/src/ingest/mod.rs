@@ -1,18 +1,21 @@
-//! The write path: check, apply the seal rules, encode and queue.
+//! The write path: check, encode, stamp, apply the seal rules and queue.
 
+mod arrival;
 mod batch;
 mod fields;
 mod prepare;
 mod pulse;
 mod queue;
+mod rivals;
 mod save;
 mod screen;
-mod upload;
+mod sightings;
+mod stamping;
 
+pub use arrival::{Head, Moment};
 pub use batch::{Batch, Prepared};
 pub use prepare::Target;
-pub use pulse::can_undo;
 pub use queue::SUBMIT_TIMEOUT;
 pub use save::Ingest;
 pub use screen::{RULES_IN_DOUBT, lifted_meanwhile};
-pub use upload::{Head, Moment, has_waited_long, is_held_up};
+pub use stamping::{Upload, apply_stamp};

@@ -74,7 +74,7 @@ impl Target {
                 self.now
             )));
         }
-        if request.ops.iter().any(|op| op.op == OpKind::Put) {
+        if request.has_puts() {
             MadeBy::check(request.models.as_ref(), self.index, self.models.as_ref())?;
         }
         let mut names = Names::new();
@@ -158,7 +158,6 @@ impl Target {
         let puts = puts.into_iter().zip(contents);
         Ok(Submission {
             text_bytes,
-            is_yielding: request.only_if_newer,
             puts: puts
                 .map(|(op, content)| Put {
                     key: DocKey::of(&op.id),

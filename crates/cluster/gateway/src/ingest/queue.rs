@@ -3,22 +3,18 @@
 //! A submission lands whole in one commit, so each of its batches does. Every index has one queue for
 //! batches with puts and one for those without, so that deletes never wait behind puts.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
-use tidemark_core::{CommitStamp, DocKey, Index, Revision};
+use tidemark_core::{CommitStamp, Index};
 use tidemark_env::Env;
-use tidemark_log::{Arrival, LogClient, LogError, Submission};
-use tidemark_wire::{Refusal, log::Rejection};
+use tidemark_log::{LogClient, LogError, Submission};
+use tidemark_wire::log::Rejection;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::{Instant, sleep_until},
 };
 
-use super::{
-    pulse::{Pulse, can_undo},
-    upload::has_waited,
-};
 use crate::{
     error::{from_log, overloaded, unavailable},
     metrics::Metrics,
@@ -91,16 +87,10 @@ struct Entry {
 }
 
 impl Queues {
-    pub fn start(
-        env: &Env,
-        log: &LogClient,
-        pulse: &Arc<Pulse>,
-        metrics: &Arc<Metrics>,
-        index: Index,
-    ) -> Self {
+    pub fn start(env: &Env, log: &LogClient, metrics: &Arc<Metrics>, index: Index) -> Self {
         let start = || {
             let (sender, receiver) = mpsc::unbounded_channel();
-            env.spawn(coalesce(env.clone(), log.clone(), pulse.clone(), metrics.clone(), index, receiver));
+            env.spawn(coalesce(env.clone(), log.clone(), metrics.clone(), index, receiver));
             Queue { sender, room: Arc::new(Semaphore::new(QUEUE_BYTES)) }
         };
         Self { puts: start(), deletes: start() }
@@ -122,16 +112,15 @@ impl Queues {
             room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
         let (answer, answered) = oneshot::channel();
         let _ = queue.sender.send(Entry { submission, room, queued: Instant::now(), answer });
-        answered.await.unwrap_or_else(|_| {
-            Err(unavailable("the gateway was paused or is stopping; send the batch again").into())
-        })
+        answered
+            .await
+            .unwrap_or_else(|_| Err(unavailable("the gateway is stopping; send the batch again").into()))
     }
 }
 
 async fn coalesce(
     env: Env,
     log: LogClient,
-    pulse: Arc<Pulse>,
     metrics: Arc<Metrics>,
     index: Index,
     mut receiver: mpsc::UnboundedReceiver<Entry>,
@@ -153,8 +142,6 @@ async fn coalesce(
         let turn = submitting.clone().acquire_owned().await;
         let mut bytes = first.room.num_permits();
         let mut text_bytes = first.submission.text_bytes;
-        let mut neighbours = Neighbours::default();
-        neighbours.admit(&first.submission);
         let mut entries = vec![first];
         while let Ok(entry) = receiver.try_recv() {
             bytes += entry.room.num_permits();
@@ -163,10 +150,8 @@ async fn coalesce(
             if bytes > FULL_BYTES
                 || text_bytes > FULL_TEXT_BYTES
                 || next.screened != first.screened
-                || next.is_yielding != first.is_yielding
                 || goes_alone(next)
                 || goes_alone(first)
-                || !neighbours.admit(next)
             {
                 left_over = Some(entry);
                 break;
@@ -174,39 +159,17 @@ async fn coalesce(
             entries.push(entry);
         }
         next_submission = Instant::now() + PACE;
-        let (log, pulse, metrics) = (log.clone(), pulse.clone(), metrics.clone());
+        let (log, metrics) = (log.clone(), metrics.clone());
         env.spawn(async move {
-            let queued = entries.iter().find(|entry| can_undo(&entry.submission)).map(|entry| entry.queued);
-            // Giving up drops the entries, which wakes their requests.
-            let _ = pulse.unless_paused(queued, submit(&log, &metrics, index, entries)).await;
+            submit(&log, &metrics, index, entries).await;
             drop(turn);
         });
     }
 }
 
-/// With a last commit, it would fail its neighbours by being late. If a rule took out a put, a neighbour's put of that
-/// revision would be compared in its place, and yet not replace its delete.
+/// A batch with a last commit would fail its neighbours by being late.
 fn goes_alone(submission: &Submission) -> bool {
-    submission.last_commit.is_some() || submission.marks_as_sent.is_some()
-}
-
-/// The batches of one submission. One that waited unread can't be sorted among the others, so then they must share no
-/// revision: the leader compares only the puts of different submissions.
-#[derive(Default)]
-struct Neighbours {
-    revisions: HashSet<(DocKey, Revision)>,
-    has_waited: bool,
-}
-
-impl Neighbours {
-    /// Returns whether the batch may join. If not, the submission is complete.
-    fn admit(&mut self, batch: &Submission) -> bool {
-        let revisions = || batch.puts.iter().map(|put| (put.key, put.revision));
-        self.has_waited |= batch.arrival.is_some_and(|it| has_waited(&it));
-        let clashes = self.has_waited && revisions().any(|it| self.revisions.contains(&it));
-        self.revisions.extend(revisions());
-        !clashes
-    }
+    submission.last_commit.is_some()
 }
 
 fn join<'a>(
@@ -220,23 +183,9 @@ fn join<'a>(
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
         all.screened = part.screened;
-        all.is_yielding = part.is_yielding;
         all.last_commit = all.last_commit.or(part.last_commit);
-        all.marks_as_sent = part.marks_as_sent;
-        all.arrival = all.arrival.into_iter().chain(part.arrival).reduce(Arrival::join);
         all
     })
-}
-
-/// One new writer too many, one overtaken put, or one date that the log no longer reaches, fails a whole submission. None
-/// of it is saved, so its batches can be sent again singly.
-fn may_be_for_one_batch(error: &LogError) -> bool {
-    matches!(
-        error,
-        LogError::Rejected(Rejection::TooManyWriters { .. })
-            | LogError::Overtaken { in_doubt: false }
-            | LogError::NotSaved(Refusal::Expired { .. })
-    )
 }
 
 async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: Vec<Entry>) {
@@ -244,14 +193,12 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
     let Some((first, last)) = entries.first().zip(entries.last()) else { return };
     let (mut finished, deadline) = (metrics.write_steps(index, first.queued), last.queued + SUBMIT_TIMEOUT);
     finished("queue");
-    // A large batch takes longer to prepare, but must not win over a correction that came after it.
-    entries.sort_by_key(|entry| entry.submission.arrival.map_or(entry.queued, |arrival| arrival.first));
-    let may_fail = |part: &Submission| !part.watermarks.is_empty() || part.arrival.is_some();
-    let keep = entries.len() > 1 && entries.iter().any(|entry| may_fail(&entry.submission));
+    // One new writer too many fails a whole submission. None of it is saved, so its batches can be sent again singly.
+    let keep = entries.len() > 1 && entries.iter().any(|entry| !entry.submission.watermarks.is_empty());
     let parts = entries.iter_mut().map(|entry| &mut entry.submission);
     let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
     match log.submit_in_steps(index, submission, deadline, finished).await {
-        Err(error) if keep && may_be_for_one_batch(&error) => {
+        Err(LogError::Rejected(Rejection::TooManyWriters { .. })) if keep => {
             futures::future::join_all(entries.into_iter().map(async |entry| {
                 let _ = entry
                     .answer

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{CommitStamp, Commits, Index, PerIndex};
+use tidemark_core::{CommitStamp, Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_log::{LogClient, Screen, Submission};
 use tidemark_wire::{
@@ -15,8 +14,8 @@ use tidemark_wire::{
 use tokio::{sync::watch, time::Instant};
 
 use super::{
-    pulse::Pulse,
     queue::{Queues, Unsaved},
+    stamping::Stamper,
 };
 use crate::{
     audit::{Audit, DeleteList},
@@ -29,8 +28,7 @@ pub struct Ingest {
     pub(super) env: Env,
     pub(super) log: LogClient,
     pub(super) views: Arc<Views>,
-    pub pulse: Arc<Pulse>,
-    pub(super) acknowledged: Mutex<Commits>,
+    pub stamper: Arc<Stamper>,
     queues: PerIndex<Queues>,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
@@ -44,9 +42,9 @@ impl Ingest {
         metrics: &Arc<Metrics>,
         map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
-        let pulse = Pulse::start(&env);
-        let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, &pulse, metrics, index));
-        Self { env, log, views, pulse, acknowledged: Mutex::default(), queues, map, started: Instant::now() }
+        let stamper = Stamper::start(env.clone(), views.clone());
+        let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, metrics, index));
+        Self { env, log, views, stamper, queues, map, started: Instant::now() }
     }
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {

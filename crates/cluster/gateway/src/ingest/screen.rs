@@ -89,9 +89,6 @@ impl Ingest {
                 if !book.rules.is_empty() {
                     self.screen(book, &mut submission, &mut listed).await?;
                 }
-                if submission.puts.len() < original.puts.len() {
-                    submission.marks_as_sent = Some(original.marks());
-                }
                 self.save(Index::Keyword, submission, listed).await
             };
             match save.await {
@@ -165,9 +162,9 @@ impl Ingest {
                     rules[0]
                 )).into());
             }
-            let Standing { sealed, held, .. } = standings[&put.key];
+            let Standing { sealed, held, stamps, .. } = standings[&put.key];
             // It would change nothing, and what is held has been tested itself.
-            if submission.is_yielding && held.keyword == Some(put.revision) {
+            if held.keyword == Some(put.revision) && put.stamp <= stamps.keyword {
                 continue;
             }
             // A delete would take the public revisions below it too, which receipts may cite.

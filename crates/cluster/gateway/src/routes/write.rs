@@ -4,9 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, Revision};
-use tidemark_log::{Arrival, LogError};
-use tidemark_wire::{log::Rejection, shard::GetStandings};
+use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, PutVersion};
+use tidemark_log::LogError;
+use tidemark_wire::{
+    log::Rejection,
+    shard::{GetStandings, Standing},
+};
 use tokio::time::Instant;
 
 use super::landing;
@@ -14,7 +17,7 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, can_undo, has_waited_long, is_held_up},
+    ingest::{Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Upload, apply_stamp},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -29,17 +32,16 @@ fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
 
 impl Gateway {
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Parsed(request), Head::from(self.moment()).arrival(index)).await
+        self.write_batch(index, Batch::Parsed(request), self.moment().into()).await
     }
 
     /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
     pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Json(body), Head::from(self.moment()).arrival(index)).await
+        self.write_batch(index, Batch::Json(body), self.moment().into()).await
     }
 
     pub(crate) fn moment(&self) -> Moment {
-        let saved = self.services().map(|it| it.ingest.known_saved()).unwrap_or_default();
-        Moment { instant: Instant::now(), time: self.env().now(), saved }
+        Moment::now(self.env())
     }
 
     /// As [`Gateway::write_json`], for a body that has just come in whole.
@@ -47,22 +49,17 @@ impl Gateway {
         &self,
         index: Index,
         body: Bytes,
-        head: Arrival,
+        head: Head,
     ) -> Result<WriteResponse, ApiError> {
         self.write_batch(index, Batch::Json(body), head).await
     }
 
-    async fn write_batch(
-        &self,
-        index: Index,
-        batch: Batch,
-        head: Arrival,
-    ) -> Result<WriteResponse, ApiError> {
+    async fn write_batch(&self, index: Index, batch: Batch, head: Head) -> Result<WriteResponse, ApiError> {
         let saved = self.save_batch(index, batch, head).await;
         self.services()?.views.numbering().outward(saved.map(|saved| (index, saved))).map(|(_, saved)| saved)
     }
 
-    async fn save_batch(&self, index: Index, batch: Batch, head: Arrival) -> Result<WriteResponse, ApiError> {
+    async fn save_batch(&self, index: Index, batch: Batch, head: Head) -> Result<WriteResponse, ApiError> {
         let Services { settings, shards, views, ingest, .. } = self.services()?;
         let target = Target {
             index,
@@ -72,10 +69,10 @@ impl Gateway {
             models: settings.models.clone(),
             codebooks: shards.codebooks(),
         };
-        let arrived = Instant::now();
-        let is_held_up = matches!(&batch, Batch::Json(body) if is_held_up(&head, body.len()));
-        let (throttle, mut finished) = (ingest.throttle(index), self.counters().write_steps(index, arrived));
-        let Prepared { mut submission, landing, wait, deletes } =
+        let arrived = self.moment();
+        let (throttle, mut finished) =
+            (ingest.throttle(index), self.counters().write_steps(index, arrived.instant));
+        let Prepared { mut submission, stamp, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
                 None => batch.prepare(&target, throttle)?,
@@ -84,33 +81,33 @@ impl Gateway {
         let (session, last_commit) = landing::resolve(views, index, landing).await?;
         submission.last_commit = last_commit;
 
-        let counts = (submission.puts.len(), submission.deletes.len());
-        let puts = (wait == Wait::Searchable)
-            .then(|| submission.puts.iter().map(|put| (put.key, put.revision, put.id.clone())).collect());
-        let at_risk_since = can_undo(&submission).then_some(arrived);
-        let save = async {
-            if can_undo(&submission) {
-                // Its writer knew of the session's commit when it sent the head.
-                let mut checked = head.checked.max(session[index]);
-                if is_held_up {
-                    checked = ingest.check_held_up(index, checked, &submission).await?;
-                } else if has_waited_long(&head) {
-                    checked = ingest.vouched_through(index, checked, &submission.puts).await;
-                }
-                let newest = views.pass_within(SUBMIT_TIMEOUT).await?.commits()[index];
-                let stamp = PutStamp::after(views.numbering().outer(index, newest));
-                submission.puts.iter_mut().for_each(|put| put.stamp = stamp);
-                submission.arrival = Some(Arrival { checked, ..head });
-            }
-            if index == Index::Keyword && !submission.puts.is_empty() {
-                ingest.save_screened(submission, deletes).await
-            } else {
-                Ok(ingest.save(index, submission, deletes).await?)
+        let (put_stamp, claim) = match stamp {
+            _ if submission.puts.is_empty() => (PutStamp::ZERO, None),
+            Some(commit) => (ingest.stamper.given(index, commit).await?, None),
+            None => {
+                let upload =
+                    Upload { head, ended: arrived, known: landing.session.unwrap_or_default().0[index] };
+                ingest.stamper.by_arrival(index, upload, &submission.puts).await?
             }
         };
-        let stamp = ingest.pulse.unless_paused(at_risk_since, save).await?;
-        let stamp = stamp.map_err(|error| landing::with_session_advice(landing, error))?;
-        ingest.note_acknowledged(index, stamp.commit);
+        apply_stamp(&mut submission.puts, put_stamp);
+
+        let counts = (submission.puts.len(), submission.deletes.len());
+        let puts = (wait == Wait::Searchable).then(|| {
+            submission
+                .puts
+                .iter()
+                .map(|put| (put.key, PutVersion { revision: put.revision, stamp: put_stamp }, put.id.clone()))
+                .collect()
+        });
+        let outcome = if index == Index::Keyword && !submission.puts.is_empty() {
+            ingest.save_screened(submission, deletes).await
+        } else {
+            ingest.save(index, submission, deletes).await.map_err(ApiError::from)
+        };
+        drop(claim);
+        let stamp = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
+        ingest.stamper.note_acknowledged(index, views.numbering().outer(index, stamp.commit));
         self.counters().count_saved(index, counts);
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
@@ -145,12 +142,18 @@ impl Gateway {
     }
 }
 
+fn has_lost(index: Index, PutVersion { revision, stamp }: PutVersion, now: &Standing) -> bool {
+    // A batch with stamp 0 has asked to lose to any put of its own revision.
+    let is_corrected = stamp != PutStamp::ZERO && now.stamps[index] > stamp;
+    now.held[index] != Some(revision) || now.sealed >= revision || is_corrected
+}
+
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
 async fn superseded(
     views: &Views,
     index: Index,
     stamp: CommitStamp,
-    puts: Vec<(DocKey, Revision, String)>,
+    puts: Vec<(DocKey, PutVersion, String)>,
 ) -> Result<Vec<String>, ApiError> {
     let mut wanted = Wanted::within(SEARCHABLE_TIMEOUT);
     wanted.at[index] = Some(stamp.commit);
@@ -170,7 +173,7 @@ async fn superseded(
     let lost = puts
         .into_iter()
         .zip(standings)
-        .filter(|((_, revision, _), it)| it.held[index] != Some(*revision) || it.sealed >= *revision)
+        .filter(|((_, version, _), now)| has_lost(index, *version, now))
         .filter(|((key, ..), _)| listed.insert(*key));
     Ok(lost.map(|((.., id), _)| id).collect())
 }

@@ -232,6 +232,11 @@ impl Barriers {
         Some((closure?, whole))
     }
 
+    /// Tells of each barrier that becomes the latest.
+    pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Seen>>> {
+        self.passed.subscribe()
+    }
+
     /// The newest commits that a barrier has shown.
     pub fn saved(&self) -> Commits {
         self.seen().map(|seen| seen.commits()).unwrap_or_default()

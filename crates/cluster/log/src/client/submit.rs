@@ -12,15 +12,11 @@ use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
     log::{Action, Leads, Order, StoreBatch, Submit, Write},
-    overtaking::Marks,
     seals::RulesVersion,
 };
 use tokio::time::Instant;
 
-use super::{
-    LogClient, LogError,
-    overtaking::{self, Arrival},
-};
+use super::{LogClient, LogError};
 
 /// A batch that took all its time to cross a thin link still gets this long to be ordered.
 const LEAST_TIME_TO_ORDER: Duration = Duration::from_secs(1);
@@ -29,8 +25,6 @@ const LEAST_TIME_TO_ORDER: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default)]
 pub struct Submission {
     pub puts: Vec<Put>,
-    /// They replace no put of the same revision. So it is with those from a backup, which a writer may have corrected.
-    pub is_yielding: bool,
     /// The unpacked size of their texts.
     pub text_bytes: usize,
     /// Instructions that every partition gets.
@@ -43,10 +37,6 @@ pub struct Submission {
     pub screened: Option<RulesVersion>,
     /// The last commit that they may land in, if their writer names one.
     pub last_commit: Option<Commit>,
-    /// With it, they are refused if a later request puts other content at one of their revisions first.
-    pub arrival: Option<Arrival>,
-    /// Those of all the puts that were sent, if a seal rule took some out. A delete in a put's place must not be late either.
-    pub marks_as_sent: Option<Marks>,
 }
 
 impl LogClient {
@@ -68,36 +58,17 @@ impl LogClient {
         mut deadline: Instant,
         mut finished: impl FnMut(&'static str),
     ) -> Result<CommitStamp, LogError> {
-        let Submission {
-            puts,
-            is_yielding,
-            text_bytes,
-            directives,
-            deletes,
-            watermarks,
-            leads,
-            screened,
-            last_commit,
-            arrival,
-            marks_as_sent,
-        } = submission;
+        let Submission { puts, text_bytes, directives, deletes, watermarks, leads, screened, last_commit } =
+            submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let expires = last_commit.map_or(expires, |last| last.min(expires));
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screened, ..Write::default() };
-        let mut marks = Marks::new();
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;
-            let encode = move || {
-                let encoded = match is_yielding {
-                    true => batch::encode_yielding(id, expires, &puts, &directives),
-                    false => batch::encode(id, expires, &puts, &directives),
-                };
-                (encoded, overtaking::marks(&puts, is_yielding))
-            };
-            let encoded;
-            (encoded, marks) = self.compute(index, size, encode).await;
+            let encoded =
+                self.compute(index, size, move || batch::encode(id, expires, &puts, &directives)).await;
             let batch = encoded.map_err(|error| match error {
                 BatchError::TooLarge(bytes) => LogError::TooLarge { bytes },
                 other => LogError::NotSaved(Refusal::Invalid(other.to_string())),
@@ -112,13 +83,7 @@ impl LogClient {
         }
         let submit =
             Submit { index, order: Arc::new(Order { id, expires, action: Action::Write(write) }), leads };
-        let marks = marks_as_sent.unwrap_or(marks);
-        let ordering = async {
-            match marks.is_empty() {
-                true => self.send_order(submit, deadline).await,
-                false => self.order_puts(submit, marks, arrival, deadline).await,
-            }
-        };
+        let ordering = self.send_order(submit, deadline);
         warn_if_slow("order a write", index, ordering).await.inspect(|_| finished("order"))
     }
 }

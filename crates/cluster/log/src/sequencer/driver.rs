@@ -19,7 +19,6 @@ use tidemark_wire::{
     Refusal,
     log::Action,
     map::{ClusterMap, TrimPoint},
-    overtaking::Verdict,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -30,7 +29,6 @@ use super::{
     Waiting,
     commit_clock::CommitClock,
     holdback::Holdback,
-    recent_puts::{DatedPuts, LeaderClock, RecentPuts},
     resumption,
     slack::Slack,
     state::{Outcome, Readings, Rules, State, Tick, sole_order},
@@ -89,7 +87,6 @@ pub struct Driver {
     pub room: watch::Receiver<u64>,
     /// While deletes have no room, the log keeps no slack.
     pub refuses_deletes: Arc<AtomicBool>,
-    pub clock: LeaderClock,
 }
 
 impl Driver {
@@ -102,7 +99,6 @@ impl Driver {
         let (mut proposed, mut gap) = (started, SHORTEST_GAP);
         let (mut has_announced_skip, mut held_over) = (false, None);
         let mut last_stamped = Timestamp::default();
-        let mut recent_puts = RecentPuts::default();
         loop {
             sleep_until(proposed + gap).await;
             // The commit after a skip takes no orders, so that the number before a write's always names a commit.
@@ -151,16 +147,6 @@ impl Driver {
                 held_over = Some(waiting);
                 continue;
             }
-            if continues {
-                waiting = self.admit(waiting, &mut recent_puts, newest.commit.next());
-            } else {
-                // Another leader's last tick may yet commit ahead of this one, with puts that overtook these.
-                let is_guarded = |it: &mut Waiting| it.puts.as_ref().is_some_and(DatedPuts::is_guarded);
-                let guarded: Vec<_> = waiting.extract_if(.., is_guarded).collect();
-                if !guarded.is_empty() {
-                    held_over = Some(guarded);
-                }
-            }
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
@@ -202,14 +188,6 @@ impl Driver {
                     let continued = counted.zip(since).filter(|((last, _), _)| last.next() == commit);
                     let at = continued.map(|((_, at), (_, ms))| at + Duration::from_millis(ms));
                     counted = Some((commit, at.unwrap_or_else(Instant::now)));
-                    if continued.is_some() {
-                        let is_new = |outcome: &Outcome| outcome.as_ref().is_ok_and(|it| it.commit == commit);
-                        let saved = waiting.iter().zip(&ticked.outcomes).filter(|(_, it)| is_new(it));
-                        let saved = saved.filter_map(|(waiting, _)| waiting.puts.as_ref());
-                        recent_puts.note_commit(saved, commit, self.clock.micros());
-                    } else {
-                        recent_puts = RecentPuts::after(commit, self.clock.micros());
-                    }
                     self.acknowledge(position, waiting, ticked.outcomes);
                 }
                 // A deposed leader's entry may still be committed by a voter that has it.
@@ -241,23 +219,9 @@ impl Driver {
                 return refuse(waiting, &lost_majority(index));
             }
             for (waiting, outcome) in waiting.into_iter().zip(outcomes) {
-                let _ = waiting.done.send(Ok(Verdict::Decided(outcome)));
+                let _ = waiting.done.send(Ok(outcome));
             }
         });
-    }
-
-    /// Turns away the orders that may have been overtaken. One that has been decided already only learns how.
-    fn admit(&self, waiting: Vec<Waiting>, recent_puts: &mut RecentPuts, commit: Commit) -> Vec<Waiting> {
-        let (mut admitted, now) = (Vec::new(), self.clock.micros());
-        for waiting in waiting {
-            let puts =
-                waiting.puts.as_ref().filter(|_| !self.group.read(|it| it.has_decided(&waiting.order)));
-            match puts.map_or(Ok(()), |puts| recent_puts.admit(puts, commit, now)) {
-                Ok(()) => admitted.push(waiting),
-                Err(verdict) => drop(waiting.done.send(Ok(verdict))),
-            }
-        }
-        admitted
     }
 
     fn fill_tick(&mut self, first: Option<Waiting>) -> Vec<Waiting> {

@@ -3,7 +3,6 @@
 mod archive;
 mod faults;
 mod harness;
-mod overtaking;
 mod readiness;
 mod reserve;
 mod rules;

@@ -1,30 +1,27 @@
 //! Writes again what the log has lost and a partition lacks. That is safe at any time, and any number of times:
 //!
 //! - Each delete was once committed, and a delete is for ever.
-//! - A put replaces one of its own revision only if that came before it, since a writer may have corrected it meanwhile.
+//! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that.
 //! - A put is left out if it has been sealed since, by id or by filter. No new seal is made of it.
 
-use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, PerIndex, ReadTerms, Revision, SlotRange, View,
+    Commit, CommitStamp, DocKey, Index, PutVersion, Revision, SlotRange, View,
     limits::MAX_REVISION,
-    record::{Delete, GivenBack, Put},
+    record::{Delete, Put},
 };
 use tidemark_env::{Lane, state_file::StateFileError};
-use tidemark_log::{Arrival, LogClient, LogError, Submission};
+use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
     seals::PastSeal,
     shard::{self as calls, Addressed, GetStandings, Guarded, ReadError, Standing},
 };
-use tokio::{sync::Mutex, time::Instant};
+use tokio::time::Instant;
 
-use super::{
-    later_puts::LaterPuts,
-    parcels::{Contents, LostPut, Parcel},
-};
+use super::parcels::{Contents, Parcel};
 use crate::{replica::Replica, shard::Shard};
 
 /// A shard indexes each batch all at once.
@@ -56,16 +53,11 @@ impl Obstacle {
     }
 }
 
-/// Some documents as the partition has them, with all that has been acknowledged.
-pub(super) struct Present {
-    pub standings: Vec<Standing>,
-    partition: u16,
-    terms: ReadTerms,
-    view: View,
+/// Whether a partition lacks this version of a document, whose standing there is `now`.
+pub(super) fn is_needed(index: Index, version: PutVersion, now: &Standing) -> bool {
+    let held = now.held[index].map(|revision| PutVersion { revision, stamp: now.stamps[index] });
+    version.revision > now.sealed && Some(version) > held
 }
-
-/// A partition and an era.
-type ReadFor = (u16, u64);
 
 pub(super) struct Courier<'a> {
     shard: &'a Shard,
@@ -73,51 +65,11 @@ pub(super) struct Courier<'a> {
     log: LogClient,
     /// The shard's own replica, if that is past the recovery and follows the log.
     following: Option<&'a Replica>,
-    later_puts: Mutex<PerIndex<Option<(ReadFor, LaterPuts)>>>,
 }
 
 impl<'a> Courier<'a> {
     pub fn new(shard: &'a Shard, following: Option<&'a Replica>) -> Self {
-        Self { shard, log: shard.log.afresh(), following, later_puts: Mutex::default() }
-    }
-
-    /// Whether the partition needs a put that this replica got at commit `born`. `now` is the document's standing.
-    pub async fn is_needed(
-        &self,
-        index: Index,
-        (key, revision): (DocKey, Revision),
-        born: Commit,
-        now: &Standing,
-        &Present { partition, ref terms, view, .. }: &Present,
-    ) -> Result<bool, Obstacle> {
-        if revision <= now.sealed {
-            return Ok(false);
-        } else if now.held[index] < Some(revision) {
-            return Ok(true);
-        }
-        let mut lost = terms.lost.iter().chain(&terms.skipped);
-        if now.held[index] != Some(revision) || !lost.any(|(of, range)| *of == index && range.contains(&born))
-        {
-            return Ok(false);
-        }
-        // Every commit since a loss has a higher number than the lost ones.
-        let is_last = match now.born[index].cmp(&born) {
-            Ordering::Less => true,
-            Ordering::Greater => {
-                let (mut cached, read_for) = (self.later_puts.lock().await, (partition, terms.era));
-                let later_puts = match &mut cached[index] {
-                    Some((of, later_puts)) if *of == read_for => later_puts,
-                    other => {
-                        let later_puts =
-                            LaterPuts::new(&self.log, index, partition, self.slots(partition)).await?;
-                        &mut other.insert((read_for, later_puts)).1
-                    }
-                };
-                later_puts.is_last(&self.log, (key, revision), born, view.at[index]).await?
-            }
-            Ordering::Equal => false,
-        };
-        Ok(is_last)
+        Self { shard, log: shard.log.afresh(), following }
     }
 
     fn slots(&self, partition: u16) -> SlotRange {
@@ -130,16 +82,9 @@ impl<'a> Courier<'a> {
         match &parcel.contents {
             Contents::Deletes(deletes) => self.send_deletes(parcel.index, deletes.clone()).await,
             Contents::Puts(puts) => {
-                let (mut rest, mut at_once) = (&puts[..], puts.len());
+                let mut rest = &puts[..];
                 while !rest.is_empty() {
-                    let next = &rest[..at_once.min(rest.len())];
-                    match self.send_puts(parcel, next, covered).await {
-                        // One put that a writer overtakes fails its batch, so a slow one might never land.
-                        Err(Obstacle::Log(LogError::Overtaken { .. })) if next.len() > 1 => {
-                            at_once = next.len() / 2
-                        }
-                        done => rest = &rest[done?..],
-                    }
+                    rest = &rest[self.send_puts(parcel, rest, covered).await?..];
                 }
                 Ok(())
             }
@@ -157,25 +102,21 @@ impl<'a> Courier<'a> {
     async fn send_puts(
         &self,
         &Parcel { partition, index, last_keyword_commit, .. }: &Parcel,
-        puts: &[LostPut],
+        puts: &[Put],
         covered: &mut BTreeSet<DocKey>,
     ) -> Result<usize, Obstacle> {
-        let present = self.look_up(partition, puts.iter().map(|lost| lost.put.key).collect()).await?;
-        // A writer or another replica may put one of these meanwhile, and they must then be compared again.
-        let arrival = Some(Arrival::yielding_to_puts_after(present.view.at[index]));
-        let (mut submission, mut done) = (Submission { arrival, ..Submission::default() }, 0);
-        let mut last_born = Commit::ZERO;
-        for (LostPut { put, born }, now) in puts.iter().zip(&present.standings) {
+        let standings = self.look_up(partition, puts.iter().map(|put| put.key).collect()).await?;
+        let mut submission = Submission::default();
+        let mut done = 0;
+        for (put, now) in puts.iter().zip(&standings) {
             done += 1;
-            let is_needed = self.is_needed(index, (put.key, put.revision), *born, now, &present).await?;
-            if !is_needed || covered.contains(&put.key) {
+            if !is_needed(index, put.version(), now) || covered.contains(&put.key) {
                 continue;
             }
             if index == Index::Keyword {
                 submission.text_bytes += tidemark_keyword::text_bytes(&put.content);
             }
             submission.puts.push(put.clone());
-            last_born = last_born.max(*born);
             if submission.text_bytes >= FULL_TEXT_BYTES {
                 break;
             }
@@ -185,7 +126,6 @@ impl<'a> Courier<'a> {
         }
         if !submission.puts.is_empty() {
             let puts = submission.puts.len();
-            submission.directives.push(GivenBack(last_born).encode());
             self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
             tracing::warn!(%index, puts, "gave the log the puts that only this replica had");
         }
@@ -208,7 +148,8 @@ impl<'a> Courier<'a> {
         Ok(submission.puts.extract_if(.., |_| is_covered.next() == Some(true)).map(|put| put.key).collect())
     }
 
-    pub async fn look_up(&self, partition: u16, keys: Vec<DocKey>) -> Result<Present, Obstacle> {
+    /// Some documents as the partition has them, with all that has been acknowledged.
+    pub async fn look_up(&self, partition: u16, keys: Vec<DocKey>) -> Result<Vec<Standing>, Obstacle> {
         let Self { shard, log, following, .. } = self;
         let deadline = Instant::now() + CALL_TIME;
         let passed = log.pass_barrier(deadline).await?;
@@ -223,7 +164,7 @@ impl<'a> Courier<'a> {
             let history = passed.stamps.map(|stamp| (stamp.commit, stamp.hash));
             self.ask_peer(partition, Guarded { history, fence: Commit::ZERO, call }, deadline).await?
         };
-        Ok(Present { standings, partition, terms: passed.terms.clone(), view })
+        Ok(standings)
     }
 
     async fn ask_peer(

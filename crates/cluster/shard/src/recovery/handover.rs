@@ -6,15 +6,19 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tidemark_core::{Commit, DocKey, Index, PerIndex, View, limits::MAX_BATCH_OPS, record::Delete};
+use tidemark_core::{
+    DocKey, Index, PerIndex, PutVersion, View,
+    limits::MAX_BATCH_OPS,
+    record::{Delete, Put},
+};
 use tidemark_env::{Lane, state_file::StateFileError};
 use tidemark_store::Store;
 use tidemark_wire::shard::{ExportPuts, GetStandings, Inventory, ReadError, Standing, Stocked};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    courier::{Courier, Obstacle},
-    parcels::{self, Contents, LostPut, Parcel},
+    courier::{Courier, Obstacle, is_needed},
+    parcels::{self, Contents, Parcel},
 };
 use crate::{
     replica::{Ended, Replica},
@@ -161,17 +165,17 @@ impl<'a> Handover<'a> {
         part: &[Stocked],
     ) -> Result<(Vec<Delete>, Vec<DocKey>), Obstacle> {
         let keys = Vec::from_iter(part.iter().map(|stocked| stocked.key));
-        let present = self.courier.look_up(self.replica.partition, keys.clone()).await?;
+        let at_peer = self.courier.look_up(self.replica.partition, keys.clone()).await?;
         let (mut deletes, mut puts) = (Vec::new(), Vec::new());
-        for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(&present.standings) {
+        for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(&at_peer) {
             let is_lacked = |delete: &Delete| {
                 peers.sealed < delete.revision
                     || peers.held[index].is_some_and(|held| held <= delete.revision)
             };
             deletes.extend(stocked.delete().filter(is_lacked));
             if let Some(held) = own.held[index].filter(|held| *held > own.sealed) {
-                let put = (stocked.key, held);
-                if self.courier.is_needed(index, put, own.born[index], peers, &present).await? {
+                let version = PutVersion { revision: held, stamp: own.stamps[index] };
+                if is_needed(index, version, peers) {
                     puts.push(stocked.key);
                 }
             }
@@ -180,12 +184,9 @@ impl<'a> Handover<'a> {
     }
 
     /// The puts of the first keys, and of one at least.
-    async fn export(&self, index: Index, keys: &[DocKey]) -> Result<Vec<LostPut>, Obstacle> {
+    async fn export(&self, index: Index, keys: &[DocKey]) -> Result<Vec<Put>, Obstacle> {
         let request = ExportPuts { index, at: self.replica.store.applied()[index], keys: keys.to_vec() };
-        let puts = self.on_store(move |store| store.export_puts(&request, &|| false)).await?;
-        let births: Vec<Commit> =
-            self.standings(keys.to_vec()).await?.iter().map(|own| own.born[index]).collect();
-        Ok(puts.into_iter().zip(births).map(|(put, born)| LostPut { put, born }).collect())
+        Ok(self.on_store(move |store| store.export_puts(&request, &|| false)).await?)
     }
 
     async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ReadError> {

@@ -8,7 +8,6 @@
 mod courier;
 mod custody;
 mod handover;
-mod later_puts;
 mod parcels;
 mod refill;
 

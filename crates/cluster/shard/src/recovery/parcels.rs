@@ -34,22 +34,14 @@ pub(super) struct Parcel<P = Put> {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Contents<P = Put> {
     Deletes(Vec<Delete>),
-    Puts(Vec<LostPut<P>>),
+    Puts(Vec<P>),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct LostPut<P = Put> {
-    pub put: P,
-    pub born: Commit,
-}
-
-impl Parcel<UnstampedPut> {
+/// The first format has the lost commit of each put in place of a stamp.
+impl Parcel<(UnstampedPut, Commit)> {
     fn stamped(self) -> Parcel {
         let Self { partition, index, last_keyword_commit, contents } = self;
-        let stamped = |LostPut::<UnstampedPut> { put, born }| LostPut {
-            put: put.stamped(PutStamp::before(born)),
-            born,
-        };
+        let stamped = |(put, born): (UnstampedPut, Commit)| put.stamped(PutStamp::before(born));
         let contents = match contents {
             Contents::Deletes(deletes) => Contents::Deletes(deletes),
             Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
@@ -63,8 +55,8 @@ impl Parcel {
     fn name(&self) -> String {
         let (turn, first) = match &self.contents {
             Contents::Deletes(deletes) => (0, deletes[0].key),
-            Contents::Puts(puts) if self.index == Index::Keyword => (1, puts[0].put.key),
-            Contents::Puts(puts) => (2, puts[0].put.key),
+            Contents::Puts(puts) if self.index == Index::Keyword => (1, puts[0].key),
+            Contents::Puts(puts) => (2, puts[0].key),
         };
         format!(
             "{turn}-{}-{:032x}-{}",

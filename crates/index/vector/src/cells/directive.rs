@@ -29,7 +29,7 @@ pub enum Directive {
     Settle { generation: Generation, shares: Range<u16>, least_fit: f32 },
 }
 
-/// Leads every directive with its format's version. The second is that of [`tidemark_core::record::GivenBack`].
+/// Leads every directive with its format's version. Logs of 0.3.0 may have directives of version 2, which change nothing.
 #[derive(Serialize, Deserialize)]
 enum Versioned {
     First(Directive),

@@ -92,6 +92,12 @@ pub(crate) struct Header {
     pub scale: F32,
 }
 
+/// Whether two encoded rows have one vector, whichever cells they are filed under.
+pub fn is_same_dense(one: &[u8], other: &[u8]) -> bool {
+    let after_places = std::mem::offset_of!(Header, dims);
+    one.get(after_places..) == other.get(after_places..)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Row<'a> {
     pub header: Header,

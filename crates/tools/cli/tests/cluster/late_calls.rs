@@ -163,7 +163,10 @@ async fn a_stamped_copy_that_was_kept_whole_undoes_no_correction() {
         assert_eq!(cluster.try_write("keyword", draft.clone()).await.unwrap()["superseded"], json!([]));
         assert_eq!(cluster.try_write("keyword", draft.clone()).await.unwrap()["superseded"], json!([]));
         let stamp = if is_correction_stamped { take_stamp().await } else { Value::Null };
-        cluster.gateways[1].try_write("keyword", json!({"ops": put("corrected"), "stamp": stamp})).await.unwrap();
+        cluster.gateways[1]
+            .try_write("keyword", json!({"ops": put("corrected"), "stamp": stamp}))
+            .await
+            .unwrap();
         assert_eq!(cluster.try_write("keyword", draft).await.unwrap()["superseded"], json!(["a"]));
         assert_corrected(&cluster).await;
     }
@@ -174,7 +177,8 @@ async fn a_stamp_from_the_future_is_refused() {
     let cluster = Cluster::start().await;
     let newest = cluster.write("keyword", json!([])).await["commit"].as_u64().unwrap();
     for stamp in [newest + 100_000, u64::MAX] {
-        let draft = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": "draft"}], "stamp": stamp});
+        let draft =
+            json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": "draft"}], "stamp": stamp});
         cluster.try_write("keyword", draft).await.unwrap_err().assert(400, "invalid_request", "empty write");
     }
     assert_corrected(&cluster).await;
@@ -190,7 +194,11 @@ async fn a_correction_beats_a_draft_that_was_just_acknowledged_to_another_client
         // Batches with a stamp and without one follow each other in all four ways.
         let commit = match turn % 4 {
             0 | 1 => json!(gateway.client.write(Index::Keyword, &parsed(&batch)).await.unwrap().commit),
-            _ => eventually("the batch is saved", async || gateway.try_write("keyword", batch.clone()).await.ok()).await["commit"].take(),
+            _ => eventually("the batch is saved", async || {
+                gateway.try_write("keyword", batch.clone()).await.ok()
+            })
+            .await["commit"]
+                .take(),
         };
         commits.push(commit);
     }

@@ -405,7 +405,6 @@ async fn a_move_to_a_new_codebook_hides_neither_a_lost_correction_nor_a_later_on
 
 /// journal/bugs/last-copy-refilled.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost correction is gone")]
 async fn a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on() {
     let story = with_moved_vectors().await;
     story.cluster.administer(&story.witness, NodeAction::Forget).await.unwrap();
@@ -416,7 +415,6 @@ async fn a_lost_correction_of_a_moved_vector_is_kept_though_the_log_has_moved_on
 
 /// journal/bugs/last-copy-refilled.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost correction is gone")]
 async fn a_lost_correction_of_a_moved_vector_is_kept_through_a_second_recovery() {
     let story = with_moved_vectors().await;
     story.force_recovery().await;
@@ -523,7 +521,6 @@ async fn of_two_witnesses_that_return_at_once_the_later_wins() {
 
 /// journal/bugs/last-copy-refilled.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the last correction is gone")]
 async fn of_two_witnesses_the_later_wins_though_the_log_has_moved_on() {
     let (story, shards) = with_two_witnesses(&[1, 2, 100]).await;
     story.cluster.boot(&shards[1]);

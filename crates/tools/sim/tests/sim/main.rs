@@ -3,6 +3,7 @@
 mod bad_disks;
 mod beyond_the_copies;
 mod commit_times;
+mod corrections;
 mod crowds;
 mod cut_links;
 mod drains;

@@ -1,4 +1,4 @@
-//! A gateway that was paused or full saves no put that its writer has long since corrected.
+//! A gateway that was paused, full or cut off lets no put undo a correction that was sent after it.
 
 use std::time::Duration;
 
@@ -6,10 +6,10 @@ use futures::future::join_all;
 use tidemark_api::{Op, ReadRequest, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
-use tidemark_log::Arrival;
+use tidemark_gateway::{Head, Moment};
 use tidemark_sim::{Shape, block_on};
 use tidemark_wire::map::Role;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
 
@@ -59,36 +59,37 @@ fn correct_during_pauses(land_within: Option<u64>) {
 }
 
 #[test]
-fn of_batches_that_waited_while_the_log_was_trimmed_only_an_overtaken_one_is_refused() {
+fn of_batches_that_waited_while_the_log_was_trimmed_only_the_overtaken_are_refused_and_no_other_waits() {
     block_on(async {
         let (cluster, client) =
             loaded(Shape { voters: 1, partitions: 1, replicas: 1, ..Shape::default() }).await;
-        let put = |id, text| WriteRequest::from(vec![Op::put_text(id, Revision(1), text, None)]);
-        let saved = client.write(Index::Keyword, put("a", "draft")).await.unwrap();
+        let put = |id: &str, text| Op::put_text(id, Revision(1), text, None);
+        let ids = Vec::from_iter((0..600).map(|number| format!("waiting-{number}")));
+        let saved = client.write(Index::Keyword, vec![put(&ids[0], "draft")].into()).await.unwrap();
         let first = Instant::now();
-        client.write(Index::Keyword, put("a", "corrected")).await.unwrap();
+        let corrections = Vec::from_iter(ids.iter().step_by(2).map(|id| put(id, "corrected")));
+        client.write(Index::Keyword, corrections.into()).await.unwrap();
         sleep(seconds(70)).await;
-        // The next leader knows none of the earlier puts.
         for log in cluster.with_role(Role::Log) {
             cluster.kill(&log);
             cluster.boot(&log);
         }
         cluster.until_healthy(seconds(60)).await.unwrap();
-        client.write(Index::Keyword, put("back", "draft")).await.unwrap();
+        write(&client, Index::Keyword, put("back", "draft")).await.unwrap();
 
-        let head =
-            Arrival { first, first_time: saved.commit_time, last: Instant::now(), checked: saved.commit };
-        let waited = ["b", "a", "c", "d"].map(|id| {
-            let body = serde_json::to_vec(&put(id, "draft")).unwrap();
+        let earliest = Moment { instant: first, time: saved.commit_time };
+        let head = Head { earliest, read: Moment { instant: Instant::now(), ..earliest } };
+        let waited = ids.iter().map(|id| {
+            let body = serde_json::to_vec(&WriteRequest::from(vec![put(id, "draft")])).unwrap();
             client.call(move |gateway| async move {
                 gateway.write_upload(Index::Keyword, body.into(), head).await
             })
         });
-        let answers = join_all(waited).await;
-        assert_eq!(
-            Vec::from_iter(answers.iter().map(Result::is_ok)),
-            [true, false, true, true],
-            "{answers:?}"
-        );
+        let fresh = timeout(seconds(1), write(&client, Index::Keyword, put("fresh", "draft")));
+        let (answers, fresh) = tokio::join!(join_all(waited), fresh);
+        fresh.unwrap().unwrap();
+        for (number, answer) in answers.iter().enumerate() {
+            assert_eq!(answer.is_ok(), number % 2 == 1, "batch {number}: {answer:?}");
+        }
     });
 }

@@ -1,0 +1,118 @@
+//! Finds the rivals of a batch that was held up: puts of one of its revisions, with other content, that may have been sent
+//! either before it or after it. No stamp is safe for a batch that has a rival.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_api::{ApiError, ErrorCode};
+use tidemark_core::{DocKey, Index, PutStamp, Revision, record::Put};
+use tidemark_wire::shard::{ExportPuts, GetStandings};
+
+use super::queue::SUBMIT_TIMEOUT;
+use crate::view::{Failure, Pin, Views, Wanted};
+
+/// Longer than an index may lag before its puts are throttled.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
+
+fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
+    match index {
+        Index::Dense => tidemark_vector::is_same_dense(one, other),
+        Index::Keyword | Index::Token => one == other,
+    }
+}
+
+/// The puts of the held-up batches that this gateway is saving in one index, which the shards don't know of yet. Each has
+/// its content, and the number of batches that have it.
+#[derive(Default)]
+pub struct Claims(Mutex<BTreeMap<(DocKey, Revision), (Bytes, usize)>>);
+
+/// Keeps one batch's puts among the [`Claims`] until it is dropped.
+pub struct Claim<'a> {
+    claims: &'a Claims,
+    revisions: Vec<(DocKey, Revision)>,
+}
+
+impl Claims {
+    /// Gives nothing if another batch has claimed one of the revisions for other content.
+    pub fn claim(&self, index: Index, puts: &[&Put]) -> Option<Claim<'_>> {
+        let mut claims = self.0.lock();
+        let has_rival = |put: &&Put| {
+            claims
+                .get(&(put.key, put.revision))
+                .is_some_and(|(content, _)| !is_same_content(index, content, &put.content))
+        };
+        if puts.iter().any(has_rival) {
+            return None;
+        }
+        for put in puts {
+            claims.entry((put.key, put.revision)).or_insert_with(|| (put.content.clone(), 0)).1 += 1;
+        }
+        Some(Claim { claims: self, revisions: puts.iter().map(|put| (put.key, put.revision)).collect() })
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        let mut claims = self.claims.0.lock();
+        for &revision in &self.revisions {
+            if let Entry::Occupied(mut claimed) = claims.entry(revision) {
+                claimed.get_mut().1 -= 1;
+                if claimed.get().1 == 0 {
+                    claimed.remove();
+                }
+            }
+        }
+    }
+}
+
+/// Whether other content has been saved at one of these revisions since the time that `stamp` stands for.
+pub async fn is_rival_saved(
+    views: &Views,
+    index: Index,
+    puts: &[&Put],
+    stamp: PutStamp,
+) -> Result<bool, ApiError> {
+    let seen = &views.pass_within(SUBMIT_TIMEOUT).await?;
+    let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
+    wanted.session[index] = seen.newest[index].commit;
+    let look_up = views.pinned(&wanted, |pin| async move {
+        let view = pin.view().await?;
+        let standings =
+            pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
+        let mut put_meanwhile = Vec::new();
+        for (&put, now) in puts.iter().zip(standings) {
+            if now.held[index] == Some(put.revision)
+                && seen.terms.numbering.outer(index, now.born[index]) > stamp.commit()
+            {
+                put_meanwhile.push(put);
+            }
+        }
+        holds_other_content(&pin, index, put_meanwhile).await
+    });
+    look_up.await.map_err(|error| {
+        let is_lagging = views.waves.latest().survey.watermark[index] < wanted.session[index];
+        if is_lagging { ApiError::new(ErrorCode::IndexLagging, error.message) } else { error }
+    })
+}
+
+/// Compares the puts with the rows that the index holds of their documents.
+async fn holds_other_content(pin: &Pin<'_>, index: Index, mut puts: Vec<&Put>) -> Result<bool, Failure> {
+    let at = pin.view().await?.at[index];
+    let partition = |put: &Put| put.key.partition(pin.partitions());
+    puts.sort_unstable_by_key(|put| put.key);
+    for mut rest in puts.chunk_by(|one, other| partition(one) == partition(other)) {
+        while !rest.is_empty() {
+            let keys = rest.iter().map(|put| put.key).collect();
+            let held = pin.ask(partition(rest[0]), &ExportPuts { index, at, keys }).await?;
+            if !held.iter().zip(rest).all(|(held, put)| is_same_content(index, &held.content, &put.content)) {
+                return Ok(true);
+            }
+            rest = &rest[held.len()..];
+        }
+    }
+    Ok(false)
+}

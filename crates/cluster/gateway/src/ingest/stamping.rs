@@ -1,0 +1,185 @@
+//! Gives the puts of a batch their [`PutStamp`].
+//!
+//! A writer that sends `stamp` has said when it first sent the batch, and the gateway only checks that the commit exists.
+//! Any other batch is stamped by when its head reached this gateway, which [`Sightings`] gives as two bounds.
+//!
+//! Usually the bounds are close, and the batch takes the higher. But a batch may have been held up, say in a socket while
+//! the gateway was paused. The higher stamp could then undo a correction, and the lower could make a correction lose. So
+//! the gateway looks for [`rivals`]. If there is one, the batch gets 503. If there is none, it takes the lower stamp.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_api::ApiError;
+use tidemark_core::{Commit, Index, PerIndex, PutStamp, record::Put};
+use tidemark_env::Env;
+
+use super::{
+    arrival::{Head, Moment},
+    pulse::Pulse,
+    queue::SUBMIT_TIMEOUT,
+    rivals::{self, Claim, Claims},
+    sightings::{Bounds, Sightings},
+};
+use crate::{error::unavailable, view::Views};
+
+/// A body that comes this long after its head was held up, and whatever held it may have held the head too.
+const SLOW_UPLOAD: Duration = Duration::from_secs(1);
+
+/// What a gateway knows of when a batch without `stamp` was sent.
+#[derive(Clone, Copy)]
+pub struct Upload {
+    pub head: Head,
+    /// When the last of its body was read.
+    pub ended: Moment,
+    /// Its writer knew of this commit, by the batch's session.
+    pub known: Commit,
+}
+
+pub struct Stamper {
+    env: Env,
+    views: Arc<Views>,
+    pulse: Arc<Pulse>,
+    sightings: Mutex<PerIndex<Sightings>>,
+    claims: PerIndex<Claims>,
+}
+
+/// The places of the puts that their own batch does not replace: each document's last put of its highest revision.
+fn winners(puts: &[Put]) -> Vec<usize> {
+    let mut winners = BTreeMap::new();
+    for (place, put) in puts.iter().enumerate() {
+        let winner = winners.entry(put.key).or_insert((put.revision, place));
+        *winner = (put.revision, place).max(*winner);
+    }
+    winners.into_values().map(|(_, place)| place).collect()
+}
+
+/// Gives a batch's stamp to its puts. One that its own batch replaces keeps stamp 0.
+pub fn apply_stamp(puts: &mut [Put], stamp: PutStamp) {
+    winners(puts).into_iter().for_each(|place| puts[place].stamp = stamp);
+}
+
+impl Stamper {
+    pub fn start(env: Env, views: Arc<Views>) -> Arc<Self> {
+        let pulse = Pulse::start(&env);
+        let mut barriers = views.barriers.subscribe();
+        let stamper =
+            Arc::new(Self { env, views, pulse, sightings: Mutex::default(), claims: PerIndex::default() });
+        let watcher = stamper.clone();
+        stamper.env.spawn(async move {
+            watcher.note_latest_barrier();
+            while barriers.changed().await.is_ok() {
+                watcher.note_latest_barrier();
+            }
+        });
+        stamper
+    }
+
+    fn note_latest_barrier(&self) {
+        let Some(seen) = self.views.barriers.seen() else { return };
+        let mut sightings = self.sightings.lock();
+        let now = Moment::now(&self.env);
+        for (index, newest) in seen.newest.iter() {
+            sightings[index].note_barrier(
+                seen.terms.numbering.outer(index, newest.commit),
+                seen.started,
+                now,
+            );
+        }
+    }
+
+    /// Notes a commit that a writer is about to be told of, which the latest barrier may trail.
+    pub fn note_acknowledged(&self, index: Index, commit: Commit) {
+        self.sightings.lock()[index].note_commit(commit, Moment::now(&self.env));
+    }
+
+    async fn pass_barrier(&self) -> Result<(), ApiError> {
+        self.views.pass_within(SUBMIT_TIMEOUT).await?;
+        self.note_latest_barrier();
+        Ok(())
+    }
+
+    /// The stamp of a batch whose writer names a commit. One from the future would beat every correction until then.
+    pub async fn given(&self, index: Index, commit: Commit) -> Result<PutStamp, ApiError> {
+        let newest = || self.sightings.lock()[index].newest();
+        if commit > newest() {
+            self.pass_barrier().await?;
+        }
+        if commit > newest() {
+            return Err(ApiError::invalid(format!(
+                "`stamp` is {commit}, but the {index} index has only reached {}. Make an empty write to that index, and \
+                 send the `commit` of its answer",
+                newest()
+            )));
+        }
+        Ok(PutStamp::at(commit))
+    }
+
+    /// The stamp of a batch whose writer names none. The caller keeps the claim until the batch is saved.
+    pub async fn by_arrival(
+        &self,
+        index: Index,
+        upload: Upload,
+        puts: &[Put],
+    ) -> Result<(PutStamp, Option<Claim<'_>>), ApiError> {
+        let Bounds { low, high, are_close } =
+            self.bounds(index, self.pulse.allow_for_pause(upload.head)).await?;
+        if are_close && upload.ended.since(upload.head.read) < SLOW_UPLOAD {
+            return Ok((high, None));
+        }
+        let stamp = if are_close { Some(high) } else { low };
+        let stamp =
+            stamp.ok_or_else(|| held_up("this gateway was out of touch with the log when it came"))?;
+        let stamp = stamp.max(PutStamp::after(upload.known)).min(high);
+
+        let puts = Vec::from_iter(winners(puts).into_iter().map(|place| &puts[place]));
+        let claim = self.claims[index].claim(index, &puts);
+        let claim =
+            claim.ok_or_else(|| held_up("another batch is putting other content at the same revision"))?;
+        let has_rival = rivals::is_rival_saved(&self.views, index, &puts, stamp).await.map_err(|error| {
+            let refusal = held_up(&format!("its ids could not be looked up ({})", error.message));
+            // Clients wait out a lag or an overload where they are, and take any other failure to another gateway.
+            if error.code.http_status() == 429 { ApiError::new(error.code, refusal.message) } else { refusal }
+        })?;
+        if has_rival {
+            return Err(held_up("other content was put at the same revision meanwhile"));
+        }
+        Ok((stamp, Some(claim)))
+    }
+
+    async fn bounds(&self, index: Index, head: Head) -> Result<Bounds, ApiError> {
+        loop {
+            if let Some(bounds) = self.sightings.lock()[index].bounds(head) {
+                return Ok(bounds);
+            }
+            self.pass_barrier().await?;
+        }
+    }
+}
+
+fn held_up(cause: &str) -> ApiError {
+    unavailable(format!(
+        "the batch has no `stamp` and was held up on its way, and {cause}. It might undo a correction, so nothing was \
+         saved. Send it again if it is still wanted"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{DocKey, Revision};
+
+    use super::*;
+
+    #[test]
+    fn a_put_that_its_own_batch_replaces_has_stamp_0() {
+        let mut puts = [("a", 1), ("b", 2), ("a", 1), ("b", 1)].map(|(id, revision)| Put {
+            key: DocKey::of(id),
+            id: id.into(),
+            revision: Revision(revision),
+            stamp: PutStamp::ZERO,
+            content: Default::default(),
+        });
+        apply_stamp(&mut puts, PutStamp(9));
+        assert_eq!(puts.map(|put| put.stamp.0), [0, 9, 9, 0]);
+    }
+}
