@@ -33,7 +33,7 @@ class Stamps:
             self._sent, self._answered = max(self._sent, sent), time.monotonic()
 
     def for_ops_given(self, given: float) -> int | None:
-        """A stamp for ops that the caller gave at that time, if a write that was sent since has been saved."""
+        """A stamp for ops that were given at that time, if a write that was sent since has been saved."""
         with self._lock:
             return self._commit if self._sent > given else None
 

@@ -56,6 +56,13 @@ impl Loader {
         Self { client, patience, learned: learned.into(), slow_turn: Default::default() }
     }
 
+    /// Takes the first stamp for an index now, and not with the first batch. If this fails, that batch tries again.
+    pub async fn begin(&self, index: Index) {
+        if let Ok(saved) = self.client.write(index, &WriteRequest::default()).await {
+            self.learned.lock().note_written(saved.session);
+        }
+    }
+
     /// Saves the ops in as many batches as it takes. They replace those of this loader's earlier calls that have returned.
     /// The write must have no watermark, since its first part would claim the rest.
     pub async fn load(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {

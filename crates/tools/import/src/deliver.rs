@@ -8,7 +8,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesOrdered};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesOrdered,
+};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
@@ -142,12 +146,15 @@ impl Import {
         let resumed = resume::find(&loader, &self.input, bookmarked, self.encode.is_some()).await?;
         let resumed_after = resumed.after;
 
+        let is_fed = |&index: &Index| {
+            self.survey.content[index] > 0 || (self.encode.is_some() && self.survey.encodable > 0)
+        };
+        let fed = Index::ALL.into_iter().filter(is_fed);
         if let Some(history) = history.filter(|_| !self.input.redact) {
-            let is_fed = |&index: &Index| {
-                self.survey.content[index] > 0 || (self.encode.is_some() && self.survey.encodable > 0)
-            };
-            Index::ALL.into_iter().filter(is_fed).for_each(|index| forget_redactions(history, index));
+            fed.clone().for_each(|index| forget_redactions(history, index));
         }
+        // A model may take long over the first batch, which should not undo a correction that is made meanwhile.
+        join_all(fed.map(|index| loader.begin(index))).await;
         let loader = Arc::new(loader);
         let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
         let (input, encode, progress, hash) =

@@ -18,7 +18,7 @@ const MAX_SIGHTINGS: usize = 8192;
 /// gateway hears of a commit within this time.
 const SIMULTANEOUS: Duration = Duration::from_millis(50);
 
-/// A gateway that has passed no barrier for this long knows too little to stamp anything.
+/// A gateway that passes no barrier for this long can't stamp the requests that come meanwhile.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
@@ -91,8 +91,13 @@ impl Sightings {
         let after = self.0.get(self.0.partition_point(|it| it.newest_until <= Some(read.instant)))?;
         let heard_before = self.0.partition_point(|it| it.heard.instant <= earliest.instant);
         let before = heard_before.checked_sub(1).map(|place| &self.0[place]);
-        let is_in_touch =
-            |it: &&Sighting| it.newest_until.is_some_and(|until| earliest.instant - until < OUT_OF_TOUCH);
+        // The next commit was made at some time between the two readings, perhaps well before the request came.
+        let is_in_touch = |before: &&Sighting| {
+            let is_soon = |next: &Sighting| {
+                before.newest_until.is_some_and(|until| next.heard.instant - until < OUT_OF_TOUCH)
+            };
+            self.0.get(heard_before).is_none_or(is_soon)
+        };
         Some(Bounds {
             low: before.filter(is_in_touch).map(|before| before.stamp_at(earliest.instant)),
             high: after.stamp_at(read.instant),
@@ -172,6 +177,7 @@ mod tests {
     fn a_gateway_that_was_out_of_touch_has_no_lower_bound() {
         let sightings = after_barriers(&[(5, 100, 102), (80, 9000, 9002)]);
         assert_eq!(commits(sightings.bounds(at(0).into())), (None, 5, false));
+        assert_eq!(commits(sightings.bounds(at(200).into())), (None, 80, false));
         assert_eq!(commits(sightings.bounds(at(5000).into())), (None, 80, false));
     }
 }

@@ -127,9 +127,7 @@ impl Stamper {
         if are_close && upload.ended.since(upload.head.read) < SLOW_UPLOAD {
             return Ok((high, None));
         }
-        let stamp = if are_close { Some(high) } else { low };
-        let stamp =
-            stamp.ok_or_else(|| held_up("this gateway was out of touch with the log when it came"))?;
+        let stamp = low.ok_or_else(|| held_up("this gateway was out of touch with the log when it came"))?;
         let stamp = stamp.max(PutStamp::after(upload.known)).min(high);
 
         let puts = Vec::from_iter(winners(puts).into_iter().map(|place| &puts[place]));

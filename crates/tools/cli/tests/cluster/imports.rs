@@ -208,9 +208,7 @@ fn no_flipped_bit_in_a_parquet_page_header_crashes_import() {
 async fn import_while_a_file_goes_away(cluster: &Gateway, desk: &Desk, first: Vec<Value>) {
     desk.write("first.jsonl", first);
     desk.write("second.jsonl", [json!({"id": "last", "text": "right"})]);
-    // The next import waits for this one's requests, which gives the proxy its turn between the check and the puts.
-    let refusing = proxy(cluster, |_, body| body.windows(5).any(|it| it == b"right").then_some(400)).await;
-    desk.run(&refusing, "import second.jsonl").await.unwrap_err();
+    // The import's empty writes give the proxy its turn between the check and the puts.
     let (here, away) = (desk.path().join("second.jsonl"), desk.path().join("away"));
     let paths = (here.clone(), away.clone());
     let moving = proxy(cluster, move |path, _| {
