@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, Revision, View};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, Revision, Veil, View};
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
 
@@ -51,7 +51,7 @@ pub struct GetStandings {
     pub keys: Vec<DocKey>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     /// The highest revision that any index has deleted, or 0.
     pub sealed: Revision,
@@ -60,6 +60,10 @@ pub struct Standing {
     pub born: Commits,
     /// The stamp of each put that is held, or 0.
     pub stamps: PerIndex<PutStamp>,
+    /// The document's veils as of the view's seals, less those whose revision the keyword index has deleted.
+    pub veils: Vec<Veil>,
+    /// A veil covers the keyword put that is held, and no delete does.
+    pub is_veiled: bool,
 }
 
 /// Reads documents as one index has them at one commit.
@@ -67,7 +71,8 @@ pub struct Standing {
 pub struct Read {
     pub index: Index,
     pub at: Commit,
-    /// Content is returned only under a barrier's commits; without them, revisions alone.
+    /// Content is returned only under a barrier's commits; without them, revisions alone. Whether a veil hides vectors
+    /// depends on the text, so for such a document the keyword index must have applied its commit here.
     pub seals: Option<Commits>,
     pub keys: Vec<DocKey>,
 }
@@ -78,12 +83,14 @@ pub struct ReadReply {
     pub documents: Vec<Held>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Held {
     pub revision: Option<Revision>,
     pub deleted_revision: Option<Revision>,
-    /// Absent if the held revision is sealed.
+    /// Absent if the held put is sealed, by a delete or a veil.
     pub content: Option<Content>,
+    /// Only a veil keeps the content back. If that is a vector, a later public text will use it again.
+    pub is_veiled: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

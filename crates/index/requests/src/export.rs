@@ -1,9 +1,9 @@
 //! One index at one commit, in pages for a backup.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Index, Revision, record::Delete};
+use tidemark_core::{Commit, DocKey, Index, Revision, Veil, record::Delete};
 
-/// Lists, by key, the documents that one index holds or has deleted at a commit. Seals are not applied.
+/// Lists, by key, the documents that one index holds, has deleted or has veiled at a commit. Seals are not applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub index: Index,
@@ -12,11 +12,15 @@ pub struct Inventory {
     pub limit: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stocked {
     pub key: DocKey,
     pub is_held: bool,
     pub deleted_revision: Option<Revision>,
+    /// Only the keyword index has any. Those whose revision it has deleted are left out.
+    pub veils: Vec<Veil>,
+    /// One of them covers the put that is held.
+    pub is_veiled: bool,
 }
 
 impl Stocked {

@@ -1,7 +1,7 @@
 //! The documents that a filter matches.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Filter, Revision, View};
+use tidemark_core::{Commit, DocKey, Filter, MatchedValues, PutStamp, Revision, View};
 
 /// Lists the unsealed documents that the keyword index holds and `filter` matches, by key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Listed {
     pub id: String,
     /// The last that matches.
     pub revision: Revision,
+    /// The stamp of that put, and the values by which it matches.
+    pub stamp: PutStamp,
+    pub matched: MatchedValues,
     /// The index holds a later put, which does not match.
     pub replaced: bool,
     /// It was replaced within the retention.

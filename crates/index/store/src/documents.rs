@@ -1,6 +1,8 @@
 //! What the three indexes share: the document table, the gaps that are kept in step with it, and the
 //! [tombstones](crate::tombstones) that stand in for the entries which it frees.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{
     Commit, CommitStamp, Commits, DocKey, Index, SlotRange,
@@ -27,6 +29,7 @@ pub struct Documents {
     pub tombstones: SavedTombstones,
     /// Each index's oldest readable commit by its manifest. Not even a restart makes an older one readable.
     pub oldest_saved: Mutex<Commits>,
+    last_text_under_veil: AtomicU64,
     /// Shared from the finding of an entry until it has been changed, and exclusive while entries are freed.
     freeing: RwLock<()>,
     /// Where the sweep for entries to free has got to.
@@ -82,8 +85,14 @@ impl Documents {
             (start..end).map(Ordinal)
         };
         let deleted = Vec::from_iter(ordinals.filter(|&ordinal| self.table.has_only_tombstones(ordinal)));
+        // No veil is ever looked up in a file, so an entry stays for as long as a readable view needs one of its veils.
+        let oldest = self.oldest_saved.lock().keyword;
         let is_saved = |document: &Document| {
-            document.tombstones().iter().all(|tombstone| tombstone.commit.get() <= through[tombstone.index])
+            document.veiled_through(Commit::NEVER).vectors <= document.deleted(Index::Keyword, oldest)
+                && document
+                    .tombstones()
+                    .iter()
+                    .all(|tombstone| tombstone.commit.get() <= through[tombstone.index])
         };
         for batch in deleted.chunks(BATCH) {
             let _freeing = self.freeing.write();
@@ -106,6 +115,16 @@ impl Documents {
                 self.gaps.after_delete(ordinal, &document, &before, (index, commit), revision);
             }
         });
+    }
+
+    /// The last commit that gave a keyword row to a document with veils, and so may have brought its vectors back.
+    pub fn last_text_under_veil(&self) -> Commit {
+        Commit(self.last_text_under_veil.load(Ordering::Acquire))
+    }
+
+    /// Must be called before that commit is published.
+    pub fn note_text_under_veil(&self, commit: Commit) {
+        self.last_text_under_veil.fetch_max(commit.0, Ordering::Release);
     }
 
     /// Applies a put. Returns nothing if it lost.

@@ -1,7 +1,8 @@
 //! The store's part in an erasure: finding what keeps sealed rows, and dropping those that nothing keeps.
 //!
 //! The store never drops a row that a readable commit sees, so no answer depends on how far a replica has got. A row
-//! that only another index has sealed is first ended like any other, by a delete that comes through the log.
+//! that only another index has sealed is first ended like any other, by a delete that comes through the log. So is a
+//! row that only a veil seals.
 //!
 //! A hold can see a dense or token row that was already sealed at its commits. Such a row takes no part in any score, so
 //! it stays, with zeros for its vectors and no id. A centroid that may be a copy of a sealed row does take part, so it goes
@@ -11,7 +12,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Commits, Index, Revision, record::Delete};
+use tidemark_core::{Commit, Commits, Index, Revision, View, record::Delete};
 use tidemark_requests::{FindSealed, ReadError, SealedFound};
 use tidemark_vector::{encode_dense, encode_tokens};
 
@@ -21,7 +22,7 @@ use crate::{
     index::{Erasing, IndexStore},
     segment::{Blanks, Segment},
     store::with_index,
-    table::Version,
+    table::{Document, Version},
 };
 
 struct SealedRow {
@@ -30,21 +31,22 @@ struct SealedRow {
     since: [Commit; 3],
 }
 
+fn revision_of<F: IndexFormat>(document: &Document, segment: &Segment<F>, row: u32) -> Option<Revision> {
+    let mut versions = document.versions_above(F::INDEX, Revision(0));
+    versions.find(|version| version.born() == segment.born(row)).map(Version::revision)
+}
+
 impl Store {
     /// One pass over the rows. The store must have applied the request's seals.
     pub fn find_sealed(&self, request: &FindSealed) -> Result<SealedFound, ReadError> {
         self.answer(|| {
-            let mut deleted = FixedBitSet::new();
-            self.documents
-                .table
-                .unusual
-                .deleted
-                .members()
-                .for_each(|it| deleted.grow_and_insert(it.0 as usize));
+            let unusual = &self.documents.table.unusual;
+            let suspects = unusual.sealed.members().chain(unusual.veiled.members());
+            let suspects = FixedBitSet::from_iter(suspects.map(|ordinal| ordinal.0 as usize));
             let mut found =
                 SealedFound { keeping: vec![false; request.holds.len()], ..SealedFound::default() };
             for index in Index::ALL {
-                with_index!(self, index, |store| self.find_sealed_in(store, request, &deleted, &mut found));
+                with_index!(self, index, |store| self.find_sealed_in(store, request, &suspects, &mut found));
             }
             found.old_codebooks = self.old_codebooks().unwrap_or_default();
             Ok(found)
@@ -53,20 +55,19 @@ impl Store {
 
     /// If the store or its files have a codebook whose centroids may copy a sealed row: the dense commits that use one.
     pub fn old_codebooks(&self) -> Option<Vec<Range<Commit>>> {
-        let has_seals = self.documents.table.unusual.deleted.members().next().is_some()
-            || !self.documents.tombstones.is_empty();
+        let has_seals = self.documents.table.unusual.has_had_seals() || !self.documents.tombstones.is_empty();
         // Only the first partition's rows train codebooks, and the others don't know its seals.
         let may_be_sealed = has_seals || self.config.shape.slots.start > 0;
         let used = self.dense.snapshot().assignments.under_old_codebooks();
         (may_be_sealed && (!used.is_empty() || self.dense.has_saved_old_codebook())).then_some(used)
     }
 
-    /// `deleted` has the ordinals of the documents with tombstones.
+    /// `suspects` has the ordinals of the documents that may have sealed rows.
     fn find_sealed_in<F: IndexFormat>(
         &self,
         store: &IndexStore<F>,
         request: &FindSealed,
-        deleted: &FixedBitSet,
+        suspects: &FixedBitSet,
         found: &mut SealedFound,
     ) {
         let mut holds = Vec::from_iter(request.holds.iter().map(|hold| hold[F::INDEX]).zip(0..));
@@ -74,19 +75,29 @@ impl Store {
         let place = |commit| holds.partition_point(|hold| hold.0 < commit);
         // Runs of holds that see a sealed row, each with the commits from which on the row cannot matter to them.
         let mut runs = BTreeSet::new();
-        let (segments, deletes) = (store.snapshot().segments.clone(), &mut found.deletes[F::INDEX]);
+        let segments = store.snapshot().segments.clone();
         for segment in segments.iter() {
-            for row in (0..segment.rows()).filter(|&row| deleted.contains(segment.ordinal(row).0 as usize)) {
+            for row in (0..segment.rows()).filter(|&row| suspects.contains(segment.ordinal(row).0 as usize)) {
                 let (born, died) = (segment.born(row), segment.died(row));
                 let (start, end) = (place(born), place(died));
-                let is_wanted = died == Commit::NEVER && deletes.len() < request.limit as usize;
-                if (start < end || is_wanted)
-                    && let Some(sealed) = self.sealed_row(segment, row, request.seals)
-                {
-                    deletes.extend(is_wanted.then_some(sealed.delete));
+                let is_wanted =
+                    died == Commit::NEVER && found.deletes[F::INDEX].len() < request.limit as usize;
+                if start == end && !is_wanted {
+                    continue;
+                }
+                if let Some(sealed) = self.sealed_row(segment, row, request.seals) {
+                    found.deletes[F::INDEX].extend(is_wanted.then_some(sealed.delete));
                     // A keyword row counts in the statistics, sealed or not.
                     let since = if F::INDEX == Index::Keyword { [Commit::NEVER; 3] } else { sealed.since };
                     runs.extend((start < end).then_some((start, end, since)));
+                } else {
+                    self.find_veiled(
+                        segment,
+                        row,
+                        request,
+                        holds[start..end].iter().map(|hold| hold.1),
+                        found,
+                    );
                 }
             }
         }
@@ -97,7 +108,41 @@ impl Store {
         }
     }
 
-    /// Nothing, if `seals` leave the row unsealed. A readable commit must see it.
+    /// Takes a row that none of the request's deletes seals, and the places of the holds that see it.
+    fn find_veiled<F: IndexFormat>(
+        &self,
+        segment: &Segment<F>,
+        row: u32,
+        request: &FindSealed,
+        holds: impl Iterator<Item = usize>,
+        found: &mut SealedFound,
+    ) {
+        let document = self.documents.table.lock(segment.ordinal(row));
+        let veiled = document.veiled_through(request.seals.keyword).vectors;
+        let Some(revision) = revision_of(&document, segment, row).filter(|&it| it <= veiled) else { return };
+        let seals = request.seals.merge(self.oldest_seals());
+        let is_sealed_in = |view| document.unsealed(&view)[F::INDEX].is_none();
+        // Even a correction that is not published yet spares the row, as the delete would take the correction too.
+        let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == segment.born(row));
+        let needs_delete = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
+        if needs_delete {
+            // The keyword index gets a vector's delete too. It then tells the writer of a late correction that it lost.
+            for index in Index::ALL.into_iter().filter(|&index| index == F::INDEX || index == Index::Keyword)
+            {
+                if found.deletes[index].len() < request.limit as usize {
+                    found.deletes[index].push(Delete { key: document.key, revision });
+                }
+            }
+        }
+        let must_go = needs_delete || revision <= document.all_sealed();
+        for hold in holds {
+            let at = request.holds[hold];
+            // A vector that a public text now uses is no sealed content, even if the hold's view hides it.
+            found.keeping[hold] |= must_go || !is_held && is_sealed_in(View { at, seals: seals.merge(at) });
+        }
+    }
+
+    /// Nothing, if the deletes in `seals` leave the row unsealed. A readable commit must see it.
     fn sealed_row<F: IndexFormat>(
         &self,
         segment: &Segment<F>,
@@ -106,9 +151,7 @@ impl Store {
     ) -> Option<SealedRow> {
         let document = self.documents.table.lock(segment.ordinal(row));
         let sealed = document.sealed(&seals.merge(self.oldest_seals()));
-        let version =
-            document.versions_above(F::INDEX, Revision(0)).find(|it| it.born() == segment.born(row));
-        let revision = version.map(Version::revision).filter(|&revision| revision <= sealed)?;
+        let revision = revision_of(&document, segment, row).filter(|&revision| revision <= sealed)?;
         let since = |index| {
             let first =
                 document.tombstones().iter().find(|it| it.index == index && it.revision.get() >= revision);

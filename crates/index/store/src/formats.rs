@@ -24,6 +24,11 @@ pub trait IndexFormat: Format {
         false
     }
 
+    /// The row's fields, as a JSON object. Only keyword rows have any.
+    fn fields(&self, _row: u32) -> &str {
+        "{}"
+    }
+
     /// The row as a client reads it.
     fn read(&self, row: u32) -> Content;
 
@@ -139,6 +144,10 @@ impl IndexFormat for KeywordFormat {
 
     fn is_outdated(&self) -> bool {
         self.text.is_outdated()
+    }
+
+    fn fields(&self, row: u32) -> &str {
+        self.text.fields(row)
     }
 
     fn read(&self, row: u32) -> Content {

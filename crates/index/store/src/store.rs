@@ -134,7 +134,7 @@ impl Store {
         Ok(files)
     }
 
-    /// How far each index's deletes have been noted.
+    /// How far each index's deletes and veils have been noted.
     pub fn sealed(&self) -> Commits {
         PerIndex::from_fn(|index| with_index!(self, index, |store| store.sealed()))
     }

@@ -177,7 +177,7 @@ impl Cover<'_> {
     ) -> Result<Option<Put>> {
         let Some(old_cluster) = self.old_cluster else { return Ok(None) };
         let is_wanted = async || -> Result<bool> {
-            let standing = old_cluster.standings([key]).await?[&key];
+            let standing = old_cluster.standings([key]).await?[&key].clone();
             let has_one = standing.sealed < revision && standing.held.keyword >= Some(revision);
             Ok(has_one && (!is_the_backups || is_in_use(revision, &standing)))
         };

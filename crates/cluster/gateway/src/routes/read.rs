@@ -158,7 +158,7 @@ async fn document(views: &Views, id: &str, query: DocumentQuery) -> Result<Docum
 }
 
 fn held_document(index: Index, id: String, held: Held) -> HeldDocument {
-    let Held { revision, deleted_revision, content } = held;
+    let Held { revision, deleted_revision, content, .. } = held;
     let bare = HeldDocument { id, revision, deleted_revision, ..HeldDocument::default() };
     match content {
         None => bare,

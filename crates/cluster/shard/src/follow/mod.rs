@@ -1,6 +1,6 @@
 //! Brings one index's commits into the store.
 //!
-//! Three steps run side by side: *seal* notes each record's deletes the moment it arrives, *fetch* gets its
+//! Three steps run side by side: *seal* notes each record's deletes and veils the moment it arrives, *fetch* gets its
 //! puts, and *apply* makes it readable. Sealing never waits for the other two, so a delete hides a filing
 //! however far applying has fallen behind.
 
@@ -16,6 +16,7 @@ use apply::{Applier, Step};
 use source::Source;
 use steps::{Steps, Waiting};
 use tidemark_core::{Index, record::Record};
+use tidemark_env::Lane;
 use tokio::{
     sync::{Semaphore, mpsc},
     time::Instant,
@@ -25,6 +26,7 @@ use crate::{
     erasure,
     replica::{Ended, Replica},
     shard::Shard,
+    usage::Work,
 };
 
 /// How far sealing may run ahead of applying, in deletes, with each record counted as [`RECORD_WEIGHT`] more.
@@ -102,13 +104,25 @@ impl Follower<'_> {
                     return ended;
                 }
                 self.backlog.acquire_many(weight(&record)).await.expect("it is never closed").forget();
-                replica.store.seal(index, &record);
+                self.note_seals(&record).await;
                 last = record.stamp;
                 replica.update(|state| state.sealed[index] = last.commit);
                 replica.relays[index].add_record(&record);
                 let _ = sealed.send((record, Instant::now() + self.shard.config.apply_delay[index]));
             }
         }
+    }
+
+    /// Noting a veil reads the fields of its filing's rows, which may mean waiting for the disk. Every search waits for
+    /// the result, so it takes the one lane on which a shard has no queue.
+    async fn note_seals(&self, record: &Arc<Record>) {
+        let index = self.index;
+        if record.veils.is_empty() {
+            return self.replica.store.seal(index, record);
+        }
+        let store = self.replica.store.clone();
+        let record = record.clone();
+        self.shard.meter.run(Lane::Raft, Work::Apply(index), move || store.seal(index, &record)).await
     }
 
     async fn fetch(&self, mut steps: Steps, fetched: mpsc::Sender<Step>) -> Ended {

@@ -21,7 +21,7 @@ const PRUNED_SECONDS: usize = 8;
 /// Passing over a second in order is about this many times quicker than looking one up.
 const SCAN_SPEEDUP: usize = 4;
 
-/// A put, which a view includes by its pinned commits, or a delete, which it includes by its seals.
+/// A put, which a view includes by its pinned commits, or a delete or veil, which it includes by its seals.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Event {
     is_delete: bool,

@@ -9,12 +9,13 @@
 //! recent view reads the first open gap and the few closed a moment ago, however many documents are missing.
 //!
 //! Two things make a document go missing, and each adds gaps: an arrival in H, and a delete, which may take
-//! L's revision away and leave H's.
+//! L's revision away and leave H's. Documents with veils have [rules of their own](veiled).
 
 mod horizon;
 mod log;
 #[cfg(test)]
 mod tests;
+mod veiled;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use horizon::Horizon;
 use log::{Event, GapLog};
 use parking_lot::RwLock;
 use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, Revision, Timestamp, View};
+pub use veiled::Change;
 
 use crate::table::{Born, Document, Ordinal, Table, Version};
 
@@ -36,7 +38,7 @@ fn others(index: Index) -> impl Iterator<Item = Index> {
 #[derive(Default)]
 pub struct Gaps {
     logs: PerPair<GapLog>,
-    /// The same again for the documents that have had a delete. A waiver's time does not settle whether it covers those.
+    /// The same again for the documents that have had a delete or a veil. A waiver's time does not settle whether it covers those.
     after_deletes: PerPair<GapLog>,
     /// No log has been pruned by a later one.
     horizon: RwLock<Horizon>,
@@ -57,6 +59,9 @@ pub struct OpenGaps(PerPair<Option<Timestamp>>);
 
 impl OpenGaps {
     pub fn of(document: &Document) -> Self {
+        if document.has_veils() {
+            return Self::of_veiled(document);
+        }
         let sealed = document.all_sealed();
         let has =
             PerIndex::from_fn(|index| document.latest(index).filter(|latest| latest.revision() > sealed));
@@ -125,6 +130,9 @@ impl Gaps {
         index: Index,
         Born { version, replaced, .. }: &Born,
     ) {
+        if document.has_veils() {
+            return self.after_veiled_change(ordinal, document, before, Change::Put(index, version.born()));
+        }
         self.update_open(ordinal, document, before, Event::put(index, version.born()));
         self.add(ordinal, document, index, new_times(document, index, replaced.as_ref(), version));
     }
@@ -138,6 +146,9 @@ impl Gaps {
         (index, commit): (Index, Commit),
         revision: Revision,
     ) {
+        if document.has_veils() {
+            return self.after_veiled_change(ordinal, document, before, Change::Seal(index, commit));
+        }
         self.update_open(ordinal, document, before, Event::delete(index, commit));
         // The same delete in a second index can make nothing missing that the first could not.
         if document.tombstones().iter().filter(|other| other.revision.get() == revision).count() == 1 {
@@ -165,8 +176,8 @@ impl Gaps {
     }
 
     fn logs_of(&self, document: &Document, lacking: Index, holder: Index) -> impl Iterator<Item = &GapLog> {
-        let after_delete =
-            (!document.tombstones().is_empty()).then_some(&self.after_deletes[lacking][holder]);
+        let after_delete = (!document.tombstones().is_empty() || document.has_veils())
+            .then_some(&self.after_deletes[lacking][holder]);
         std::iter::once(&self.logs[lacking][holder]).chain(after_delete)
     }
 
@@ -244,7 +255,7 @@ impl Gaps {
         self.visit_logs(&self.logs, wanted, (from, Timestamp(i64::MAX)), visit);
     }
 
-    /// Like [`Self::visit`] from the beginning to `until`, but it may pass over documents that have had no delete.
+    /// Like [`Self::visit`] from the beginning to `until`, but it may pass over documents that have had no delete or veil.
     pub fn visit_after_deletes(
         &self,
         wanted: &Wanted<'_>,

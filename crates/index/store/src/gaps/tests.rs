@@ -1,7 +1,7 @@
 //! The gaps' one duty, tried on every view of many short histories of a single document.
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{CommitStamp, DocKey, record::Delete};
+use tidemark_core::{CommitStamp, DocKey, MatchedValues, Veil, record::Delete};
 
 use super::*;
 use crate::{documents::Documents, table::Contender};
@@ -9,8 +9,31 @@ use crate::{documents::Documents, table::Contender};
 const COMMITS: u64 = 5;
 const REVISIONS: u64 = 5;
 
+const SEALED_FIELDS: &str = r#"{"docket": "sealed"}"#;
+
+fn sealed_docket() -> MatchedValues {
+    tidemark_core::ValueHash::all_of(&tidemark_core::Filter::read_fields(SEALED_FIELDS)).into_iter().collect()
+}
+
+/// Notes a veil, if there is one, and judges the keyword versions. Those born in even commits are in the sealed docket.
+fn judge(documents: &Documents, ordinal: Ordinal, new: Option<(Commit, Veil)>) {
+    let mut document = documents.table.lock(ordinal);
+    let before = OpenGaps::of(&document);
+    let added = new.filter(|(commit, veil)| document.add_veil(*commit, veil));
+    let mut change = added.map(|(commit, _)| Change::Seal(Index::Keyword, commit));
+    for born in Vec::from_iter(document.versions_above(Index::Keyword, Revision(0)).map(Version::born)) {
+        let fields = if born.0 % 2 == 0 { SEALED_FIELDS } else { "{}" };
+        if let Some(veiled) = document.judge_row(born, Commit::ZERO, || fields) {
+            change = Some(Change::verdict(born, veiled));
+        }
+    }
+    if let Some(change) = change {
+        documents.gaps.after_veiled_change(ordinal, &document, &before, change);
+    }
+}
+
 /// Seals run ahead of applies, and commits often share a time.
-fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
+fn random_history(random: &mut StdRng, with_veils: bool) -> (Documents, Ordinal) {
     let (documents, key) = (Documents::default(), DocKey::default());
     let ordinal = documents.table.find_or_add(Document::new(key));
     let (mut sealed, mut applied) = (Commits::default(), PerIndex::<CommitStamp>::default());
@@ -21,7 +44,15 @@ fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
         };
         if sealed[index].0 < COMMITS && random.random_bool(0.5) {
             sealed[index] = sealed[index].next();
-            if random.random_bool(0.25) {
+            if with_veils && index == Index::Keyword && random.random_bool(0.4) {
+                let version =
+                    Contender::sent_before(sealed[index], revision(sealed[index], random).0).version;
+                let veil = Veil {
+                    spares_earlier: random.random_bool(0.2),
+                    ..Veil::new(key, version, sealed_docket())
+                };
+                judge(&documents, ordinal, Some((sealed[index], veil)));
+            } else if random.random_bool(0.25) {
                 let revision = Revision(revision(sealed[index], random).0.saturating_sub(1).max(1));
                 documents.delete(index, sealed[index], &[Delete { key, revision }]);
             }
@@ -34,6 +65,7 @@ fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
                 let oldest = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
                 let put = Contender::sent_before(stamp.commit, revision(stamp.commit, random).0);
                 documents.put(index, stamp, ordinal, put, &oldest);
+                judge(&documents, ordinal, None);
             }
         }
     }
@@ -50,23 +82,35 @@ fn all_views() -> impl Iterator<Item = View> {
 
 #[test]
 fn every_view_that_lacks_a_document_gets_a_lead_to_it() {
-    let seeds = std::env::var("STORE_SEEDS").map_or(600, |seeds| seeds.parse().unwrap());
+    check_leads(false);
+}
+
+#[test]
+fn every_view_that_lacks_a_document_with_veils_gets_a_lead_to_it() {
+    check_leads(true);
+}
+
+fn check_leads(with_veils: bool) {
+    let seeds = std::env::var("STORE_SEEDS")
+        .map_or(if with_veils { 200 } else { 600 }, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
-        let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed));
+        let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed), with_veils);
         let (document, restored) = (documents.table.lock(ordinal), Gaps::default());
         restored.restore(ordinal, &document, &Default::default());
         for (view, index) in all_views().flat_map(|view| Index::ALL.map(|index| (view, index))) {
             let Some(since) = document.missing_since(index, &view) else { continue };
             let wanted =
                 Wanted { table: &documents.table, view, times: PerIndex::from_fn(|_| since), lacking: index };
-            for gaps in [&documents.gaps, &restored] {
+            // Opening notes the veils again after it has restored the gaps, which the random histories test.
+            for gaps in [&documents.gaps].into_iter().chain((!with_veils).then_some(&restored)) {
                 let mut is_found = false;
                 gaps.visit(&wanted, since, |_, _| {
                     is_found = true;
                     None
                 });
                 assert!(is_found, "seed {seed}: {index} at {view:?}");
-                let mut is_found = document.sealed(&view.seals) == Revision(0);
+                let mut is_found = document.sealed(&view.seals) == Revision(0)
+                    && document.veils(view.seals.keyword).is_empty();
                 gaps.visit_after_deletes(&wanted, since, |lead, _| {
                     is_found |= lead == since;
                     None

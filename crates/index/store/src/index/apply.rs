@@ -15,7 +15,7 @@ use std::{
 };
 
 use tidemark_core::{
-    Commit,
+    Commit, Index, Veil,
     record::{Delete, Put, Record},
 };
 
@@ -50,6 +50,7 @@ pub struct Outcome {
     pub span: Span,
     winners: Vec<Winner>,
     tombstones: Vec<StoredTombstone>,
+    veils: Vec<(Commit, Veil)>,
     /// Each version that ends, by its birth; and for each, the commit that ends it.
     pub ended: Vec<(Ordinal, Commit)>,
     pub ended_by: Vec<Commit>,
@@ -70,7 +71,7 @@ impl Outcome {
 
     /// Nothing, if the commits change nothing.
     pub fn build<F: IndexFormat>(&self, steps: &[Step<'_>]) -> Option<Arc<Segment<F>>> {
-        if self.winners.is_empty() && self.tombstones.is_empty() {
+        if self.winners.is_empty() && self.tombstones.is_empty() && self.veils.is_empty() {
             return None;
         }
         let rows = self.winners.iter().map(|Winner { ordinal, version, put }| NewRow {
@@ -78,7 +79,7 @@ impl Outcome {
             version,
             put: &steps[self.place_of(version.born())].puts[*put],
         });
-        let segment = segment::build(self.span, &Vec::from_iter(rows), &self.tombstones);
+        let segment = segment::build(self.span, &Vec::from_iter(rows), &self.tombstones, &self.veils);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
     }
 }
@@ -94,13 +95,14 @@ impl<F: IndexFormat> IndexStore<F> {
     pub fn decide(&self, steps: &[Step<'_>]) -> Outcome {
         let commit = |place: usize| steps[place].record.stamp.commit;
         let span = Span { first: commit(0), last: commit(steps.len() - 1) };
-        let (winners, tombstones, ended, ended_by, superseded) = Default::default();
-        let mut outcome = Outcome { span, winners, tombstones, ended, ended_by, superseded };
+        let (winners, tombstones, veils, ended, ended_by, superseded) = Default::default();
+        let mut outcome = Outcome { span, winners, tombstones, veils, ended, ended_by, superseded };
         for step @ Step { record, .. } in steps {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
             assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
             self.seal(record);
             self.decide_deletes(record, &mut outcome);
+            outcome.veils.extend(self.new_veils(record));
             self.decide_puts(step, &mut outcome);
         }
         outcome
@@ -176,7 +178,7 @@ impl<F: IndexFormat> IndexStore<F> {
             next.applied = record.stamp;
             next.retention.follow(record);
         }
-        if let Some(segment) = segment {
+        if let Some(segment) = segment.clone() {
             next.segments = next.segments.iter().cloned().chain([segment]).collect();
             next.documents = next.documents + outcome.winners.len() as u64 - outcome.ended.len() as u64;
             let locations = segment::locate_all(&next.segments, &outcome.ended);
@@ -193,7 +195,13 @@ impl<F: IndexFormat> IndexStore<F> {
         let retention = next.retention.clone();
         // Rows that a codebook moves were read from files.
         tidemark_segment::verify_reads();
+        let sealing = segment.filter(|_| F::INDEX == Index::Keyword).map(|new| {
+            let sealing = self.sealing.lock();
+            self.judge_new_rows(&new);
+            sealing
+        });
         self.snapshot.store(Arc::new(next));
+        drop(sealing);
         let mut timeline = self.timeline.write();
         let held = timeline.prune(&retention).then(|| timeline.held());
         drop(timeline);

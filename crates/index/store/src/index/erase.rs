@@ -89,8 +89,8 @@ impl<F: IndexFormat> IndexStore<F> {
         let versions = segment.catalog.versions().map_err(StoreError::damaged(&files::folder(F::INDEX)))?;
         Ok(garbage.any(|row| {
             self.documents.look_up(segment.catalog.key(row), |document, _| {
-                let highest = document.highest_tombstone();
-                highest.is_some_and(|it| it.revision.get() >= versions[row as usize].revision())
+                let veiled = document.veiled_through(Commit::NEVER).vectors;
+                versions[row as usize].revision() <= document.all_sealed().max(veiled)
             })
         }))
     }

@@ -25,6 +25,7 @@ mod policy;
 mod pruner;
 mod reopen;
 mod soundness;
+mod veils;
 
 use std::sync::{
     Arc,
@@ -126,8 +127,8 @@ pub struct IndexStore<F> {
     frozen: Mutex<Commit>,
     saved: Mutex<Saved>,
     writer: Mutex<Pruner>,
-    /// What the log promises as of the last sealed commit. Held while one commit's deletes are noted, and never across
-    /// other work.
+    /// What the log promises as of the last sealed commit. Held while one commit's deletes and veils are noted, and
+    /// while new rows are judged by [`veils`] and published. It is never held across other work.
     sealing: Mutex<Retention>,
     timeline: RwLock<Timeline>,
 
@@ -186,6 +187,7 @@ impl<F: IndexFormat> IndexStore<F> {
         if commit > self.sealed() {
             assert!(record.may_follow(self.sealed()), "{} commits are sealed in order", F::INDEX);
             self.documents.delete(F::INDEX, commit, &own_deletes(record, self.config.shape.slots));
+            self.note_veils(&Vec::from_iter(self.own_veils(record)));
             promised.follow(record);
             self.timeline.write().push(record.stamp);
             self.sealed.store(commit.0, Ordering::Release);

@@ -42,6 +42,9 @@ impl Pruner {
     /// `retention` must already be published, so that readers of what is forgotten here are refused. No commit
     /// after `applied` may have been noted.
     pub fn prune(&mut self, table: &Table, index: Index, retention: &Retention, applied: Commit) {
+        if index == Index::Keyword {
+            table.unusual.raise_floor(retention.floor);
+        }
         let mut due = Vec::new();
         while let Some((_, ordinal)) = self.superseded.pop_front_if(|entry| entry.0 <= retention.floor) {
             self.waiting.remove(ordinal.0 as usize);

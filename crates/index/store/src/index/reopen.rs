@@ -104,12 +104,14 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
             AnySegment::Token(segment) => token.push(segment),
         }
     }
-    Ok(Reopened {
+    let reopened = Reopened {
         keyword: IndexStore::open(shared.clone(), manifests.keyword, keyword.into(), pruner(Index::Keyword))?,
         dense: IndexStore::open(shared.clone(), manifests.dense, dense.into(), pruner(Index::Dense))?,
         token: IndexStore::open(shared.clone(), manifests.token, token.into(), pruner(Index::Token))?,
         tally: Tally::sum(commit, shares),
-    })
+    };
+    reopened.keyword.note_saved_veils()?;
+    Ok(reopened)
 }
 
 fn read_file(Shared { disk, guard, .. }: &Shared, index: Index, number: u64) -> Result<File, StoreError> {

@@ -232,7 +232,9 @@ impl DenseCollector for Dense<'_, '_> {
     }
 
     fn gone(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
-        self.collector.segments[segment].gone.at(self.collector.reader.view.at)
+        self.collector.segments[segment]
+            .gone
+            .at(self.collector.reader.documents, self.collector.reader.view.at)
     }
 
     fn weed(&mut self, rows: &mut Vec<Hopeful>) {

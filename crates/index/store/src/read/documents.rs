@@ -1,6 +1,6 @@
 //! Requests that name their documents.
 
-use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutVersion};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutVersion, View};
 use tidemark_requests::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
     Standing,
@@ -143,6 +143,14 @@ impl Store {
                     held: held.map(|version| version.map(|it| it.revision())),
                     born: held.map(|version| version.map(|it| it.born()).unwrap_or_default()),
                     stamps: held.map(|version| version.map(|it| it.stamp).unwrap_or_default()),
+                    veils: document
+                        .needed_veils(view.seals.keyword)
+                        .map(|noted| noted.veil.clone())
+                        .collect(),
+                    is_veiled: held.keyword.is_some_and(|text| {
+                        text.revision() > document.sealed(&view.seals)
+                            && document.is_veiled(text, view.seals.keyword)
+                    }),
                 }
             };
             Ok(request.keys.iter().map(|&key| documents.look_up(key, standing)).collect())
@@ -197,22 +205,27 @@ impl Store {
         key: DocKey,
         seals: Option<&Commits>,
     ) -> Result<Held, Halt> {
-        let (held, deleted, shown) = self.documents.look_up(key, |document, ordinal| {
-            let held = document.held(F::INDEX, pinned.stamp.commit);
-            let tombstone = document.tombstone_at(F::INDEX, pinned.stamp.commit);
-            let shown =
-                held.filter(|held| seals.is_some_and(|seals| held.revision() > document.sealed(seals)));
-            (
-                held.map(Version::revision),
-                tombstone.map(|tombstone| tombstone.revision.get()),
-                ordinal.zip(shown.map(Version::born)),
-            )
+        let at = pinned.stamp.commit;
+        let mut held = Held::default();
+        let mut text_is_readable = Ok(());
+        let shown = self.documents.look_up(key, |document, ordinal| {
+            let version = document.held(F::INDEX, at);
+            held.revision = version.map(Version::revision);
+            held.deleted_revision =
+                document.tombstone_at(F::INDEX, at).map(|tombstone| tombstone.revision.get());
+            let seals = *seals?;
+            let version = version.filter(|version| version.revision() > document.sealed(&seals))?;
+            if version.revision() <= document.veiled_through(seals.keyword).vectors {
+                let mut view = View { at: seals, seals };
+                view.at[F::INDEX] = at;
+                // It is asked under the document's lock, so that the table can forget nothing before the verdict.
+                text_is_readable = self.keyword.snapshot().check_readable(view.at.keyword);
+                held.is_veiled = document.unsealed(&view)[F::INDEX].is_none();
+            }
+            ordinal.filter(|_| !held.is_veiled).map(|ordinal| (ordinal, version.born()))
         });
+        text_is_readable.map_err(Halt::Refused)?;
         let row = shown.map(|(ordinal, born)| pinned.row(ordinal, born)).transpose()?;
-        Ok(Held {
-            revision: held,
-            deleted_revision: deleted,
-            content: row.map(|(segment, row)| segment.format.read(row)),
-        })
+        Ok(Held { content: row.map(|(segment, row)| segment.format.read(row)), ..held })
     }
 }

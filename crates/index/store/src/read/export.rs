@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, DocKey, Index,
+    Commit, DocKey, Index, Veil,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -65,10 +65,18 @@ impl Store {
                 continue;
             }
             let document = table.lock(ordinal);
-            let is_held = document.held(index, at).is_some();
+            let held = document.held(index, at);
             let deleted_revision = document.tombstone_at(index, at).map(|tombstone| tombstone.revision.get());
-            if document.key == key && (is_held || deleted_revision.is_some()) {
-                page.add(Stocked { key, is_held, deleted_revision });
+            let mut stocked =
+                Stocked { key, is_held: held.is_some(), deleted_revision, ..Stocked::default() };
+            if index == Index::Keyword {
+                stocked.veils = document.needed_veils(at).map(|noted| noted.veil.clone()).collect();
+                stocked.is_veiled = held.is_some_and(|text| document.is_veiled(text, at));
+            }
+            if document.key == key
+                && (stocked.is_held || deleted_revision.is_some() || !stocked.veils.is_empty())
+            {
+                page.add(stocked);
             }
         }
         Ok(())
@@ -90,7 +98,11 @@ impl Store {
                 if page.ends_before(key) {
                     break;
                 } else if stored.commit.get() <= at {
-                    page.add(Stocked { key, is_held: false, deleted_revision: Some(stored.revision.get()) });
+                    page.add(Stocked {
+                        key,
+                        deleted_revision: Some(stored.revision.get()),
+                        ..Stocked::default()
+                    });
                 }
             }
         }
@@ -106,6 +118,20 @@ impl Store {
             Some(Delete { key: document.key, revision: newest.revision.get() })
         };
         (0..table.length()).map(Ordinal).filter_map(unsaved).collect()
+    }
+
+    /// The veils that have been noted since the keyword index's last checkpoint, applied or not.
+    pub fn unsaved_veils(&self) -> Vec<Veil> {
+        let table = &self.documents.table;
+        let saved = self.checkpointed().keyword;
+        let mut veils = Vec::new();
+        for ordinal in table.unusual.veiled.members() {
+            let document = table.lock(ordinal);
+            veils.extend(
+                document.needed_veils(Commit::NEVER).filter(|it| it.commit > saved).map(|it| it.veil.clone()),
+            );
+        }
+        veils
     }
 
     /// The puts of the first keys: at least one, and as many as fit in a reply.

@@ -3,6 +3,7 @@
 //! Such rows never raise a search's threshold, so each must be looked at. They come in crowds: near-duplicates that
 //! another index has yet to receive, or a docket that was sealed at once. A dense search that meets a crowd weeds its
 //! rows in bulk. Those that are dead or sealed stay so, and either stage leaves them with the segment for later searches to skip.
+//! Only a vector under a veil can come back, with a public text. So a set that has such rows is dropped when one arrives.
 
 use std::{ops::Range, sync::Arc};
 
@@ -13,7 +14,7 @@ use tidemark_segment::RowFilter;
 use tidemark_vector::{DenseSegment, Hopeful};
 
 use super::collector::StageCollector;
-use crate::{Store, store::with_index};
+use crate::{Store, documents::Documents, formats::IndexFormat, store::with_index};
 
 /// Fewer rows of a segment than this are not worth a new copy of its set.
 const LEAST_KEPT: usize = 256;
@@ -23,11 +24,24 @@ const AHEAD: usize = 32;
 /// A list of live strays serves this many commits. It only has too many rows as they die.
 const STRAYS_KEPT_COMMITS: u64 = 32;
 
+/// Some rows that are dead or sealed in every view from the commits `from` on.
+struct GoneRows {
+    from: PerIndex<Commit>,
+    rows: Arc<FixedBitSet>,
+    /// The earliest keyword commit at which one of them was found to be a vector under a veil, or never.
+    veiled_at: Commit,
+}
+
+impl GoneRows {
+    fn still_holds(&self, documents: &Documents) -> bool {
+        documents.last_text_under_veil() <= self.veiled_at
+    }
+}
+
 /// What searches have learnt of a segment's dead and sealed rows.
 #[derive(Default)]
 pub struct Gone {
-    /// Some rows that are dead or sealed in every view from these commits on.
-    rows: ArcSwapOption<(PerIndex<Commit>, Arc<FixedBitSet>)>,
+    rows: ArcSwapOption<GoneRows>,
     /// The strays that had not died by this commit, if those are few.
     live_strays: ArcSwapOption<(Commit, Option<Arc<[u32]>>)>,
 }
@@ -48,22 +62,27 @@ impl Gone {
         }
     }
 
-    pub fn at(&self, at: PerIndex<Commit>) -> Option<Arc<FixedBitSet>> {
+    pub fn at(&self, documents: &Documents, at: PerIndex<Commit>) -> Option<Arc<FixedBitSet>> {
         let known = self.rows.load();
-        let (from, rows) = known.as_deref()?;
-        Index::ALL.into_iter().all(|index| from[index] <= at[index]).then(|| rows.clone())
+        let known = known.as_deref()?;
+        (at.reaches(&known.from) && known.still_holds(documents)).then(|| known.rows.clone())
     }
 
     /// Of two searches that add at once, one may lose its rows, and a later search will find them again.
-    fn add(&self, at: PerIndex<Commit>, found: &[u32]) {
-        let known = self.rows.load_full();
-        let (from, mut rows) = known.map_or((at, FixedBitSet::new()), |known| (known.0, (*known.1).clone()));
-        let before = rows.count_ones(..);
+    fn add(&self, documents: &Documents, at: PerIndex<Commit>, found: &[u32], may_return: bool) {
+        let known = self.rows.load_full().filter(|known| known.still_holds(documents));
+        let empty = || Arc::new(GoneRows { from: at, rows: Arc::default(), veiled_at: Commit::NEVER });
+        let known = known.unwrap_or_else(empty);
+        let mut rows = (*known.rows).clone();
         rows.extend(found.iter().map(|&row| row as usize));
         // Rows that were known must not put the commits forward, or searches that trail could never use the set.
-        if rows.count_ones(..) >= before + LEAST_KEPT {
-            let from = PerIndex::from_fn(|index| from[index].max(at[index]));
-            self.rows.store(Some(Arc::new((from, Arc::new(rows)))));
+        if rows.count_ones(..) >= known.rows.count_ones(..) + LEAST_KEPT {
+            let veiled_at = if may_return { known.veiled_at.min(at.keyword) } else { known.veiled_at };
+            self.rows.store(Some(Arc::new(GoneRows {
+                from: known.from.merge(at),
+                rows: Arc::new(rows),
+                veiled_at,
+            })));
         }
     }
 }
@@ -144,14 +163,17 @@ impl Weeded {
         rows.truncate(kept);
     }
 
-    pub fn leave_with_segments<F>(self, store: &Store, collector: &StageCollector<'_, F>) {
+    pub fn leave_with_segments<F: IndexFormat>(self, store: &Store, collector: &StageCollector<'_, F>) {
         let at = collector.reader.view.at;
         // The table may forget a commit that expires under a search, and a row would then seem sealed.
         let is_readable =
             |index| with_index!(store, index, |own| own.snapshot().check_readable(at[index]).is_ok());
         for (segment, rows) in collector.segments.iter().zip(self.0) {
             if rows.len() >= LEAST_KEPT && Index::ALL.into_iter().all(is_readable) {
-                segment.gone.add(at, &rows);
+                let is_veiled =
+                    |&row: &u32| store.documents.table.unusual.veiled.contains(segment.ordinal(row));
+                let may_return = F::INDEX != Index::Keyword && rows.iter().any(is_veiled);
+                segment.gone.add(&store.documents, at, &rows, may_return);
             }
         }
     }

@@ -62,7 +62,10 @@ pub(super) fn search(
         }
         let mut sources = sources(reader, filters, rows);
         let remaining = sources.iter().zip(segments.iter()).map(|(source, segment)| {
-            segment.gone.at(reader.view.at).map(|gone| Remaining { filter: source.filter, gone })
+            segment
+                .gone
+                .at(reader.documents, reader.view.at)
+                .map(|gone| Remaining { filter: source.filter, gone })
         });
         let remaining = Vec::from_iter(remaining);
         for (source, remaining) in sources.iter_mut().zip(&remaining) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, MatchedValues};
 use tidemark_requests::{List, Listed, ReadError};
 
 use super::check;
@@ -44,18 +44,23 @@ impl Store {
                     let Some(version) = unsealed.find(|version| version.born() == born) else {
                         continue;
                     };
+                    if document.is_veiled(version, reader.view.seals.keyword) {
+                        continue;
+                    }
                     if page.get(&key).is_none_or(|&(later, ..)| later < born) {
-                        page.insert(key, (born, segment, row, version.revision(), died));
+                        page.insert(key, (born, segment, row, version.put_version(), died));
                     }
                     if page.len() > limit {
                         page.pop_last();
                     }
                 }
             }
-            let listed = page.into_iter().map(|(key, (_, segment, row, revision, died))| Listed {
+            let listed = page.into_iter().map(|(key, (_, segment, row, version, died))| Listed {
                 key,
                 id: segment.catalog.id(row).into(),
-                revision,
+                revision: version.revision,
+                stamp: version.stamp,
+                matched: MatchedValues::of(&request.filter, segment.format.text.fields(row)),
                 replaced: died <= at,
                 is_expiring: snapshot.retention.floor < died && died <= at,
             });

@@ -92,10 +92,17 @@ impl Reader<'_> {
     /// waiver may be what made the document missing, unless the index had no revision for it to take.
     fn is_waived(&self, document: &Document, lacking: Index, waiver: Option<Waiver>) -> bool {
         waiver.is_some_and(|Waiver { through, granted_at }| {
-            let (sealed, versions) = (document.sealed(&self.view.seals), document.unsealed(&self.view));
+            let versions = document.awaiting_others(&self.view);
             let came_in_time =
-                versions.values().flatten().any(|it| it.since_at_the_latest(sealed) <= through);
-            let was_lacking = sealed <= document.sealed(&granted_at)
+                versions.values().flatten().any(|&(it, cut)| it.since_at_the_latest(cut) <= through);
+            let is_veiled_since = lacking == Index::Keyword
+                && document.held(lacking, self.view.at.keyword).is_some_and(|text| {
+                    document
+                        .veiled_at(text)
+                        .is_some_and(|veiled| veiled.max(text.born()) > granted_at.keyword)
+                });
+            let was_lacking = !is_veiled_since
+                && document.sealed(&self.view.seals) <= document.sealed(&granted_at)
                 || document.held_nothing(lacking, granted_at[lacking], self.view.at[lacking]);
             came_in_time && was_lacking
         })

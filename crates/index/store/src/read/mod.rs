@@ -50,6 +50,7 @@ enum Halt {
     Overloaded,
     /// The table named a version that has no row, which can only be because a commit expired.
     RowGone,
+    Refused(ReadError),
 }
 
 impl From<Stopped> for Halt {
@@ -63,6 +64,7 @@ impl From<Halt> for ReadError {
         match halt {
             Halt::Stopped => Self::Stopped,
             Halt::Overloaded => Self::Overloaded,
+            Halt::Refused(refusal) => refusal,
             Halt::RowGone => panic!("a version that a readable commit holds has no row"),
         }
     }

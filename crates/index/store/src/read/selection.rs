@@ -1,7 +1,7 @@
 //! The keyword rows of every eligible document that matches a search.
 //!
 //! The rows that are visible, pass the filter and match the text are found as bitmaps. Such a row's document is
-//! eligible unless it has had a delete, or another index lacks it, or under `same_revision` it has several
+//! eligible unless the row is sealed, or another index lacks it, or under `same_revision` it has several
 //! revisions. The table and the gaps name those *suspects*, and only they are looked up. If they are many, as when
 //! an index lags far behind, it is quicker to look up each match.
 
@@ -87,7 +87,8 @@ impl Reader<'_> {
     fn suspects(&self, same_revision: bool, most: usize) -> Option<Vec<Ordinal>> {
         let unusual = &self.documents.table.unusual;
         let revised = same_revision.then(|| unusual.revised.members()).into_iter().flatten();
-        let mut suspects = Vec::from_iter(unusual.deleted.members().chain(revised).take(most + 1));
+        let sealed = unusual.sealed_at(self.view.at.keyword, most + 1);
+        let mut suspects = Vec::from_iter(sealed.into_iter().chain(revised).take(most + 1));
         for index in [Index::Dense, Index::Token] {
             self.documents.gaps.visit(&self.missing_from(index), Timestamp(0), |_, ordinal| {
                 suspects.push(ordinal);

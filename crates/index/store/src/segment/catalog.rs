@@ -1,11 +1,11 @@
-//! The store's own sections of a segment: whose each row is, and the deletes of the segment's commits.
+//! The store's own sections of a segment: whose each row is, and the deletes and veils of the segment's commits.
 
 use std::{
     io::{self, Write},
     ops::Range,
 };
 
-use tidemark_core::{Commit, DocKey, PutStamp};
+use tidemark_core::{Commit, DocKey, PutStamp, Veil};
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes,
@@ -81,6 +81,8 @@ pub struct Catalog {
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
+    /// In postcard, one veil after another with its commit, in commit order. A segment that has none lacks it.
+    veils: Option<Paged>,
 }
 
 impl Catalog {
@@ -116,6 +118,39 @@ impl Catalog {
         out.section("s.idends", id_ends.as_bytes())
     }
 
+    pub fn write_veils(veils: &[(Commit, Veil)], out: &mut SectionWriter<'_>) -> io::Result<()> {
+        if veils.is_empty() {
+            return Ok(());
+        }
+        out.begin("s.veils")?;
+        write_each(veils.iter(), out, |veil, buffer| {
+            postcard::to_io(veil, buffer).expect("writing to memory cannot fail");
+        })
+    }
+
+    /// Writes the veils of neighbouring segments, which come in commit order.
+    pub fn merge_veils<'a>(
+        inputs: impl Iterator<Item = &'a Self>,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<()> {
+        let mut sections = inputs.filter_map(|input| input.veils.as_ref()).peekable();
+        if sections.peek().is_some() {
+            out.begin("s.veils")?;
+        }
+        sections.try_for_each(|section| out.write_all(section.read_all()))
+    }
+
+    pub fn veils(&self) -> Result<Vec<(Commit, Veil)>, Damaged> {
+        let mut rest = self.veils.as_ref().map_or(&[][..], Paged::read_all);
+        let mut veils = Vec::new();
+        while !rest.is_empty() {
+            let veil;
+            (veil, rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged::Malformed("s.veils"))?;
+            veils.push(veil);
+        }
+        Ok(veils)
+    }
+
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
         let [first, last] = <[PackedCommit; 2]>::read_from_bytes(&sections.get("s.span")?)
             .map_err(|_| Damaged::Malformed("s.span"))?;
@@ -128,6 +163,7 @@ impl Catalog {
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
+            veils: sections.paged("s.veils").ok(),
         };
         let fits = catalog.id_ends.len() == catalog.rows() * size_of::<U32>();
         if fits { Ok(catalog) } else { Err(Damaged::Malformed("catalog")) }

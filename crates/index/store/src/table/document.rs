@@ -10,6 +10,7 @@ use tidemark_core::{
 
 use super::{
     packed::{PackedCommit, PackedRevision},
+    veils::Veils,
     version::{Cuts, Version},
 };
 use crate::retention::Retention;
@@ -53,6 +54,7 @@ pub struct Document {
     pub(super) latest: PerIndex<Version>,
     pub(super) earlier: SmallVec<[(Index, Version); PACKED_PAST]>,
     pub(super) tombstones: SmallVec<[Tombstone; PACKED_PAST]>,
+    pub(super) veils: Option<Box<Veils>>,
 }
 
 impl Document {
@@ -60,9 +62,11 @@ impl Document {
         Self { key, ..Self::default() }
     }
 
-    /// Whether it has no version and no tombstone.
+    /// Whether it has no version, tombstone or veil.
     pub fn is_blank(&self) -> bool {
-        self.tombstones.is_empty() && Index::ALL.into_iter().all(|index| self.latest(index).is_none())
+        self.tombstones.is_empty()
+            && !self.has_veils()
+            && Index::ALL.into_iter().all(|index| self.latest(index).is_none())
     }
 
     pub fn latest(&self, index: Index) -> Option<&Version> {
@@ -88,7 +92,7 @@ impl Document {
 
     /// The last put that won at or before `commit`, even if it has been deleted.
     #[inline]
-    fn version_at(&self, index: Index, commit: Commit) -> Option<&Version> {
+    pub(super) fn version_at(&self, index: Index, commit: Commit) -> Option<&Version> {
         if self.latest[index].born() <= commit {
             return self.latest(index);
         }
@@ -153,19 +157,38 @@ impl Document {
     pub fn unsealed(&self, view: &View) -> PerIndex<Option<&Version>> {
         // An index's own deletes are among the seals, which are never behind the pinned commits.
         let sealed = self.sealed(&view.seals);
-        PerIndex::from_fn(|index| {
+        let undeleted = PerIndex::from_fn(|index| {
             self.version_at(index, view.at[index]).filter(|version| version.revision() > sealed)
+        });
+        if !self.has_veils()
+            || undeleted.keyword.is_some_and(|text| !self.is_veiled(text, view.seals.keyword))
+        {
+            return undeleted;
+        }
+        // A covered keyword version is never above this.
+        let veiled = self.veiled_through(view.seals.keyword).vectors;
+        undeleted.map(|version| version.filter(|version| version.revision() > veiled))
+    }
+
+    /// The unsealed versions that make the document missing from an index that lacks it. Each comes with the revision up
+    /// to which its index's arrivals don't count. Vectors that a public text uses again are not among them, since the
+    /// document only came back with that text.
+    pub fn awaiting_others(&self, view: &View) -> PerIndex<Option<(&Version, Revision)>> {
+        let versions = self.unsealed(view);
+        let sealed = self.sealed(&view.seals);
+        let veiled = self.veiled_through(view.seals.keyword);
+        PerIndex::from_fn(|index| {
+            let cut = sealed.max(veiled.of(index));
+            versions[index].filter(|version| version.revision() > cut).map(|version| (version, cut))
         })
     }
 
     /// If `index` lacks the document and another has it: since when.
     pub fn missing_since(&self, index: Index, view: &View) -> Option<Timestamp> {
-        let versions = self.unsealed(view);
-        if versions[index].is_some() {
+        if self.unsealed(view)[index].is_some() {
             return None;
         }
-        let sealed = self.sealed(&view.seals);
-        versions.values().flatten().map(|version| version.since(sealed)).min()
+        self.awaiting_others(view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
     }
 
     /// Applies a put, unless it is deleted or its version is no higher than the held one. The commit's deletes must have been
@@ -186,6 +209,14 @@ impl Document {
         }
         let version = match &replaced {
             None => Version::first(stamp, put),
+            // As after a delete, the time of a sealed put must not count for its public successor.
+            Some(old)
+                if index == Index::Keyword
+                    && !is_move
+                    && self.is_plainly_veiled(old.put_version(), stamp.commit) =>
+            {
+                Version::first(stamp, put)
+            }
             Some(same) if same.revision() == put.revision => same.repeated(stamp.commit, put.stamp),
             Some(lower) => {
                 let cuts = Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed() };
@@ -311,6 +342,7 @@ impl Document {
             None => drop(self.tombstones.drain(start..first_kept)),
         }
 
+        self.prune_verdicts();
         if self.earlier.len() < self.earlier.capacity() / 4 {
             self.earlier.shrink_to_fit();
         }

@@ -1,6 +1,6 @@
 //! A document as the table keeps it: one cache line, which is all that most documents ever need.
 //!
-//! The line starts with the key and the births of the latest versions. For a document with no deletes and no
+//! The line starts with the key and the births of the latest versions. For a document with no deletes, no veils and no
 //! version newer than the view, that settles eligibility. Everything else is read seldom, so it is kept as
 //! differences, in varints: the indexes mostly have the same revision, at about the same time. A long history
 //! stays unpacked, as every change would have to rewrite it.
@@ -53,7 +53,7 @@ impl Default for Body {
     }
 }
 
-/// Two flags, two counts that stop at [`PACKED_PAST`] (earlier versions, then tombstones), and a third flag.
+/// Two flags, two counts that stop at [`PACKED_PAST`] (earlier versions, then tombstones), and two more flags.
 #[derive(Clone, Copy, Default)]
 struct Outline(u8);
 
@@ -63,6 +63,8 @@ impl Outline {
     const LATE_BIRTHS: u8 = 2;
     /// Some version has arrivals between its first and its own, so the body ends with those of every version.
     const BETWEEN: u8 = 64;
+    /// It has veils, so it stays unpacked.
+    const VEILS: u8 = 128;
 
     fn of(document: &Document) -> Self {
         let latest = || Index::ALL.into_iter().filter_map(|index| document.latest(index));
@@ -74,7 +76,7 @@ impl Outline {
         let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
         let flags = flag(is_mixed, Self::MIXED_REVISIONS) | flag(is_late, Self::LATE_BIRTHS);
         let has_between = !is_long(document) && versions(document).any(|version| !version.between.is_empty());
-        Self(flags | counts | flag(has_between, Self::BETWEEN))
+        Self(flags | counts | flag(has_between, Self::BETWEEN) | flag(document.has_veils(), Self::VEILS))
     }
 
     fn has(self, flag: u8) -> bool {
@@ -96,7 +98,7 @@ impl Outline {
     /// Whether each index holds its latest version from the birth that the line gives.
     #[inline]
     fn is_plain(self) -> bool {
-        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS)
+        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::VEILS)
     }
 }
 
@@ -241,8 +243,8 @@ impl<'a> Locked<'a> {
 
     fn note_if_unusual(&self, before: Outline, after: Outline) {
         let Some((unusual, ordinal)) = self.unusual else { return };
-        if (before.tombstones() > 0) != (after.tombstones() > 0) {
-            unusual.deleted.set(ordinal, after.tombstones() > 0);
+        if after.tombstones() > 0 || after.has(Outline::VEILS) {
+            unusual.note_seals(ordinal, self);
         }
         if before.is_revised() != after.is_revised() {
             unusual.revised.set(ordinal, after.is_revised());
@@ -302,7 +304,7 @@ impl Drop for Locked<'_> {
 
 /// Whether its history is too long to be packed.
 fn is_long(document: &Document) -> bool {
-    document.earlier.len().max(document.tombstones.len()) > PACKED_PAST
+    document.earlier.len().max(document.tombstones.len()) > PACKED_PAST || document.has_veils()
 }
 
 fn versions(document: &Document) -> impl Iterator<Item = &Version> {

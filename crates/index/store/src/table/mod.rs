@@ -13,6 +13,7 @@ mod key_map;
 pub mod packed;
 mod unusual;
 mod varints;
+mod veils;
 mod version;
 
 use std::sync::{
@@ -149,7 +150,7 @@ impl Table {
         let key = self.key(ordinal);
         self.key_map(key).write().remove(tag(key), ordinal);
         self.entry(ordinal).clear();
-        self.unusual.deleted.set(ordinal, false);
+        self.unusual.note_seals(ordinal, &Document::default());
         self.freed.lock().push(ordinal);
     }
 

@@ -1,8 +1,11 @@
-//! Which documents have deletes or several revisions. A count looks at these few, and takes the others on trust.
+//! Which documents have sealed rows, veils or several revisions. A count or an erasure looks at these few, and takes the
+//! others on trust.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use super::{Lazy, Ordinal, filled};
+use tidemark_core::{Commit, Index, Revision};
+
+use super::{Document, Lazy, Ordinal, Version, filled};
 
 /// 128 KiB of bits.
 const CHUNK_ORDINALS: usize = 1 << 20;
@@ -10,10 +13,61 @@ const CHUNK_ORDINALS: usize = 1 << 20;
 /// A document's bits change under its entry's lock, and so before any view can include the change.
 #[derive(Default)]
 pub struct Unusual {
-    /// Those with a tombstone.
-    pub deleted: OrdinalSet,
+    /// Those of which some index remembers a version that a delete covers, or that a veil covers for good.
+    pub sealed: OrdinalSet,
+    /// Those with such a keyword version that a commit from `floor` on can see. Unlike `sealed`, it empties under a hold.
+    recently_sealed: OrdinalSet,
+    /// The keyword index's floor. It only rises, and does so before any bit is cleared on its account.
+    floor: AtomicU64,
+    /// Those with veils.
+    pub veiled: OrdinalSet,
+    has_had_seals: AtomicBool,
     /// Those with an earlier version, or whose latest versions differ in revision.
     pub revised: OrdinalSet,
+}
+
+impl Unusual {
+    pub(super) fn note_seals(&self, ordinal: Ordinal, document: &Document) {
+        let deleted = document.all_sealed();
+        let is_sealed_text =
+            |version: &Version| version.revision() <= deleted || document.veiled_at(version).is_some();
+        let is_deleted = |index| {
+            document.versions_above(index, Revision(0)).next().is_some_and(|it| it.revision() <= deleted)
+        };
+        let highest = deleted.max(document.veiled_through(Commit::NEVER).vectors);
+        let texts =
+            document.versions_above(Index::Keyword, Revision(0)).take_while(|it| it.revision() <= highest);
+        let last_sealed = texts.filter(|version| is_sealed_text(version)).last();
+        let floor = Commit(self.floor.load(Ordering::SeqCst));
+        let is_recent = last_sealed.is_some_and(|version| version.born() > floor)
+            || document.held(Index::Keyword, floor).is_some_and(is_sealed_text);
+        self.sealed.set(ordinal, last_sealed.is_some() || Index::ALL.into_iter().any(is_deleted));
+        self.recently_sealed.set(ordinal, is_recent);
+        self.veiled.set(ordinal, document.has_veils());
+        if !self.has_had_seals() {
+            self.has_had_seals.store(true, Ordering::Release);
+        }
+    }
+
+    /// Whether any entry has had a tombstone or a veil since the store was opened.
+    pub fn has_had_seals(&self) -> bool {
+        self.has_had_seals.load(Ordering::Acquire)
+    }
+
+    pub fn raise_floor(&self, floor: Commit) {
+        self.floor.fetch_max(floor.0, Ordering::SeqCst);
+    }
+
+    /// Includes every document whose keyword row at `commit` is sealed, but stops at `most`.
+    pub fn sealed_at(&self, commit: Commit, most: usize) -> Vec<Ordinal> {
+        let recent = self.recently_sealed.members().take(most).collect();
+        // The floor is read second, as it may pass the commit meanwhile.
+        if commit.0 >= self.floor.load(Ordering::SeqCst) {
+            recent
+        } else {
+            self.sealed.members().take(most).collect()
+        }
+    }
 }
 
 pub struct OrdinalSet(Box<[Lazy<AtomicU64>]>);
@@ -26,12 +80,22 @@ impl Default for OrdinalSet {
 
 impl OrdinalSet {
     pub(super) fn set(&self, ordinal: Ordinal, is_member: bool) {
+        if self.contains(ordinal) == is_member {
+            return;
+        }
         let (chunk, place) = (ordinal.0 as usize / CHUNK_ORDINALS, ordinal.0 as usize % CHUNK_ORDINALS);
         let word = &self.0[chunk].get_or_init(|| filled(CHUNK_ORDINALS / 64))[place / 64];
         match is_member {
             true => word.fetch_or(1 << (place % 64), Ordering::Release),
             false => word.fetch_and(!(1 << (place % 64)), Ordering::Release),
         };
+    }
+
+    #[inline]
+    pub fn contains(&self, ordinal: Ordinal) -> bool {
+        let place = ordinal.0 as usize % CHUNK_ORDINALS;
+        let chunk = self.0[ordinal.0 as usize / CHUNK_ORDINALS].get();
+        chunk.is_some_and(|words| words[place / 64].load(Ordering::Acquire) >> (place % 64) & 1 == 1)
     }
 
     pub fn members(&self) -> impl Iterator<Item = Ordinal> {

@@ -14,7 +14,7 @@ use crate::{
     queries::Search,
 };
 
-fn erase(store: &Store, cut: Commits) {
+pub fn erase(store: &Store, cut: Commits) {
     for index in Index::ALL {
         let mut from = Commit::ZERO;
         loop {
@@ -27,7 +27,7 @@ fn erase(store: &Store, cut: Commits) {
     }
 }
 
-fn files_with(disk: &MemoryDisk, trace: &[u8]) -> Vec<String> {
+pub fn files_with(disk: &MemoryDisk, trace: &[u8]) -> Vec<String> {
     let has_trace = |bytes: &[u8]| bytes.windows(trace.len()).any(|window| window == trace);
     disk.snapshot().into_iter().filter(|(_, bytes)| has_trace(bytes)).map(|(path, _)| path).collect()
 }

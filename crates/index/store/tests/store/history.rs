@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, Revision, SlotRange,
-    Timestamp, View,
+    Commit, CommitStamp, Commits, Condition, DocKey, Filter, Index, MatchedValues, PerIndex, PutStamp,
+    PutVersion, Revision, Scalar, SlotRange, Timestamp, Veil, View,
     record::{Changes, Delete, HeldChange, Put, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -67,6 +67,7 @@ pub enum Op {
     Put(u32, u64, Filing),
     Stamped(u32, u64, PutStamp, Filing),
     Delete(u32, u64),
+    Veil(Veil),
 }
 
 impl Op {
@@ -84,6 +85,16 @@ impl Op {
 /// A put whose content follows from the document and the revision.
 pub fn put(document: u32, revision: u64) -> Op {
     Op::Put(document, revision, Filing::from_seed(u64::from(document) << 20 | revision))
+}
+
+pub fn of_court(court: u32) -> Filter {
+    Filter(vec![("court".into(), Condition::AnyOf(vec![Scalar::Integer(court.into())]))])
+}
+
+/// What a seal of a court makes of a put in that court.
+pub fn veil(document: u32, revision: u64, stamp: PutStamp, court: u32) -> Veil {
+    let matched = MatchedValues::of(&of_court(court), &format!("{{\"court\":{court}}}"));
+    Veil::new(key(document), PutVersion { revision: Revision(revision), stamp }, matched)
 }
 
 pub fn id(document: u32) -> String {
@@ -149,6 +160,8 @@ impl History {
                 changes.puts.push(Put { key: key(document), id: id(document), revision, stamp, content });
             } else if let Op::Delete(document, revision) = op {
                 record.deletes.push(Delete { key: key(document), revision: Revision(revision) });
+            } else if let Op::Veil(veil) = op {
+                record.veils.push(veil);
             }
         }
         self.commits[index].push((record, changes));

@@ -20,3 +20,4 @@ mod scenarios;
 mod stamps;
 mod stress;
 mod tombstones;
+mod veils;

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{CommitStamp, DocKey, Index, PerIndex, PutStamp, Revision, Timestamp, View};
-use tidemark_requests::{Content, Fetch, Missing, MissingDocument, StageList};
+use tidemark_core::{
+    CommitStamp, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil,
+    View,
+};
+use tidemark_requests::{Content, Fetch, GetStandings, Inventory, List, Missing, MissingDocument, StageList};
 use tidemark_store::Store;
 use tidemark_text::Statistics;
 
 use crate::{
-    history::{Filing, Op, TOKEN_DIMS, id, key},
+    history::{Filing, Op, TOKEN_DIMS, id, key, of_court},
     queries::{self, Search},
 };
 
@@ -21,10 +24,27 @@ struct Held {
     arrivals: Vec<(u64, Timestamp)>,
 }
 
+impl Held {
+    fn version(&self) -> PutVersion {
+        PutVersion { revision: Revision(self.revision), stamp: self.stamp }
+    }
+
+    fn is_under(&self, veils: &[Veil]) -> bool {
+        veils.iter().any(|veil| veil.covers(self.version(), || self.filing.fields()))
+    }
+
+    /// Whether its version shows that it is sealed. Its successor's arrivals then begin anew.
+    fn is_plainly_under(&self, veils: &[Veil]) -> bool {
+        let is_its_own = |veil: &Veil| veil.version == self.version() && self.stamp != PutStamp::ZERO;
+        veils.iter().any(|veil| is_its_own(veil) || veil.covers(self.version(), || "{}"))
+    }
+}
+
 #[derive(Clone, Default)]
 struct State {
     held: BTreeMap<u32, Held>,
     deleted: BTreeMap<u32, u64>,
+    veils: BTreeMap<DocKey, Vec<Veil>>,
 }
 
 pub struct Model {
@@ -44,6 +64,11 @@ impl Model {
                 let deleted = state.deleted.entry(document).or_default();
                 *deleted = revision.max(*deleted);
                 state.held.retain(|&other, held| other != document || held.revision > revision);
+            } else if let Op::Veil(veil) = op {
+                let veils = state.veils.entry(veil.key).or_default();
+                if !veils.iter().any(|earlier| earlier.includes(veil)) {
+                    veils.push(veil.clone());
+                }
             }
         }
         let before = state.held.clone();
@@ -56,7 +81,9 @@ impl Model {
                 && state.held.get(&document).is_none_or(|held| order(held).is_ge());
             let deleted = state.deleted.get(&document).copied().unwrap_or(0);
             if revision > deleted && wins {
-                let mut arrivals = before.get(&document).map(|old| old.arrivals.clone()).unwrap_or_default();
+                let veils = state.veils.get(&key(document)).map_or(&[][..], Vec::as_slice);
+                let unbroken = before.get(&document).filter(|old| !old.is_plainly_under(veils));
+                let mut arrivals = unbroken.map(|old| old.arrivals.clone()).unwrap_or_default();
                 arrivals.push((revision, stamp.time));
                 state.held.insert(
                     document,
@@ -78,16 +105,52 @@ impl Model {
 
     fn unsealed(&self, view: View, document: u32) -> PerIndex<Option<&Held>> {
         let sealed = self.sealed(view, document);
-        PerIndex::from_fn(|index| {
-            self.at(view, index).held.get(&document).filter(|held| held.revision > sealed)
-        })
+        let above = |index, revision| {
+            self.at(view, index).held.get(&document).filter(|held| held.revision > revision)
+        };
+        let veils = self.veils(view, document);
+        let keyword = above(Index::Keyword, sealed).filter(|held| !held.is_under(veils));
+        let hiding = veils.iter().filter(|_| keyword.is_none());
+        let sealed = hiding.map(|veil| veil.version.revision.0).fold(sealed, u64::max);
+        PerIndex { keyword, dense: above(Index::Dense, sealed), token: above(Index::Token, sealed) }
+    }
+
+    fn veils(&self, view: View, document: u32) -> &[Veil] {
+        self.states.keyword[view.seals.keyword.0 as usize]
+            .veils
+            .get(&key(document))
+            .map_or(&[], Vec::as_slice)
+    }
+
+    /// The revisions up to this don't count when an index's arrivals date a missing document.
+    fn undated_through(&self, view: View, document: u32, index: Index) -> u64 {
+        let through = |veil: &Veil| match veil.version.revision.0 {
+            revision
+                if index != Index::Keyword
+                    || veil.matched == MatchedValues::default() && !veil.spares_earlier =>
+            {
+                revision
+            }
+            _ if veil.spares_earlier => 0,
+            revision => revision - 1,
+        };
+        self.veils(view, document).iter().map(through).fold(self.sealed(view, document), u64::max)
+    }
+
+    /// The veil that a sweep of its court would give a document now.
+    pub fn swept(&self, document: u32) -> Option<Veil> {
+        let held = self.states.keyword.last().unwrap().held.get(&document)?;
+        Some(crate::history::veil(document, held.revision, held.stamp, held.filing.court))
     }
 
     fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {
         let missing = |document| {
-            let (has, sealed) = (self.unsealed(view, document), self.sealed(view, document));
-            let since = |held: &&Held| held.arrivals.iter().find(|arrival| arrival.0 > sealed).unwrap().1;
-            let since = has.values().flatten().map(since).min().filter(|_| has[index].is_none())?;
+            let has = self.unsealed(view, document);
+            let since = |holder| {
+                let cut = self.undated_through(view, document, holder);
+                Some(has[holder]?.arrivals.iter().find(|arrival| arrival.0 > cut)?.1)
+            };
+            let since = Index::ALL.into_iter().filter_map(since).min().filter(|_| has[index].is_none())?;
             Some(MissingDocument { since, key: key(document), id: id(document), is_waived: false })
         };
         let mut all: Vec<_> = (0..self.documents).filter_map(missing).collect();
@@ -218,10 +281,19 @@ impl Model {
             assert_eq!(fetched.map(|fetched| (fetched.id, fetched.revisions, fetched.fields)), expected);
         }
         for index in Index::ALL {
+            // A read of vectors goes by the text at its seals, and would wait for that to be applied.
+            let mut view = view;
+            if index != Index::Keyword
+                && (0..self.documents).any(|document| !self.veils(view, document).is_empty())
+            {
+                view.seals.keyword = view.at.keyword;
+            }
             let state = self.at(view, index);
             for (document, found) in (0..).zip(queries::read(store, view, index, 0..self.documents)) {
                 assert_eq!(found.revision, state.held.get(&document).map(|held| Revision(held.revision)));
                 assert_eq!(found.deleted_revision, state.deleted.get(&document).copied().map(Revision));
+                let is_undeleted = found.revision > Some(Revision(self.sealed(view, document)));
+                assert_eq!(found.is_veiled, is_undeleted && found.content.is_none());
                 match (found.content, self.unsealed(view, document)[index].map(|held| &held.filing)) {
                     (None, None) => {}
                     (Some(Content::Keyword { text, fields }), Some(filing)) => {
@@ -237,6 +309,45 @@ impl Model {
                     }
                     (found, expected) => panic!("read {found:?} in place of {expected:?}"),
                 }
+            }
+        }
+    }
+
+    /// Checks what sweeps, receipts and backups are told of veils.
+    pub fn check_veils(&self, store: &Store, view: View, court: u32) {
+        let request = List {
+            view,
+            filter: of_court(court),
+            past_revisions_from: None,
+            in_doubt: false,
+            after: None,
+            limit: self.documents,
+        };
+        let listed = store.list(&request, &|| false).unwrap();
+        let keys = Vec::from_iter((0..self.documents).map(key));
+        let standings = store.standings(&GetStandings { view, keys }).unwrap();
+        let request =
+            Inventory { index: Index::Keyword, at: view.at.keyword, after: None, limit: self.documents };
+        let inventory = store.inventory(&request, &|| false).unwrap();
+        for (document, standing) in (0..).zip(standings) {
+            let shown = self.unsealed(view, document).keyword;
+            let found = listed.iter().find(|it| it.key == key(document));
+            let matching = shown.filter(|held| held.filing.court == court);
+            assert_eq!(found.map(|it| (it.revision.0, it.stamp)), matching.map(|it| (it.revision, it.stamp)));
+            assert_eq!(standing.held.keyword > Some(standing.sealed) && !standing.is_veiled, shown.is_some());
+
+            let pinned = View { at: view.at, seals: view.at };
+            let stocked = inventory.iter().find(|it| it.key == key(document)).cloned().unwrap_or_default();
+            let held = self.at(view, Index::Keyword).held.get(&document);
+            assert_eq!(
+                stocked.is_veiled,
+                held.is_some_and(|held| held.is_under(self.veils(pinned, document)))
+            );
+            for (view, told) in [(view, standing.veils), (pinned, stocked.veils)] {
+                let all = self.veils(view, document);
+                let is_deleted = |veil: &Veil| veil.version.revision.0 <= self.sealed(view, document);
+                assert!(told.iter().all(|veil| all.contains(veil)));
+                assert!(all.iter().all(|veil| is_deleted(veil) || told.iter().any(|it| it.includes(veil))));
             }
         }
     }

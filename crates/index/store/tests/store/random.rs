@@ -11,7 +11,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tidemark_core::{
-    Commit, Commits, Index, PerIndex, PutStamp, SlotRange, Timestamp, View,
+    Commit, Commits, Index, PerIndex, PutStamp, SlotRange, Timestamp, Veil, View,
     record::{Changes, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -24,10 +24,20 @@ use crate::{
     exhaustive,
     history::{
         DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, WORDS, coarse_vector, compact, eager_config, open, put,
+        veil,
     },
     model::Model,
     queries::Search,
 };
+
+/// What a history has besides ordinary puts and deletes.
+#[derive(Clone, Copy, PartialEq)]
+enum Extras {
+    None,
+    /// Many puts have blank token vectors. Searches take other paths as soon as a store has one.
+    Blanks,
+    Veils,
+}
 
 struct World {
     random: StdRng,
@@ -35,8 +45,7 @@ struct World {
     model: Model,
     /// The highest revision that the source has given each document.
     revisions: Vec<u64>,
-    /// Whether many puts have blank token vectors. Searches take other paths as soon as a store has one.
-    has_blanks: bool,
+    extras: Extras,
     disk: MemoryDisk,
     config: StoreConfig,
     store: Store,
@@ -70,7 +79,7 @@ fn random_search(random: &mut StdRng) -> Search {
 }
 
 impl World {
-    fn new(seed: u64, has_blanks: bool) -> Self {
+    fn new(seed: u64, extras: Extras) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let documents = *[3, 12, 40, 150].choose(&mut random).unwrap();
         let config = StoreConfig {
@@ -84,7 +93,7 @@ impl World {
             history: History::new(),
             model: Model::new(documents),
             revisions: vec![0; documents as usize],
-            has_blanks,
+            extras,
             store: Store::open(Arc::new(disk.clone()), config).unwrap(),
             reference: open(&MemoryDisk::new(seed)),
             disk,
@@ -106,7 +115,10 @@ impl World {
         match self.random.random_range(0..10) {
             0 => Op::Delete(document, revision),
             1 => Op::Delete(document, (revision - 1).max(1)),
-            2 if self.has_blanks => {
+            2 if self.extras == Extras::Veils && index == Index::Keyword => {
+                Op::Veil(self.random_veil(document, revision))
+            }
+            2 if self.extras == Extras::Blanks => {
                 let filing = Filing::from_seed(self.random.random());
                 Op::Put(document, revision, Filing { tokens: vec![0.0; filing.tokens.len()], ..filing })
             }
@@ -117,6 +129,19 @@ impl World {
                 Filing::from_seed(self.random.random()),
             ),
             _ => Op::Put(document, revision, Filing::from_seed(self.random.random())),
+        }
+    }
+
+    /// It comes from a sweep or stands for a put, and may have been through an export or a restore.
+    fn random_veil(&mut self, document: u32, revision: u64) -> Veil {
+        let of_put =
+            veil(document, revision, self.random_stamp(Index::Keyword), self.random.random_range(0..4));
+        let veil = self.model.swept(document).filter(|_| self.random.random()).unwrap_or(of_put);
+        let veil = Veil { spares_earlier: self.random.random_bool(0.15), ..veil };
+        match self.random.random_range(0..8) {
+            0 => veil.widened(),
+            1 => veil.unstamped(),
+            _ => veil,
         }
     }
 
@@ -281,6 +306,7 @@ impl World {
         let search = random_search(&mut self.random);
         self.model.check_search(&self.store, view, &search);
         self.model.check_documents(&self.store, view);
+        self.model.check_veils(&self.store, view, search.depth % 4);
         for has_text in [true, false] {
             exhaustive::check(
                 &self.store,
@@ -343,12 +369,12 @@ fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, search: &Search) {
     }
 }
 
-fn check_random_histories(has_blanks: bool) {
+fn check_random_histories(extras: Extras) {
     let seeds = std::env::var("STORE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
     let mut marks = BTreeMap::new();
     for seed in 0..seeds {
         println!("seed {seed}");
-        let mut world = World::new(seed, has_blanks);
+        let mut world = World::new(seed, extras);
         (0..500).for_each(|_| world.step());
         marks.extend(world.marks);
     }
@@ -357,12 +383,17 @@ fn check_random_histories(has_blanks: bool) {
 
 #[test]
 fn random_histories_agree_with_the_model() {
-    check_random_histories(false);
+    check_random_histories(Extras::None);
 }
 
 #[test]
 fn random_histories_with_blank_token_vectors_agree_with_the_model() {
-    check_random_histories(true);
+    check_random_histories(Extras::Blanks);
+}
+
+#[test]
+fn random_histories_with_veils_agree_with_the_model() {
+    check_random_histories(Extras::Veils);
 }
 
 #[test]

@@ -1,0 +1,266 @@
+//! A veil hides a filing at once and in every view, and leaves its public correction.
+
+use tidemark_core::{Commit, Index, PerIndex, PutStamp, Revision, Timestamp, Veil, View, Waiver};
+use tidemark_env::MemoryDisk;
+use tidemark_requests::{FindSealed, Missing, MissingDocument, Read, ReadError};
+use tidemark_store::Store;
+
+use crate::{
+    erasure::{erase, files_with},
+    history::{DENSE_DIMS, Filing, History, Op, compact, id, key, open, put, restart, veil},
+    queries::{Search, finds, keys, read},
+    scenarios::loaded,
+};
+
+const SEALED_COURT: u32 = 8;
+const PUBLIC_COURT: u32 = 9;
+const FILING: u32 = 777;
+
+fn in_court(revision: u64, court: u32) -> Op {
+    Op::Put(FILING, revision, Filing { court, ..Filing::from_seed(revision) })
+}
+
+/// Commits what a gateway makes of puts in the sealed court.
+fn veil_all(history: &mut History, documents: impl IntoIterator<Item = u32>, revision: u64) {
+    let stamp = PutStamp::after(history.newest().keyword);
+    let veils = documents.into_iter().map(|document| Op::Veil(veil(document, revision, stamp, SEALED_COURT)));
+    history.commit(Index::Keyword, veils);
+}
+
+fn later(history: &mut History, index: Index, op: Op) -> Timestamp {
+    history.now = history.now.plus_millis(1000);
+    history.commit(index, [op]).time
+}
+
+fn missing(store: &Store, view: View, index: Index, waiver: Option<Waiver>) -> Vec<(Timestamp, bool)> {
+    let found = store.missing(&Missing { view, index, waiver, after: None, limit: 10 }).unwrap();
+    found.iter().map(|&MissingDocument { since, is_waived, .. }| (since, is_waived)).collect()
+}
+
+/// Does an erasure's work in the log and in the store.
+fn erase_all(history: &mut History, store: &Store) {
+    let request = FindSealed { seals: history.newest(), holds: Vec::new(), limit: 100 };
+    for (index, deletes) in store.find_sealed(&request).unwrap().deletes.iter() {
+        assert!(deletes.iter().all(|delete| delete.key == key(FILING)));
+        history.commit(index, deletes.iter().map(|delete| Op::Delete(FILING, delete.revision.0)));
+    }
+    let cut = history.newest();
+    history.expire();
+    history.feed(store);
+    Index::ALL.into_iter().for_each(|index| _ = store.checkpoint(index).unwrap());
+    erase(store, cut);
+}
+
+#[test]
+fn a_replica_that_lags_hides_a_filing_whether_its_row_is_published_in_hand_or_yet_to_come() {
+    for stages_done in 0..4 {
+        let (mut history, _, store) = loaded(3);
+        history.commit_to_all([in_court(1, SEALED_COURT)]);
+        let first_page = history.view();
+        // With no stamp, only the row's fields show that it is covered.
+        history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1, PutStamp::ZERO, SEALED_COURT))]);
+        let seal_after = |stage| {
+            let commits = history.commits.keyword.iter().filter(|_| stage == stages_done);
+            commits.for_each(|(record, _)| store.seal(Index::Keyword, record));
+        };
+        seal_after(0);
+        let decided = store.decide_keyword(history.commits.keyword[1..2].to_vec()).unwrap();
+        seal_after(1);
+        let built = store.build_keyword(decided).unwrap();
+        seal_after(2);
+        store.publish_keyword(built).unwrap();
+        seal_after(3);
+        for index in [Index::Dense, Index::Token] {
+            store.apply(index, &history.commits[index][1..]);
+        }
+
+        let view = View { seals: history.newest(), ..first_page };
+        assert_eq!(store.applied(), view.at);
+        assert!(!finds(&store, view, FILING) && finds(&store, first_page, FILING), "{stages_done}");
+        assert!(read(&store, view, Index::Keyword, [FILING])[0].content.is_none());
+        assert_eq!(Search::default().run(&store, view).gaps, PerIndex::default());
+        let vector = |document| {
+            store.read(&Read {
+                index: Index::Dense,
+                at: view.at.dense,
+                seals: Some(view.seals),
+                keys: vec![key(document)],
+            })
+        };
+        assert!(matches!(vector(FILING), Err(ReadError::Behind { index: Index::Keyword, .. })));
+        assert!(vector(0).is_ok());
+    }
+}
+
+#[test]
+fn a_correction_uses_the_vectors_again_and_a_hold_keeps_hiding_the_draft() {
+    for revision in [1, 2] {
+        let (mut history, disk, store) = loaded(3);
+        history.commit_to_all([in_court(1, SEALED_COURT)]);
+        let held = history.newest();
+        history.hold(held);
+        veil_all(&mut history, [FILING], 1);
+        history.feed(&store);
+        for index in Index::ALL {
+            let hidden = read(&store, history.view(), index, [FILING]).remove(0);
+            assert_eq!((hidden.revision, hidden.is_veiled, hidden.content), (Some(Revision(1)), true, None));
+        }
+
+        history.commit(Index::Keyword, [in_court(revision, PUBLIC_COURT)]);
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+        let store = restart(store, &disk);
+        assert!(finds(&store, history.view(), FILING));
+        assert!(!finds(&store, View { at: held, seals: history.newest() }, FILING));
+    }
+}
+
+#[test]
+fn a_copy_of_the_files_hides_an_earlier_revision_that_arrives_after_the_veil() {
+    let (mut history, _, store) = loaded(3);
+    veil_all(&mut history, [FILING], 2);
+    history.expire();
+    history.feed(&store);
+    assert_eq!(store.unsaved_veils().len(), 1);
+    compact(&store);
+    assert_eq!(store.unsaved_veils(), []);
+
+    let disk = MemoryDisk::new(2);
+    for (path, bytes) in store.export().unwrap() {
+        Store::install(&disk, &path, 0, &bytes, true).unwrap();
+    }
+    let copy = open(&disk);
+    history.commit_to_all([in_court(1, PUBLIC_COURT)]);
+    history.feed(&copy);
+    assert!(finds(&copy, history.view(), 0) && !finds(&copy, history.view(), FILING));
+}
+
+#[test]
+fn a_veiled_crowd_takes_no_places_in_a_held_search_and_comes_back_with_its_corrections() {
+    let (mut history, _, store) = loaded(60);
+    let search = Search { vector: vec![1.0; DENSE_DIMS], candidates: 50, depth: 50, ..Search::default() };
+    let public = search.run(&store, history.view()).dense;
+    let best = |court| Filing { court, vector: vec![9.0; DENSE_DIMS], ..Filing::from_seed(0) };
+    let crowd = 100..3000;
+    history.commit_to_all(crowd.clone().map(|document| Op::Put(document, 1, best(SEALED_COURT))));
+    let held = history.newest();
+    veil_all(&mut history, crowd, 1);
+    history.feed(&store);
+    // The searches at the newest commits leave the crowd with its segment, for later ones to skip.
+    for at in [held, history.newest(), history.newest()] {
+        assert_eq!(search.run(&store, View { at, seals: history.newest() }).dense, public);
+    }
+
+    history.commit(Index::Keyword, [Op::Put(FILING, 1, best(PUBLIC_COURT))]);
+    history.feed(&store);
+    assert_eq!(keys(&search.run(&store, history.view()).dense)[0], key(FILING));
+}
+
+#[test]
+fn puts_that_became_veils_change_no_score_and_are_not_missing() {
+    let (mut history, _, store) = loaded(60);
+    let before = Search::default().run(&store, history.view());
+    history.commit(Index::Dense, (100..400).map(|document| put(document, 1)));
+    veil_all(&mut history, 100..400, 1);
+    history.commit(Index::Token, (100..300).map(|document| put(document, 1)));
+    history.feed(&store);
+    assert_eq!(Search::default().run(&store, history.view()), before);
+}
+
+#[test]
+fn the_public_successor_of_a_veiled_filing_is_missing_from_its_own_time() {
+    let (mut history, _, store) = loaded(3);
+    history.commit_to_all([in_court(1, SEALED_COURT)]);
+    veil_all(&mut history, [FILING], 1);
+    let arrived = later(&mut history, Index::Dense, in_court(2, PUBLIC_COURT));
+    history.feed(&store);
+    for lacking in [Index::Keyword, Index::Token] {
+        assert_eq!(missing(&store, history.view(), lacking, None), [(arrived, false)]);
+    }
+}
+
+#[test]
+fn a_waiver_of_a_veiled_draft_does_not_cover_its_successor() {
+    for revision in [1, 2] {
+        let (mut history, _, store) = loaded(3);
+        later(&mut history, Index::Keyword, in_court(1, SEALED_COURT));
+        let through = later(&mut history, Index::Dense, in_court(1, SEALED_COURT));
+        let waiver = Some(Waiver { through, granted_at: history.newest() });
+        veil_all(&mut history, [FILING], 1);
+        let arrived = later(&mut history, Index::Keyword, in_court(revision, PUBLIC_COURT));
+        history.feed(&store);
+        assert_eq!(missing(&store, history.view(), Index::Token, waiver), [(arrived, false)]);
+    }
+}
+
+#[test]
+fn a_waiver_does_not_cover_a_filing_that_a_later_veil_takes_from_the_keyword_index() {
+    let (mut history, _, store) = loaded(3);
+    history.commit_to_all([in_court(1, SEALED_COURT)]);
+    let through = later(&mut history, Index::Dense, in_court(2, PUBLIC_COURT));
+    let earlier = history.newest();
+    veil_all(&mut history, [FILING], 1);
+    history.feed(&store);
+    for (granted_at, is_waived) in [(earlier, false), (history.newest(), true)] {
+        let waiver = Some(Waiver { through, granted_at });
+        assert_eq!(missing(&store, history.view(), Index::Keyword, waiver), [(through, is_waived)]);
+    }
+}
+
+#[test]
+fn an_erasure_deletes_a_veiled_filing_and_then_frees_its_entry() {
+    for indexes in [&Index::ALL[..], &[Index::Dense, Index::Token]] {
+        let (mut history, disk, store) = loaded(20);
+        let unaffected = history.newest();
+        indexes.iter().for_each(|&index| _ = history.commit(index, [in_court(1, SEALED_COURT)]));
+        veil_all(&mut history, [FILING], 1);
+        history.feed(&store);
+        compact(&store);
+        assert_eq!(files_with(&disk, id(FILING).as_bytes()).len(), indexes.len());
+        let request =
+            FindSealed { seals: history.newest(), holds: vec![unaffected, history.newest()], limit: 0 };
+        assert_eq!(store.find_sealed(&request).unwrap().keeping, [false, true]);
+
+        erase_all(&mut history, &store);
+        assert_eq!(files_with(&disk, id(FILING).as_bytes()), [""; 0]);
+        let store = restart(store, &disk);
+        assert_eq!(store.table_entries(), 20);
+        for (revision, is_shown) in [(1, false), (2, true)] {
+            history.commit_to_all([in_court(revision, PUBLIC_COURT)]);
+            history.feed(&store);
+            assert_eq!(finds(&store, history.view(), FILING), is_shown);
+            assert_eq!(
+                read(&store, history.view(), Index::Keyword, [FILING])[0].revision.is_some(),
+                is_shown
+            );
+        }
+    }
+}
+
+#[test]
+fn an_erasure_removes_a_veiled_draft_and_spares_its_correction() {
+    let (mut history, disk, store) = loaded(20);
+    let draft =
+        Filing { court: SEALED_COURT, other_field: Some("\"Qx7vKz9jW\"".into()), ..Filing::from_seed(0) };
+    history.commit_to_all([Op::Put(FILING, 1, draft)]);
+    history.feed(&store);
+    compact(&store);
+    veil_all(&mut history, [FILING], 1);
+    history.commit(Index::Keyword, [in_court(1, PUBLIC_COURT)]);
+    history.feed(&store);
+    assert_eq!(files_with(&disk, b"Qx7vKz9jW").len(), 1);
+    erase_all(&mut history, &store);
+    assert_eq!(files_with(&disk, b"Qx7vKz9jW"), [""; 0]);
+    assert!(finds(&store, history.view(), FILING));
+}
+
+#[test]
+fn a_veil_that_is_repeated_or_already_deleted_is_not_stored() {
+    let (mut history, _, store) = loaded(3);
+    let whole = |document| Op::Veil(Veil::whole(key(document), Revision(2)));
+    history.commit(Index::Keyword, [whole(0), whole(1), Op::Delete(1, 2)]);
+    history.commit(Index::Keyword, [whole(0), Op::Veil(veil(0, 2, PutStamp::at(Commit(2)), SEALED_COURT))]);
+    history.feed(&store);
+    assert_eq!(store.unsaved_veils(), [Veil::whole(key(0), Revision(2))]);
+}
