@@ -1,0 +1,45 @@
+# Veils in the store
+
+## The problem
+
+A veil has to bind every read at once, on a replica that may be minutes behind, and give the same answer on every replica.
+[An earlier attempt](bugs/rule-seals-what-a-correction-uses.md) hid filings by puts, and failed on just these points. Deletes already meet them, so veils
+travel the same way. Three things set a veil apart from a delete:
+
+1. What it covers can depend on a row's fields, which the document table does not have.
+2. It hides vectors only until a public text arrives. Gaps and the cache of sealed rows rested on hidden rows never coming back.
+3. It ends no row, so nothing makes its content garbage.
+
+## Fields
+
+| Option | Outcome |
+| --- | --- |
+| Test the fields in each read | Rejected on paper. Gaps are made when an event is noted, so they need the verdict then |
+| Keep hashes of the fields in each entry | Rejected on paper. A veil may name any value, and an entry has 33 bytes for all its versions |
+| Take a row with the veil's own version as covered, without reading it | Wrong. An imported veil has stamp 0, and so has every row of an old backup, corrected or not |
+| Judge a put when it is decided | Not enough. A veil can be noted while the put is between deciding and publishing, where neither would see the other |
+| **Judge when the veil is noted and when the row is published, under one lock** | Chosen. Publishing tests one bit for each keyword row |
+
+## Gaps
+
+The rules for deletes add only the gaps that an event is known to make. For veiled documents we go through all the times that any view could find, and close
+each by the first event that surely ends it. The first version skipped the other indexes after a vector's put. A test of every view of short histories showed the
+fault at its 63rd history: the put closed a gap, since the newest view had a public text, but a view from before that text still hid the new vector.
+
+A filing that comes back is dated by its public text. Otherwise a waiver of the sealed draft would cover its successor. A put therefore begins a new run of arrivals
+if the version that it replaces is plainly veiled. That test uses versions alone, since the verdict on fields may not be in yet when the next put is decided.
+
+## The cache of sealed rows
+
+Leaving veiled vectors out of it would have each search weed a sealed docket anew. They are cached, and a set that has any is dropped when a veiled filing gets a new text.
+
+## Erasure
+
+An erasure deletes the revisions that veils still hide. A correction under the same revision can land between the listing of those rows and their delete, and is then deleted
+too. It would also have lost a moment later. A delete that depends on what has been put can't be noted ahead of applying, so closing that window needs a third kind of
+record, which drops a row without sealing its revision. That was not built.
+
+## Stamps
+
+An entry had 4 spare bytes for a filing that was edited once, and three stamps need more. Two flags in each version's time now stand for the differences that are usually zero.
+Such a filing still fits its 64 bytes. So does an unedited one whose stamps are 2^36 commits ahead of the store's count, as after a restore. An edited one then spills to the heap.
