@@ -29,3 +29,10 @@ Refusing both would stop every program that excludes a word after a name. The 2,
 Matching both readings fails too: a hyphen is not stored, so `Miranda -waived` would find `Miranda waived his rights`.
 
 An independent test of the fix noticed that `-against-interest` had stopped excluding. A party's name must now follow, if anything does.
+
+## Why `Teague -barred` is a limit and no bug
+
+Suppose that a filing says "the claim is not Teague -barred". One reader pastes `Teague -barred` from it, and wants that filing. Another types the same characters, in the documented
+form `a -b`, to find discussions of Teague in which no claim was barred, and wants that filing left out. The two requests and the stored text are equal byte for byte, and the
+right answers are opposite. So no reading of the request is right for both, and a refusal answers neither. What remains is to say which reading was taken, which `understood` does
+(`teague NOT barred`), and to let the first reader ask for the other with `"syntax": "plain"`.

@@ -50,3 +50,9 @@ Now one `V.` is chosen, and the initials on each side stay one word. Beside a si
 Reading a `V.` beside a single initial as one word with it was tried on the 2,000 opinions. That query then finds `VA`, but each of the opinions' 12 captions of this shape loses hits
 that a hold of 0.2.0 must replay: `MICHAEL H. V. GERALD` goes from 1,988 to 255. It was not kept. No shape can choose: the opinions have both the caption `Michael H. v. Gerald` and the
 name `Richard E. V. Harris`, which are alike in capitals. Matching both readings would give `SMITH V. A. JONES` the score of `VA`, which 93 of the opinions have, and so change held scores.
+
+## Both readings, after all
+
+Version 0.4.0 searches for both. Where a `V.` and one other initial are parted, their whole is one more word of the query, so `DISABILITY V. A. BENEFITS` finds `VA`.
+No hit is lost. The price is the one named above: `SMITH V. A. JONES` now scores `VA` too, under old holds as well. A missed filing is worse than that.
+The case has moved from `open_bugs.rs` to the test above.

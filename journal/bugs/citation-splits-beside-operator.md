@@ -51,3 +51,8 @@ The test is the one above. `draft`, `supplement` and `revision` were left out, s
 Asking a capital only of the first word was tried on the 2,000 opinions. It took in that one parenthesis and no other, and it dropped the words of `429 U.S. 97 (Prison guards 1976)` in silence:
 7 hits, where the words find 455. Two of the opinions' own parentheses are still refused, such as `(campaign speech in fall of 1866)`, which has the shape of `(prison guards in 1976)`.
 It has a case in `open_bugs.rs`.
+
+## The refusal is gone
+
+Since 0.4.0, every parenthesis that ends in a year goes with its citation, and `court.rs` is deleted. The refusal was there because the words of `(prison guards 1976)` would
+stop matching in silence. `understood` now shows them inside the citation's braces, and they still improve the rank. The test is `any_parenthesis_that_ends_in_a_year_goes_with_its_citation`.

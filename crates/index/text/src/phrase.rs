@@ -204,6 +204,10 @@ impl Interruptions {
         for (index, slot) in slots.iter().enumerate() {
             let mut spans = Vec::new();
             for spelling in &slot.spellings {
+                // A reporter has many spellings, and a filing seldom has the words of more than one.
+                if !spelling.iter().rev().all(|&term| places.has(term)) {
+                    continue;
+                }
                 spans.extend(self.run(before.as_deref(), spelling, slot.is_page, places));
                 order_by_ends(&mut spans);
             }

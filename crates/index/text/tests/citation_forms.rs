@@ -47,6 +47,7 @@ const FORMS: &[&str] = &[
     "18, United States Code, Section 3507",
     "29 C.F.R. pt. 1607",
     "18 U.S.C. (Supp. V) § 1007",
+    "Geo. Code Ann. § 34-117",
     "Rule 17",
     "9th Cir. R. 37",
     "Ohio Civ. R. 57",
@@ -139,6 +140,7 @@ fn spellings_of_one_book_find_each_other() {
             }
         }
     }
+    assert!(parse("23 U.S. 66").matches("10 Wheat. Rep. 66"));
     assert!(parse("18 U.S.C. (Supp. V) § 1001").matches("18 U.S.C. § 1001"));
 }
 

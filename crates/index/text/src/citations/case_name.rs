@@ -48,7 +48,7 @@ const PARTICLES: &[&str] = &[
     "al", "d", "de", "del", "der", "du", "et", "ex", "for", "la", "of", "rel", "the", "ux", "van", "von", "y",
 ];
 /// Between two capitalised words, these may be part of a name or may end it.
-const PREPOSITIONS: &[&str] = &["against", "at", "in", "on", "to"];
+const PREPOSITIONS: &[&str] = &["against", "as", "at", "in", "on", "to"];
 /// The endings of a party's name, which may follow a comma.
 const SUFFIXES: &[&str] = &[
     "al", "co", "corp", "etc", "inc", "jr", "llc", "llp", "lp", "ltd", "na", "pa", "pc", "plc", "sa", "sr",
@@ -76,6 +76,25 @@ const BODIES: &[&str] = &[
     "son",
     "sons",
     "union",
+];
+/// A party with one of these has an office or a role after its name, as `Cain, Warden` does, and so may have commas too.
+const OFFICES: &[&str] = &[
+    "administrator",
+    "appellant",
+    "appellants",
+    "attorney",
+    "commissioner",
+    "director",
+    "executor",
+    "governor",
+    "mayor",
+    "petitioner",
+    "petitioners",
+    "secretary",
+    "sheriff",
+    "superintendent",
+    "trustee",
+    "warden",
 ];
 /// After these, a `V` is a Roman numeral.
 const NUMBERED: &[&str] = &["appendix", "class", "count", "exhibit", "phase", "rule", "schedule", "section"];
@@ -236,6 +255,7 @@ impl Reader<'_, '_> {
     /// The places inside a run of capitalised words where a party's name may as well end, each with what it leaves in doubt.
     fn breaks(&self, run: &Range<usize>) -> Vec<(usize, Doubt)> {
         let is_body = self.ends_as_a_body(run);
+        let has_office = self.pieces[run.start + 1..run.end].iter().any(|piece| piece.is(OFFICES));
         let doubt = |at: usize| {
             let piece = &self.pieces[at];
             if is_conjunction(piece) {
@@ -250,7 +270,7 @@ impl Reader<'_, '_> {
                     || piece.is(&["et"])
                     || names::is_state(piece.word)
                     || piece.is_dotted();
-                (piece.gap.contains(',') && !is_body && !is_ending).then_some(Doubt::Ends)
+                (piece.gap.contains(',') && !is_body && !has_office && !is_ending).then_some(Doubt::Ends)
             }
         };
         (run.start + 1..run.end).filter_map(|at| Some((at, doubt(at)?))).collect()
@@ -270,6 +290,13 @@ impl Reader<'_, '_> {
         }
         Some(match self.breaks(&(start..end)).pop() {
             Some((at, doubt)) => Stretch { pieces: first_word(at)?..end, doubt },
+            // In `Credit Suisse (USA) LLC v. Billing`, the name begins before the parenthesis.
+            None if start > 0
+                && self.pieces[start - 1].role == Role::Close
+                && self.pieces[start].is(SUFFIXES) =>
+            {
+                Stretch { pieces: start..end, doubt: Doubt::Ends }
+            }
             None => Stretch { pieces: start..end, doubt: Doubt::None },
         })
     }

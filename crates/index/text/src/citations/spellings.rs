@@ -14,6 +14,7 @@ const PUBLISHERS: &[&str] = &["bna", "cch", "mb", "ria", "west"];
 const MAX_ENTRY_WORDS: usize = 3;
 
 /// The spellings of a volume and its name, if it is one of the first of the United States Reports, which have two.
+/// The last two spellings are under the reporter's own name.
 pub(crate) fn of_early_volume(volume: &Written<'_>, name: &[Written<'_>]) -> Option<Vec<String>> {
     let written: u32 = volume.text.parse().ok()?;
     let name = name.first().filter(|_| name.get(1).is_none_or(|own_name| own_name.gap.contains('(')))?;

@@ -379,7 +379,13 @@ impl Cited<'_, '_> {
         }
         if at < start {
             let early = spellings::of_early_volume(&self.words[0], name).filter(|_| start == 1);
-            return early.map(|spellings| of(end, spellings));
+            let mut spellings = early?;
+            if self.release.is_none() {
+                // The opinions of that time wrote `10 Wheat. Rep. 66`.
+                spellings
+                    .extend(Vec::from_iter(spellings.iter().rev().take(2).map(|own| format!("{own} rep"))));
+            }
+            return Some(of(end, spellings));
         }
         if self.release.is_some() {
             return (at == start && self.has_volume())

@@ -102,7 +102,13 @@ impl Candidate<'_, '_> {
         if has_later_state {
             false
         } else if self.is_capitalised() {
-            is_known(&name[0]) && !name[0].is_one_of(SMALL_WORDS) && !name[0].is_one_of(&["an", "i"])
+            // Older opinions abbreviate states in their own ways, as in `Geo. Code`.
+            let is_abbreviated = self.is_dotted(0)
+                && name[0].text.len() <= 4
+                && name.get(1).is_some_and(|next| next.is_one_of(&["code"]));
+            (is_known(&name[0]) || is_abbreviated)
+                && !name[0].is_one_of(SMALL_WORDS)
+                && !name[0].is_one_of(&["an", "i"])
         } else if name[0].is_one_of(&["restatement"]) {
             self.locator.is_signed && name.iter().any(|word| word.is_one_of(&["of"]))
         } else {
