@@ -3,7 +3,7 @@
 from ._async import AsyncClient, AsyncWriter
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable
 from ._requests import Delete, Op, Put, Query
-from ._results import Document, Held, Hit, Hold, OpenedReceipt, Page, Saved, Snippet, Stage
+from ._results import Document, Held, Hit, Hold, OpenedReceipt, Page, Saved, SearchWarning, Snippet, Stage
 from ._session import Commits, Index
 from ._sync import Client, Writer
 
@@ -25,6 +25,7 @@ __all__ = [
     "Put",
     "Query",
     "Saved",
+    "SearchWarning",
     "Snippet",
     "Stage",
     "TidemarkError",

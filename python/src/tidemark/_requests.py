@@ -56,6 +56,7 @@ class Query(TypedDict, total=False):
     same_revision: bool
     exact: bool
     snippets: bool
+    elsewhere: bool
     receipt: bool
     total: bool
     facets: list[str]

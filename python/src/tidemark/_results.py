@@ -1,5 +1,6 @@
 """The API's answers. `docs/api.md` says what each field means."""
 
+import logging
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any
@@ -48,6 +49,13 @@ class Snippet:
     text: str
     highlights: list[tuple[int, int]]
     """Each is a slice of `text`."""
+    elsewhere: tuple["Snippet", ...] = ()
+    """If the search asked: more passages, each with a part of the query that this one lacks."""
+
+    @classmethod
+    def from_json(cls, snippet: Json) -> "Snippet":
+        highlights = [(start, end) for start, end in snippet["highlights"]]
+        return cls(snippet["text"], highlights, tuple(map(cls.from_json, snippet.get("elsewhere", ()))))
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,10 +70,15 @@ class Hit:
     @classmethod
     def from_json(cls, hit: Json) -> "Hit":
         found = hit.get("snippet")
-        snippet = (
-            Snippet(found["text"], [(start, end) for start, end in found["highlights"]]) if found else None
-        )
+        snippet = Snippet.from_json(found) if found else None
         return cls(hit["id"], hit["score"], hit["scores"], hit["revisions"], hit["fields"], snippet)
+
+
+@dataclass(frozen=True, slots=True)
+class SearchWarning:
+    code: str
+    message: str
+    field: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +97,8 @@ class Page:
     """The fields of `facets` that have more values than the 1,000 that it lists."""
     understood: str | None = None
     """The search's text as it was read. Sent again with the same `syntax`, it gives the same answer."""
+    warnings: tuple[SearchWarning, ...] = ()
+    """Why the search may have found nothing by mistake, such as a misspelt field. Each is also logged."""
 
     @property
     def at(self) -> Commits:
@@ -96,7 +111,22 @@ class Page:
         oldest = datetime.fromisoformat(page["oldest_commit_time"])
         stages = stages_from(page["stages"])
         asked = {key: page.get(key) for key in ("receipt", "total", "facets", "facets_cut", "understood")}
-        return cls(hits, stages, oldest, page["staleness_ms"], page["cursor"], page["cut_at"], **asked)
+        warnings = tuple(
+            SearchWarning(it["code"], it["message"], it.get("field")) for it in page.get("warnings", ())
+        )
+        # A script that prints only `total` must not show a bare 0.
+        for warning in warnings:
+            logging.getLogger("tidemark").warning("%s", warning.message)
+        return cls(
+            hits,
+            stages,
+            oldest,
+            page["staleness_ms"],
+            page["cursor"],
+            page["cut_at"],
+            warnings=warnings,
+            **asked,
+        )
 
 
 @dataclass(frozen=True, slots=True)

@@ -40,7 +40,10 @@ pub use seals::{
     Seal, SealImport, SealPage, SealQuery, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, Sweep,
     WithholdRequest,
 };
-pub use search::{Direction, Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
+pub use search::{
+    Direction, Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax, Warning,
+    WarningCode,
+};
 pub use session::Session;
 pub use status::{
     IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus,

@@ -25,7 +25,7 @@ pub enum Direction {
     Desc,
 }
 
-/// A search. It needs `text` or `vector`.
+/// A search. With no `text` or `vector`, it lists the documents that match `filter`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SearchRequest {
@@ -77,6 +77,9 @@ pub struct SearchRequest {
     pub exact: bool,
     #[serde(skip_serializing_if = "Not::not")]
     pub snippets: bool,
+    /// As `snippets`, and each snippet gains `elsewhere` if it lacks something that the query requires.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub elsewhere: bool,
     /// The answer gains a receipt, which reopens it after its commits have expired.
     #[serde(skip_serializing_if = "Not::not")]
     pub receipt: bool,
@@ -140,6 +143,32 @@ pub struct SearchResponse {
     /// With `facets`: the fields that have more values than it lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets_cut: Option<Vec<String>>,
+    /// Why the search may have found nothing by mistake. Show these wherever its hits or its total are shown.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<Warning>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Warning {
+    pub code: WarningCode,
+    /// The field of the filter that it is about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub field: Option<String>,
+    /// Whole sentences, for the person who searched.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WarningCode {
+    /// `text` has no words.
+    NoWords,
+    /// No eligible document has the field.
+    UnknownField,
+    /// Some have the field, but none meets the filter's conditions on it.
+    UnmatchedValue,
+    /// The search had no hits, and there was no time to check its filter.
+    FilterUnchecked,
 }
 
 impl SearchResponse {
@@ -180,6 +209,10 @@ pub struct Snippet {
     /// Start and end in code points of `text`, the end exclusive.
     #[schema(value_type = Vec<Vec<u32>>)]
     pub highlights: Vec<(u32, u32)>,
+    /// If the search asked: up to two more passages, each with a part of the query that this one lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion)]
+    pub elsewhere: Vec<Snippet>,
 }
 
 pub type Stages = PerIndex<Stage>;

@@ -2,6 +2,8 @@
 //!
 //! A held search must quote what it did before, so any new way of choosing has to leave older holds theirs.
 
+mod elsewhere;
+
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,8 @@ const EDGE_BYTES: usize = 16;
 pub struct Snippet {
     pub text: String,
     pub highlights: Vec<[u32; 2]>,
+    /// Under [`Query::quoting_elsewhere`], passages with what the query requires and this one lacks.
+    pub elsewhere: Vec<Snippet>,
 }
 
 /// A place where some part of the query is found.
@@ -85,36 +89,53 @@ impl<'q> Snippets<'q> {
     ) -> Result<Snippet, E> {
         let Self { query, parts: [telling, common], scan } = self;
         scan.read(text, rules);
-        let (matches, weights) = unless_stopped(scan, stop, |places| {
+        let (mut matches, weights) = unless_stopped(scan, stop, |places| {
             let found = match_parts(query, telling, places);
             if found.0.is_empty() { match_parts(query, common, places) } else { found }
         })?;
-        Ok(cut(query, text, scan, matches, &weights))
+        matches.sort_by_key(|found| found.span);
+        let (mut snippet, shown) = cut(text, scan, &matches, window(query, &matches, &weights), WORDS);
+        if query.quotes_elsewhere && query.binds() {
+            let sought = unless_stopped(scan, stop, |places| elsewhere::sought(telling, places))?;
+            snippet.elsewhere = elsewhere::passages(text, scan, &sought, shown);
+        }
+        Ok(snippet)
     }
 }
 
 /// The positions of every word that a passage around the window may show, and of every match that it may show part of.
-fn nearby_positions(window: Option<Span>, matches: &[Match]) -> Range<u32> {
+fn nearby_positions(window: Option<Span>, matches: &[Match], words: u32) -> Range<u32> {
     let Span { first, last } = window.unwrap_or(Span { first: 0, last: 0 });
-    let shown = first.saturating_sub(LEAD_WORDS)..(last + 1).max(first + WORDS);
+    let shown = first.saturating_sub(LEAD_WORDS)..(last + 1).max(first + words);
     let spans = matches.iter().map(|found| found.span);
     let touching = spans.filter(|span| span.last >= shown.start && span.first < shown.end);
     touching.fold(shown.clone(), |all, span| all.start.min(span.first)..all.end.max(span.last + 1))
 }
 
-fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, weights: &[u32]) -> Snippet {
-    matches.sort_by_key(|found| found.span);
-    let mut best = best_window(&matches, weights, WORDS - LEAD_WORDS);
+/// The run of matches that the snippet shows.
+fn window(query: &Query, matches: &[Match], weights: &[u32]) -> Option<Span> {
+    let mut best = best_window(matches, weights, WORDS - LEAD_WORDS);
     if query.binds() && !query.has_first_snippets {
-        let stretched = best_window(&matches, weights, STRETCHED_WORDS - LEAD_WORDS);
+        let stretched = best_window(matches, weights, STRETCHED_WORDS - LEAD_WORDS);
         best = stretched.filter(|stretched| best.is_some_and(|best| stretched.0 > best.0)).or(best);
     }
-    let nearby = nearby_positions(best.map(|(_, window)| window), &matches);
+    best.map(|(_, window)| window)
+}
+
+/// A passage of about `words` words around the window, and the positions of the words that it shows.
+fn cut(
+    text: &str,
+    scan: &mut Scan<'_>,
+    matches: &[Match],
+    window: Option<Span>,
+    words: u32,
+) -> (Snippet, Range<u32>) {
+    let nearby = nearby_positions(window, matches, words);
     let offsets = scan.offsets(text, nearby.clone());
-    let Some(last_offsets) = offsets.last() else { return Snippet::default() };
+    let Some(last_offsets) = offsets.last() else { return Default::default() };
     let offsets_of = |position: u32| *offsets.get((position - nearby.start) as usize).unwrap_or(last_offsets);
-    let (first, last) = match best {
-        Some((_, window)) => {
+    let (first, last) = match window {
+        Some(window) => {
             let earliest = window.first.saturating_sub(LEAD_WORDS);
             let starts = scan.marked(Mark::Sentence);
             let sentence = starts[..starts.partition_point(|&start| start <= window.first)].last();
@@ -122,9 +143,9 @@ fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, 
             while offsets_of(window.first).0 - offsets_of(first).0 > MAX_BYTES / 2 {
                 first += 1;
             }
-            (first, window.last.max(first + WORDS - 1))
+            (first, window.last.max(first + words - 1))
         }
-        None => (0, WORDS - 1),
+        None => (0, words - 1),
     };
     let (mut start, mut end) = (offsets_of(first).0, offsets_of(last).1);
     let is_edge = |character: char| !character.is_whitespace() && !character.is_alphanumeric();
@@ -152,7 +173,8 @@ fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, 
             _ => {}
         }
     }
-    Snippet { text: text[start..end].to_owned(), highlights }
+    let past_last = nearby.start + offsets.partition_point(|word| word.1 <= end) as u32;
+    (Snippet { text: text[start..end].to_owned(), highlights, elsewhere: Vec::new() }, first..past_last)
 }
 
 fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {

@@ -68,7 +68,7 @@ impl SlowSearches {
             candidates: search.candidates(),
             exact: search.exact,
             filtered: search.filter.is_some(),
-            snippets: search.snippets,
+            snippets: search.snippets || search.elsewhere,
             outcome: None,
         }
     }

@@ -12,6 +12,9 @@ use crate::error::check_at_most;
 const MAX_FACETS: usize = 16;
 const MAX_FACET_VALUES: usize = 1000;
 
+/// Documents that lack the field of a sort are in the fixed order of their ids, so a sort by this name gives that order.
+pub const ORDER_OF_IDS: &str = "\0";
+
 pub struct Exhaustive {
     pub total: bool,
     /// Distinct.
@@ -22,8 +25,14 @@ pub struct Exhaustive {
 }
 
 impl Exhaustive {
-    /// Nothing, if the request asks for no total, facet or order.
-    pub fn take_from(request: &mut SearchRequest) -> Result<Option<Box<Self>>, ApiError> {
+    /// Nothing, if the request asks for no total, facet or order. A search that `lists_by_filter` always has an order.
+    pub fn take_from(
+        request: &mut SearchRequest,
+        lists_by_filter: bool,
+    ) -> Result<Option<Box<Self>>, ApiError> {
+        if lists_by_filter {
+            request.sort.get_or_insert_with(|| [(ORDER_OF_IDS.into(), Direction::Asc)].into());
+        }
         if !request.total && request.facets.is_none() && request.sort.is_none() {
             return Ok(None);
         }

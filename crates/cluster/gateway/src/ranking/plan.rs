@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
-use tidemark_api::{ApiError, SearchRequest, Syntax};
+use tidemark_api::{ApiError, SearchRequest, Syntax, Warning};
 use tidemark_core::{
     Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
@@ -16,6 +16,7 @@ use super::{
     cursor::{Cursors, Place},
     exhaustive::Exhaustive,
     merge::Order,
+    wordless,
 };
 use crate::{error::check_at_most, view::Wanted};
 
@@ -26,6 +27,7 @@ pub struct Plan {
     pub wanted: Wanted,
     pub query: Option<Arc<Query>>,
     pub understood: Option<String>,
+    pub warning: Option<Warning>,
     pub vector: Option<Arc<Vectors>>,
     pub tokens: Option<Arc<Vectors>>,
     pub filter: Arc<Filter>,
@@ -106,9 +108,7 @@ pub fn checked_filter(mut filter: Filter) -> Result<Filter, ApiError> {
 
 impl Plan {
     pub fn new(mut request: SearchRequest, settings: &Settings, cluster: u128) -> Result<Self, ApiError> {
-        if request.text.is_none() && request.vector.is_none() {
-            return Err(ApiError::invalid("a search needs `text` or `vector`"));
-        }
+        let lists_by_filter = wordless::lists_by_filter(&request)?;
         let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
         let candidates = check_range("candidates", request.candidates(), MAX_CANDIDATES as u64)? as u32;
         let timeout = check_timeout(&request)?;
@@ -121,13 +121,17 @@ impl Plan {
                 "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
             ))
         })?;
-        let mut exhaustive = Exhaustive::take_from(&mut request)?;
         let SearchRequest { same_revision, exact, .. } = request;
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
         let syntax = text_syntax(request.syntax);
         let read = request.text.as_deref().map(|text| Query::understand(text, syntax).map_err(refusal));
         let (mut query, understood) = read.transpose()?.unzip();
+        let warning = match &query {
+            Some(query) if query.terms().is_empty() => wordless::judge(&request, lists_by_filter)?,
+            _ => None,
+        };
+        let mut exhaustive = Exhaustive::take_from(&mut request, lists_by_filter)?;
         let vector = request.vector.map(|vector| quantize("vector", vector.checked(dense_dims)?, dense_dims));
         let tokens = (request.tokens)
             .map(|tokens| quantize("tokens", tokens.checked(token_dims, MAX_QUERY_TOKENS)?, token_dims));
@@ -182,9 +186,13 @@ impl Plan {
         };
         Ok(Self {
             wanted,
-            snippets: request.snippets.then(|| query.clone().unwrap_or_default()),
+            snippets: match request.elsewhere {
+                true => Some(Arc::new(query.as_deref().cloned().unwrap_or_default().quoting_elsewhere())),
+                false => request.snippets.then(|| query.clone().unwrap_or_default()),
+            },
             query,
             understood,
+            warning,
             vector,
             tokens,
             filter: Arc::new(filter),

@@ -8,14 +8,18 @@ use std::{
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::ranking::asks_for_everything;
+
 /// The search as it was sent, but for the parts that would show what is sealed, or be misread.
 pub fn stated(request: Box<RawValue>) -> Box<RawValue> {
     let Ok(mut parts) = serde_json::from_str::<BTreeMap<String, &RawValue>>(request.get()) else {
         return json(&BTreeMap::<String, ()>::new());
     };
     let has = |key| parts.get(key).is_some_and(|value| value.get() != "null");
+    let text = parts.get("text").and_then(|text| serde_json::from_str::<String>(text.get()).ok());
+    let is_sorted = has("sort") || (!has("vector") && text.as_deref().is_none_or(asks_for_everything));
     // A sorted page's cursor has the key and the sort value of the hit before the page, which may be sealed by now.
-    let cursor = (has("sort") && has("cursor")).then(|| json("withheld"));
+    let cursor = (is_sorted && has("cursor")).then(|| json("withheld"));
     let filter = parts.get("filter").and_then(|filter| listed_if_a_field_repeats(filter));
     if cursor.is_none() && filter.is_none() {
         return request;

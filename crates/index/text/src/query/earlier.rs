@@ -62,7 +62,7 @@ fn each<T>(parts: &[T]) -> Vec<Earlier<'_, T>> {
 
 impl Serialize for EarlierQuery {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        let Query { terms, condition, binds, groups, has_first_snippets } = &self.query;
+        let Query { terms, condition, binds, groups, has_first_snippets, quotes_elsewhere: _ } = &self.query;
         match self.release {
             Release::Third => (terms, condition, binds, groups, has_first_snippets).serialize(out),
             Release::Second => (terms, condition.as_ref().map(Earlier), binds, each(groups)).serialize(out),

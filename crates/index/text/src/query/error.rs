@@ -85,13 +85,16 @@ pub struct QueryError {
     pub excerpt: String,
 }
 
+/// The first 24 characters, and the rest of the word that they end in, unless that is absurdly long.
+fn excerpt(text: &str) -> String {
+    let is_kept =
+        |&(place, character): &(usize, char)| place < 24 || (place < 64 && !character.is_whitespace());
+    text.chars().enumerate().take_while(is_kept).map(|(_, character)| character).collect()
+}
+
 impl QueryError {
     pub(super) fn new(text: &str, at: usize, problem: Problem) -> Self {
-        Self {
-            problem,
-            character: text[..at].chars().count() + 1,
-            excerpt: text[at..].chars().take(24).collect(),
-        }
+        Self { problem, character: text[..at].chars().count() + 1, excerpt: excerpt(&text[at..]) }
     }
 
     /// Whether the query is past a limit, rather than malformed.

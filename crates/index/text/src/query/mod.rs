@@ -131,6 +131,7 @@ pub struct Query {
     binds: bool,
     groups: Vec<Pattern>,
     pub(crate) has_first_snippets: bool,
+    pub(crate) quotes_elsewhere: bool,
 }
 
 impl Query {

@@ -179,6 +179,7 @@ impl Model {
             total: None,
             facets: None,
             facets_cut: None,
+            warnings: Vec::new(),
             hits,
             stages,
             oldest_commit_time: Timestamp(0),

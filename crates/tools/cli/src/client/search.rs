@@ -25,8 +25,8 @@ const FIELD_CHARACTERS: usize = 100;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A question, or terms and connectors: '"probable cause" /s warrant!'
-    #[arg(required = true)]
+    /// A question, or terms and connectors: '"probable cause" /s warrant!'. Leave it out to list what a filter matches
+    #[arg(required_unless_present_any = ["conditions", "filter", "total", "facets", "sort"])]
     text: Vec<String>,
     #[command(flatten)]
     filter: FilterArgs,
@@ -84,7 +84,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
     let request = SearchRequest {
-        text: Some(args.text.join(" ")),
+        text: (!args.text.is_empty()).then(|| args.text.join(" ")),
         filter: Some(args.filter.filter()),
         limit: args.limit,
         candidates: args.candidates,
@@ -116,8 +116,10 @@ pub async fn run(args: Args) -> Result<()> {
         let more = response.cursor.iter().map(|cursor| format!("\nNext page: --cursor {cursor}"));
         let understood =
             String::from_iter(response.understood.iter().map(|query| format!("Understood as: {query}\n\n")));
+        let warnings =
+            String::from_iter(response.warnings.iter().map(|it| format!("Warning: {}\n\n", it.message)));
         format!(
-            "{hits}\n\n{understood}{}{}\n\n{}{}Repeat this search: --at {}{}",
+            "{hits}\n\n{warnings}{understood}{}{}\n\n{}{}Repeat this search: --at {}{}",
             counts(response),
             stages(&response.stages),
             left_out(response),

@@ -53,7 +53,9 @@ async fn every_eligible_match_is_counted_and_listed_in_order() {
     assert_eq!(total(json!({"text": "\"qualified immunity\"", "filter": {"court": "scotus"}})).await, 200);
     assert_eq!(total(json!({"text": "estoppel immun!"})).await, FILINGS);
     assert_eq!(total(json!({"text": "estoppel"})).await, 0);
-    assert_eq!(total(json!({"text": "..."})).await, 0);
+    assert_eq!(total(json!({"text": "*"})).await, FILINGS);
+    let signs = cluster.try_search(json!({"text": "...", "total": true})).await;
+    signs.unwrap_err().assert(400, "invalid_request", "no words");
     assert_eq!(total(json!({"text": null, "filter": {"court": "ca1"}})).await, 800);
 
     // Filings are sealed after the first page, through an index that the list does not read.

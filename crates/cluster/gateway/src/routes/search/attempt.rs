@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join;
-use tidemark_api::{Hit, SearchResponse, Session, Snippet, Stages};
+use tidemark_api::{Hit, SearchResponse, Session, Snippet, Stages, Warning};
 use tidemark_core::{DocKey, Index, View};
 use tidemark_text::Statistics;
 use tidemark_wire::shard::{
@@ -67,10 +67,21 @@ impl Attempt<'_> {
 
         let (hits, offset) = self.page(view, &ranking, first.offset as usize, at_hand).await?;
         end_step("fetch");
+        let warnings = self.warnings(view, &hits).await;
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));
-        Ok(SearchResponse { cursor, cut_at, ..answer(hits, stages, view) })
+        Ok(SearchResponse { cursor, cut_at, warnings, ..answer(hits, stages, view) })
+    }
+
+    /// A search that finds something pays nothing for these.
+    pub(super) async fn warnings(&self, view: View, hits: &[Hit]) -> Vec<Warning> {
+        if hits.is_empty() { Box::pin(self.warnings_about_filter(view)).await } else { Vec::new() }
+    }
+
+    /// For a question that one partition can answer. It changes with the commits, which spreads the load.
+    pub(super) fn any_partition(&self) -> u16 {
+        (self.pin.at.dense.0 % u64::from(self.pin.partitions())) as u16
     }
 
     /// Learns the commits' stamps and statistics, and builds the call that gathers, all but what the barrier tells.
@@ -81,10 +92,7 @@ impl Attempt<'_> {
         let replies = match plan.query {
             Some(_) => pin.ask_all(&prepare).await?,
             // There are no statistics to add up, and one partition's gaps show an index that lags.
-            None => {
-                let partition = (pin.at.dense.0 % u64::from(pin.partitions())) as u16;
-                vec![pin.ask(partition, &prepare).await?]
-            }
+            None => vec![pin.ask(self.any_partition(), &prepare).await?],
         };
         let keyword = plan.query.clone().map(|query| {
             let mut statistics = Statistics::default();
@@ -220,20 +228,25 @@ pub(super) fn answer(hits: Vec<Hit>, stages: Stages, view: View) -> SearchRespon
         total: None,
         facets: None,
         facets_cut: None,
+        warnings: Vec::new(),
+    }
+}
+
+fn snippet(made: tidemark_text::Snippet) -> Snippet {
+    Snippet {
+        text: made.text,
+        highlights: made.highlights.into_iter().map(<(u32, u32)>::from).collect(),
+        elsewhere: made.elsewhere.into_iter().map(snippet).collect(),
     }
 }
 
 fn hit(ranked: &Ranked, fetched: Fetched) -> Hit {
-    let snippet = fetched.snippet.map(|snippet| Snippet {
-        text: snippet.text,
-        highlights: snippet.highlights.into_iter().map(<(u32, u32)>::from).collect(),
-    });
     Hit {
         id: fetched.id,
         score: ranked.score,
         scores: ranked.scores,
         revisions: fetched.revisions,
         fields: stored_fields(fetched.fields),
-        snippet,
+        snippet: fetched.snippet.map(snippet),
     }
 }

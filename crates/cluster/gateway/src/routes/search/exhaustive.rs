@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join;
 use tidemark_api::{ApiError, Direction, SearchResponse};
 use tidemark_core::{Index, PerIndex, View, limits::MAX_VALUE_BYTES};
-use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, PageWanted, Selection};
+use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, Gather, PageWanted, Selection};
 
 use super::attempt::{Attempt, answer};
 use crate::{
@@ -31,7 +31,9 @@ impl Attempt<'_> {
 
         let fields = wanted.facets.as_deref().unwrap_or_default();
         let from_start = |field: &String| FacetWanted { field: field.clone(), from: String::new() };
-        let (keyword, filter, same_revision) = (gather.keyword, gather.filter, gather.same_revision);
+        let Gather { keyword, filter, same_revision, .. } = gather;
+        // The plan has refused any text without words but one that asks for everything.
+        let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
         let count = Count {
             selection: Selection { view, keyword, filter, same_revision },
             facets: fields.iter().map(from_start).collect(),
@@ -118,8 +120,9 @@ impl Attempt<'_> {
         let unscored = |(_, key)| Ranked { key, score: 0.0, scores: PerIndex::default() };
         let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(unscored));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
+        let warnings = self.warnings(view, &hits).await;
         let stages = pin.stages(&evidence, &Index::ALL).await?;
-        Ok(SearchResponse { cursor, ..answer(hits, stages, view) })
+        Ok(SearchResponse { cursor, warnings, ..answer(hits, stages, view) })
     }
 }
 

@@ -3,6 +3,7 @@
 mod attempt;
 mod exhaustive;
 mod first_holds;
+mod unmatched;
 
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, SearchRequest, SearchResponse};
@@ -75,7 +76,7 @@ impl Gateway {
         first_holds::keep_their_snippets(services, &mut plan).await?;
         let understood = plan.understood.take();
         let (plan, metrics) = (&plan, self.counters());
-        let response = views
+        let mut response = views
             .pinned(&plan.wanted, |pin| async move {
                 let attempt = Attempt { plan, pin, shards, metrics };
                 match &plan.exhaustive {
@@ -89,6 +90,7 @@ impl Gateway {
         if plan.wanted.at.values().all(Option::is_none) {
             metrics.note_stages(&response.stages);
         }
+        response.warnings.extend(plan.warning.clone());
         Ok(SearchResponse { understood, ..response })
     }
 }

@@ -1,0 +1,50 @@
+//! What a search means when it has no word to look for.
+//!
+//! A text that is blank or `*` asks for everything, so the filter alone decides. Any other text without a word, such
+//! as `§`, asks for a sign that is not indexed. It finds nothing, and no count of it could be right.
+
+use tidemark_api::{ApiError, SearchRequest, Warning, WarningCode};
+
+const NO_WORDS: &str = "the search's text has no words, and punctuation and signs are not indexed";
+
+pub fn asks_for_everything(text: &str) -> bool {
+    text.chars().all(|character| character == '*' || character.is_whitespace())
+}
+
+fn covers_every_match(request: &SearchRequest) -> bool {
+    request.total || request.facets.is_some() || request.sort.is_some()
+}
+
+/// Whether the hits are all the documents that pass the filter, with nothing to rank them by.
+pub fn lists_by_filter(request: &SearchRequest) -> Result<bool, ApiError> {
+    if request.vector.is_some() || !request.text.as_deref().is_none_or(asks_for_everything) {
+        return Ok(false);
+    }
+    // An empty search box with nothing else set does not list the whole cluster.
+    let has_filter =
+        request.filter.as_ref().is_some_and(|filter| request.text.is_none() || !filter.0.0.is_empty());
+    let lists = has_filter || covers_every_match(request) || request.cursor.is_some();
+    if !lists && request.text.is_none() {
+        Err(ApiError::invalid("a search needs `text` or `vector`, or a `filter` to list what it matches"))
+    } else if lists && request.tokens.is_some() && request.sort.is_none() {
+        Err(ApiError::invalid("`tokens` only reranks, so it needs words in `text` or `vector` beside it"))
+    } else {
+        Ok(lists)
+    }
+}
+
+/// For a search whose text has no words. Refuses to count it, or returns the warning that its answer needs.
+pub fn judge(request: &SearchRequest, lists_by_filter: bool) -> Result<Option<Warning>, ApiError> {
+    let is_everything = request.text.as_deref().is_none_or(asks_for_everything);
+    if !is_everything && covers_every_match(request) {
+        return Err(ApiError::invalid(format!(
+            "{NO_WORDS}; add a word, or leave the text out to count and list by the filter alone"
+        )));
+    }
+    let is_answered = is_everything && (lists_by_filter || request.vector.is_some());
+    Ok((!is_answered).then(|| Warning {
+        code: WarningCode::NoWords,
+        field: None,
+        message: format!("Nothing was looked up, since {NO_WORDS}. Add a word, or search by a filter alone."),
+    }))
+}

@@ -1,0 +1,210 @@
+//! Tells a search with no hits which parts of its filter no filing passes, as when a field's name is misspelt.
+//!
+//! Every question goes to the search's own view, as a count of eligible filings. So the warnings are the same whether
+//! a filing was sealed or never existed, and they say nothing that a search with `facets` would not.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tidemark_api::{Warning, WarningCode};
+use tidemark_core::{Condition, Filter, Scalar, View, spelling};
+use tidemark_wire::shard::{Count, Counted, FacetWanted, Fetch, GapsWanted, PageWanted, Selection};
+use tokio::time::{Instant, timeout};
+
+use super::attempt::Attempt;
+use crate::{ranking::ORDER_OF_IDS, view::Failure};
+
+/// The answer is ready, and waits no longer than this for its warnings.
+const MOST_TIME: Duration = Duration::from_secs(2);
+/// A warning quotes this many of a field's values, from among those that fit in [`SAMPLE_BYTES`].
+const EXAMPLES: usize = 3;
+const SAMPLE_BYTES: u32 = 16 << 10;
+/// A warning quotes up to [`FIELD_NAMES`] names, from this many filings.
+const SAMPLE_FILINGS: u32 = 16;
+const FIELD_NAMES: usize = 12;
+const QUOTED_CHARACTERS: usize = 80;
+
+impl Attempt<'_> {
+    /// For a page with no hits. It never fails, since the answer is right without it.
+    pub(super) async fn warnings_about_filter(&self, view: View) -> Vec<Warning> {
+        let plan = self.plan;
+        if plan.filter.0.is_empty() || plan.resume.is_some() {
+            return Vec::new();
+        }
+        // The wait must take the answer neither past its deadline nor far towards its limit on staleness.
+        let of_staleness = plan.wanted.max_staleness_ms.map_or(MOST_TIME, |ms| Duration::from_millis(ms / 4));
+        let allowed = ((plan.wanted.deadline - Instant::now()) / 2).min(of_staleness).min(MOST_TIME);
+        let mut warnings = Vec::new();
+        if !matches!(timeout(allowed, self.check_each_field(view, &mut warnings)).await, Ok(Ok(()))) {
+            warnings.push(Warning {
+                code: WarningCode::FilterUnchecked,
+                field: None,
+                message:
+                    "There was no time to check that some filing has each of the filter's fields and values. \
+                          Check their spelling and letter case."
+                        .into(),
+            });
+        }
+        warnings
+    }
+
+    async fn check_each_field(&self, view: View, warnings: &mut Vec<Warning>) -> Result<(), Failure> {
+        // Most searches with no hits have a sound filter, and this one call to one partition shows it.
+        if self.any_passes(view, self.plan.filter.clone()).await? {
+            return Ok(());
+        }
+        let fields = Vec::from_iter(self.plan.filter.0.chunk_by(|a, b| a.0 == b.0));
+        for &conditions in &fields {
+            if fields.len() == 1 || !self.any_passes(view, Arc::new(Filter(conditions.to_vec()))).await? {
+                warnings.push(self.explain(view, conditions).await?);
+            }
+        }
+        Ok(())
+    }
+
+    async fn any_passes(&self, view: View, filter: Arc<Filter>) -> Result<bool, Failure> {
+        // A filing that an index has yet to receive shows that the filter is spelt rightly.
+        let passes = |reply: &Counted| reply.total > 0 || reply.left_out.values().any(|&count| count > 0);
+        Ok(self.first_reply(&count(view, filter), passes).await?.is_some())
+    }
+
+    /// Asks one partition, and the others only if its reply is of no use.
+    async fn first_reply(
+        &self,
+        count: &Count,
+        is_of_use: impl Fn(&Counted) -> bool,
+    ) -> Result<Option<Counted>, Failure> {
+        let first = self.any_partition();
+        let reply = self.pin.ask(first, count).await?;
+        if is_of_use(&reply) || self.pin.partitions() == 1 {
+            return Ok(Some(reply).filter(is_of_use));
+        }
+        let others = Vec::from_iter((0..self.pin.partitions()).filter(|&partition| partition != first));
+        Ok(self.pin.ask_each(others, count).await?.into_iter().find(is_of_use))
+    }
+
+    /// `conditions` are all those on one field, and no filing meets them.
+    async fn explain(&self, view: View, conditions: &[(String, Condition)]) -> Result<Warning, Failure> {
+        let field = &conditions[0].0;
+        let warning = |code, message| Warning { code, field: Some(field.clone()), message };
+        let values = values_of(conditions);
+        let unmatched = match &values[..] {
+            [] => format!("No filing has a value of {} in that range.", quoted(field)),
+            _ if conditions.len() > 1 => format!("No filing meets all the conditions on {}.", quoted(field)),
+            [value] => format!("No filing has the value {} in the field {}.", quoted(value), quoted(field)),
+            _ => format!("No filing has any of those values in the field {}.", quoted(field)),
+        };
+
+        let recased = Filter(vec![(field.clone(), Condition::AnyOf(other_cases(&values)))]);
+        let mut alike = self.common_values(view, field, recased).await?;
+        let mut examples = Vec::new();
+        if alike.is_empty() {
+            examples = self.common_values(view, field, Filter::default()).await?;
+            alike = differing_in_case(&examples, &values);
+        }
+        if !alike.is_empty() {
+            let message =
+                format!("{unmatched} Letter case matters: filings have {}.", listed(&alike, EXAMPLES));
+            return Ok(warning(WarningCode::UnmatchedValue, message));
+        }
+        if !examples.is_empty() {
+            let advice = advice_on_dates(&values, &examples);
+            let message = format!("{unmatched} Its values include {}.{advice}", listed(&examples, EXAMPLES));
+            return Ok(warning(WarningCode::UnmatchedValue, message));
+        }
+
+        let names = self.some_field_names(view).await?;
+        let advice = match &differing_in_case(&names, std::slice::from_ref(field))[..] {
+            [] if names.is_empty() => String::new(),
+            [] => format!(" Filings have fields such as {}.", listed(&names, FIELD_NAMES)),
+            alike => format!(" Letter case matters: filings have {}.", listed(alike, EXAMPLES)),
+        };
+        Ok(warning(WarningCode::UnknownField, format!("No filing has the field {}.{advice}", quoted(field))))
+    }
+
+    /// Some values that the field has in filings that pass `filter`, the commonest first. None only if it has none.
+    async fn common_values(&self, view: View, field: &str, filter: Filter) -> Result<Vec<String>, Failure> {
+        let facets = vec![FacetWanted { field: field.into(), from: String::new() }];
+        let count = Count { facets, ..count(view, Arc::new(filter)) };
+        let reply = self.first_reply(&count, |reply| !reply.facets[0].values.is_empty()).await?;
+        let mut values = reply.map(|mut reply| reply.facets.remove(0).values).unwrap_or_default();
+        values.sort_by_key(|&(_, filings)| std::cmp::Reverse(filings));
+        Ok(values.into_iter().map(|(value, _)| value).collect())
+    }
+
+    async fn some_field_names(&self, view: View) -> Result<Vec<String>, Failure> {
+        let page = PageWanted {
+            field: ORDER_OF_IDS.into(),
+            is_descending: false,
+            after: None,
+            limit: SAMPLE_FILINGS,
+        };
+        let count = Count { page: Some(page), ..count(view, Arc::default()) };
+        let Some(reply) = self.first_reply(&count, |reply| !reply.page.is_empty()).await? else {
+            return Ok(Vec::new());
+        };
+        let keys = Vec::from_iter(reply.page.into_iter().map(|(_, key)| key));
+        let filings =
+            self.pin.ask_by_key(keys.into_iter(), |keys| Fetch { view, keys, snippets: None }).await?;
+        let fields = filings.iter().flatten().flat_map(|filing| Filter::read_fields(&filing.fields));
+        Ok(Vec::from_iter(BTreeSet::from_iter(fields.map(|(name, _)| name))))
+    }
+}
+
+fn count(view: View, filter: Arc<Filter>) -> Count {
+    Count {
+        selection: Selection { view, keyword: None, filter, same_revision: false },
+        facets: Vec::new(),
+        facet_bytes: SAMPLE_BYTES,
+        page: None,
+        gaps: GapsWanted::default(),
+    }
+}
+
+/// The values that the conditions name, apart from the ends of ranges.
+fn values_of(conditions: &[(String, Condition)]) -> Vec<String> {
+    let lists = conditions.iter().filter(|(_, condition)| matches!(condition, Condition::AnyOf(_)));
+    lists.flat_map(|(_, condition)| condition.scalars()).map(Scalar::spelled).collect()
+}
+
+/// The values in lower case, in capitals, and with a capital at the start of each word.
+fn other_cases(values: &[String]) -> Vec<Scalar> {
+    let capitalized = |word: &str| {
+        let mut letters = word.chars();
+        String::from_iter(letters.next().into_iter().flat_map(char::to_uppercase).chain(letters))
+    };
+    let cases = values.iter().take(EXAMPLES).flat_map(|value| {
+        let lower = value.to_lowercase();
+        [lower.split_inclusive(' ').map(capitalized).collect(), lower, value.to_uppercase()]
+    });
+    cases.filter(|other| !values.contains(other)).map(Scalar::Text).collect()
+}
+
+/// Those of `stored` that differ from one of `written` in letter case alone.
+fn differing_in_case(stored: &[String], written: &[String]) -> Vec<String> {
+    let by_lower_case = BTreeMap::from_iter(written.iter().map(|text| (text.to_lowercase(), text)));
+    let differs = |text: &&String| by_lower_case.get(&text.to_lowercase()).is_some_and(|other| other != text);
+    stored.iter().filter(differs).cloned().collect()
+}
+
+fn advice_on_dates(values: &[String], examples: &[String]) -> &'static str {
+    let is_day = |text: &String| spelling::day(text).is_some();
+    match is_day(&examples[0]) && !values.iter().all(is_day) {
+        true => " A value matches one day, written in that way. For a month, a year or longer, use a range.",
+        false => "",
+    }
+}
+
+fn quoted(text: &str) -> String {
+    match text.char_indices().nth(QUOTED_CHARACTERS) {
+        Some((end, _)) => format!("{:?}…", &text[..end]),
+        None => format!("{text:?}"),
+    }
+}
+
+fn listed(texts: &[String], most: usize) -> String {
+    Vec::from_iter(texts.iter().take(most).map(|text| quoted(text))).join(", ")
+}
