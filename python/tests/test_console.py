@@ -165,7 +165,10 @@ def test_markup_in_a_filing_shows_as_text(url, page):
     expect(page.locator("mark")).to_have_text("xylophone")
     titles(page).click()
     expect(page.locator("article")).to_have_text(f"😀 xylophone {MARKUP}")
-    assert (page.title(), page.locator("body img, body script").count()) == ("Tidemark", 0)
+    assert (page.title(), page.locator("body img, body script").count()) == (
+        f'xylophone, "{MARKUP[:10]}" | Tidemark',
+        0,
+    )
 
 
 @pytest.mark.skipif(not OPINIONS.exists(), reason="needs the real opinions")

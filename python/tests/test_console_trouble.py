@@ -153,6 +153,8 @@ def test_a_refusal_for_staleness_says_what_to_do(page, three_days_ago):
 def test_a_malformed_search_is_explained_and_can_be_run_as_words(page):
     search(page, "(laches AND")
     expect(page.locator(".error")).to_contain_text("This search can't be read at its end: a word")
+    search(page, "laches w/5 lease or its reassignment later")
+    expect(page.locator(".error")).to_contain_text("at “w/5 lease or its reassignment”")
     search(page, "laches w/5 lease")
     expect(page.locator(".error")).to_contain_text("at “w/5 lease”: this is not a connector; use /5")
     expect(page.locator(".error")).not_to_contain_text("syntax")
@@ -257,6 +259,8 @@ def test_an_outage_is_told_while_the_search_waits_and_on_the_cluster_tab(cluster
         expect(page.locator(".error")).to_contain_text("Search is not available at the moment.")
         page.get_by_role("link", name="Cluster").click()
         expect(page.locator("#verdict .error")).to_contain_text("Search is not working.")
+        said = page.locator("#verdict").inner_text()
+        assert "tell your operator" in said and not re.search(r"partition|/v1/|127\.0", said)
         expect(page.locator("[data-heading='State']").first).to_have_text("down")
         picture(page, "cluster-outage")
     expect(page.locator("#verdict")).to_contain_text("Search is working")

@@ -21,11 +21,11 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(patienceMs),
   }).catch(() => {
-    throw new Error("The search service did not answer. Check your connection, and try again.");
+    throw unanswered("The search service did not answer. Check your connection, and try again.");
   });
   const answer = await response.text().then((json) => JSON.parse(json, withAllDigits)).catch(() => null);
   if (!answer || !(response.ok || answer.error?.message)) {
-    throw new Error(`The search service could not be reached (HTTP ${response.status}). Try again.`);
+    throw unanswered(`The search service could not be reached (HTTP ${response.status}). Try again.`);
   }
   if (response.status === 401) {
     throw askForKey(key ? "That API key is mistyped or has been revoked. Paste it again." : "Paste your API key above to go on.");
@@ -38,6 +38,11 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   }
   return answer;
 }
+
+const unanswered = (message) => Object.assign(new Error(message), { isUnanswered: true });
+
+/** Whether the same call may succeed later. */
+export const isOutage = (error) => error.isUnanswered || ["unavailable", "overloaded"].includes(error.code);
 
 /** Shows the key's form, and returns an error that says why. */
 export function askForKey(reason) {

@@ -1,11 +1,21 @@
-// Citing a hit. The link holds the receipt of every page up to the hit's, so it reopens the list down to there.
+// Citing a hit. The link holds the receipt of the hit's page, and of those before it if it is then still short.
 
 import { INDEXES, call } from "./api.js";
 import { element, folded, notice, time } from "./dom.js";
 import { titleOf } from "./filing.js";
-import { describeFilter, describeOptions, describeOrder } from "./filter.js";
+import { describeFilter, describeOptions, describeOrder, describeSought } from "./filter.js";
 import { describeFreshness } from "./freshness.js";
 import { refusal } from "./refusal.js";
+
+/** A link that would be longer has only the cited hit's page, so that it can still be mailed. */
+const LINK_CHARACTERS = 16_000;
+
+function linkTo(rank, pages) {
+  const receipts = pages.map((page) => page.receipt).join(".");
+  const { before, receipt } = pages.at(-1);
+  const params = receipts.length <= LINK_CHARACTERS ? { rank, pages: receipts } : { rank, before, pages: receipt };
+  return new URL(`#receipt?${new URLSearchParams(params)}`, location).href;
+}
 
 /**
  * The `parts` of the dialog. Closing it loses nothing: the tab keeps the label, and the first page the hold.
@@ -14,8 +24,7 @@ import { refusal } from "./refusal.js";
 export function citationView(hit, rank, pages, isUnsealed) {
   const [first] = pages;
   const { request } = first;
-  const link = new URLSearchParams([["rank", rank], ["pages", pages.map((page) => page.receipt).join(".")]]);
-  const href = new URL(`#receipt?${link}`, location).href;
+  const href = linkTo(rank, pages);
   const filter = describeFilter(request.filter);
   const options = describeOptions(request);
   const whole = element("textarea", { readOnly: true, rows: 7, ariaLabel: "Citation" });
@@ -24,7 +33,7 @@ export function citationView(hit, rank, pages, isUnsealed) {
   const write = () => {
     copy.textContent = "Copy";
     whole.value = [
-      `${titleOf(hit)} (${hit.id}, revision ${hit.revisions.keyword}) was result ${rank} for: ${request.text ?? "a vector"}`,
+      `${titleOf(hit)} (${hit.id}, revision ${hit.revisions.keyword}) was result ${rank} for: ${describeSought(request)}`,
       filter && `Filter: ${filter}`,
       request.sort && `Order: ${describeOrder(request.sort)}`,
       options && `Options: ${options}`,

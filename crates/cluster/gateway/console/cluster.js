@@ -1,7 +1,7 @@
 // The cluster view: whether search works, each index's lag and each node's state, kept current.
 
 import { INDEXES, call } from "./api.js";
-import { byId, count, duration, element, notice, table, time } from "./dom.js";
+import { byId, count, duration, element, folded, notice, table, time } from "./dom.js";
 import { STALE_MS } from "./freshness.js";
 
 const REFRESH_MS = 1000;
@@ -12,6 +12,10 @@ const LOW_DISK = 0.15;
 const LAGGING_MS = 10_000;
 /** Past this, a gateway sheds searches. */
 const CROWDED_MS = 90;
+const DURING_AN_OUTAGE =
+  " Searches and citations' links can't be opened until it returns. Leave this tab open, and it will say when. If that takes more than a few minutes, tell your operator.";
+const WHILE_BEHIND = " The newest filings may be missing, so check the time above your results before you rely on them. Tell your operator:";
+const WHILE_WEAKENED = " You can go on searching and citing. Your operator should know:";
 
 export async function watchCluster(leaving) {
   for (const id of ["verdict", "figures"]) byId(id).replaceChildren();
@@ -19,7 +23,10 @@ export async function watchCluster(leaving) {
     const [status, trial] = await Promise.allSettled([call("v1/status", undefined, PATIENCE_MS), trySearch()]);
     if (leaving.aborted) return;
     const said = verdict(status, trial);
-    if (said.textContent !== byId("verdict").textContent) byId("verdict").replaceChildren(said);
+    if (said.textContent !== byId("verdict").textContent) {
+      if (byId("verdict").querySelector("details[open]")) said.querySelector("details")?.setAttribute("open", "");
+      byId("verdict").replaceChildren(said);
+    }
     const isCopying = !getSelection().isCollapsed && byId("figures").contains(getSelection().anchorNode);
     if (!isCopying || !status.value) byId("figures").replaceChildren(...(status.value ? figures(status.value) : []));
     await new Promise((resume) => setTimeout(resume, REFRESH_MS));
@@ -39,11 +46,12 @@ function verdict(status, trial) {
   const failure = trial.reason ?? status.reason;
   // This tab is the status.
   const cause = failure?.message.replace(/; see \/v1\/status$/, "");
-  if (failure) return notice("error", element("strong", {}, "Search is not working."), ` The cause: ${cause}.`);
+  if (failure) return notice("error", element("strong", {}, "Search is not working."), DURING_AN_OUTAGE, folded("For your operator", `The cause: ${cause}.`));
   const troubles = [...troublesOf(status.value, trial.value)];
   if (!troubles.length) return notice("success", element("strong", {}, "Search is working."));
   const list = element("ul", {}, ...troubles.map((trouble) => element("li", {}, trouble)));
-  return notice("warning", element("strong", {}, "Search is working, but:"), list);
+  const isBehind = INDEXES.some((name) => trial.value?.stages[name].staleness_ms > STALE_MS || status.value.indexes[name].throttled);
+  return notice("warning", element("strong", {}, "Search is working."), isBehind ? WHILE_BEHIND : WHILE_WEAKENED, list);
 }
 
 const isLowOnDisk = (node) => node.disk_free_bytes < LOW_DISK * node.disk_total_bytes;
@@ -126,6 +134,7 @@ function figures({ indexes, nodes }) {
   const trouble = (node) => (node.state !== "ready" ? 2 : Number(isLowOnDisk(node) || node.lag_ms > LAGGING_MS));
   const troubleFirst = (a, b) => trouble(b) - trouble(a) || a.role.localeCompare(b.role) || a.partition - b.partition;
   return [
+    element("p", { className: "facts" }, "The figures below are for your operator."),
     element("h2", {}, "Indexes"),
     table(
       ["Index", "Documents", "Saved commit", "Readable commit", "Lag once saved", "Source time", "Slowest writer", "Puts", "Leader"],

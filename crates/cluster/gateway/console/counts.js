@@ -19,7 +19,7 @@ export class Counts {
   constructor(listing, params, request, answer) {
     const at = Object.fromEntries(INDEXES.map((index) => [index, answer.stages[index].commit]));
     this.#params = params;
-    this.#request = { ...request, ...COUNTING, at, limit: 1, snippets: false, receipt: false };
+    this.#request = { ...request, ...COUNTING, at, limit: 1, elsewhere: false, receipt: false };
     listing.part("notices").append(this.#sentence);
     listing.part("counts").append(this.#courts);
     this.show(answer);

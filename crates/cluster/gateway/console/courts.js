@@ -8,13 +8,7 @@ import { refusal } from "./refusal.js";
 const box = byId("query").elements.court;
 
 /** Counts with no regard to text. That is a pass over all filings, so it is done only when it is needed. */
-export async function countFilings(options) {
-  const { dense_dims, models } = await call("v1/status");
-  // A count with no text covers everything, but a search must then have a vector. Any will do.
-  const vector = Array.from({ length: dense_dims }, (_, place) => Number(place === 0));
-  const search = { vector, models: models ? { dense: models.dense.name } : undefined, limit: 1, candidates: 1 };
-  return call("v1/search", { ...search, ...options, timeout_ms: SEARCH_MS });
-}
+export const countFilings = (options) => call("v1/search", { filter: {}, ...options, limit: 1, timeout_ms: SEARCH_MS });
 
 function choice([court, filings]) {
   const onchange = ({ target }) => {

@@ -82,6 +82,12 @@ export function describeFilter(filter) {
   return conditions.map(([name, condition]) => `${name} ${describe(condition)}`).join("; ");
 }
 
+/** What a request looks for, apart from its filter. */
+export function describeSought({ text, vector }, quoted = (words) => words) {
+  if (text) return quoted(text);
+  return vector ? "a vector" : "every filing";
+}
+
 /** A search's `sort` in words, or nothing. */
 export function describeOrder(sort = {}) {
   const [field, direction] = Object.entries(sort)[0] ?? [];

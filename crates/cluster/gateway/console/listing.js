@@ -3,25 +3,24 @@
 // The receipts tell what has been sealed. They are opened all the while that the list is shown, and before a filing
 // is opened or cited. A hit that they withhold leaves the list, and the others keep their numbers.
 
+import { isOutage } from "./api.js";
 import { citationView } from "./citation.js";
 import { showDialog } from "./dialog.js";
 import { byId, element, notice } from "./dom.js";
 import { filingView, readFilings, titleOf } from "./filing.js";
 import { freshnessView } from "./freshness.js";
-import { highlighted, marked, passageWith, placesOf, termsOf } from "./marks.js";
-import { refusal } from "./refusal.js";
+import { highlighted, marked, termsOf } from "./marks.js";
+import { refusalWhileTrying } from "./refusal.js";
 import { SealWatch } from "./watch.js";
 
 const OTHER_FIELDS_SHOWN = 4;
 /** Longer than any one case's name. Some titles list hundreds of joined cases. */
 const TITLE_CHARACTERS = 400;
 const FIELD_CHARACTERS = 100;
-const FURTHER_PASSAGES = 2;
-/** A search that joins terms so needs each of them, however far apart they stand. */
-const JOINS_TERMS = /\s(AND|&&?|[/+](\d+|s|p))\s|["“”]\s|\s["“”]/i;
 const SEALED = "This filing has been sealed.";
 
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
+const quoted = (passage) => marked(passage.text, highlighted(passage));
 
 export class Listing {
   root = byId("listing").content.firstElementChild.cloneNode(true);
@@ -31,19 +30,26 @@ export class Listing {
   length = 0;
   /** Where the reader was on leaving it. */
   scrollY = 0;
-  watch = new SealWatch(this.root, () => this.#pagesOnShow(), (page, ranks) => this.#drop(page, ranks));
+  watch = new SealWatch(this.root, {
+    pages: () => this.#pagesOnShow(),
+    isInDialog: (page) => this.#isInDialog(page),
+    onWithheld: (page, ranks) => this.#drop(page, ranks),
+    onChecked: () => this.#opened?.retry?.(),
+  });
   /** Called when hits have left the list. */
   onSealed = () => {};
   #freshness;
-  /** The `page` and `rank` of the hit that the dialog was last opened for. */
+  /** The `page` and `rank` of the hit that the dialog was last opened for, its `filingId`, and in an outage a `retry`. */
   #opened;
+  /** What opens each item's filing. */
+  #openers = new WeakMap();
 
   part(id) {
     return this.root.querySelector(`#${id}`);
   }
 
   clear() {
-    for (const id of ["notices", "freshness", "counts", "hits", "end"]) this.part(id).replaceChildren();
+    for (const id of ["notices", "understood", "freshness", "counts", "hits", "end"]) this.part(id).replaceChildren();
     this.pages = [];
     this.length = 0;
   }
@@ -59,8 +65,6 @@ export class Listing {
     this.length += ranks.length;
     const items = [...page.items.values()];
     this.part("hits").append(...items);
-    // Without them the list is still right.
-    this.#addPassages(page, hits, items).catch(() => {});
     return items;
   }
 
@@ -71,6 +75,18 @@ export class Listing {
 
   refreshAge() {
     this.#freshness?.refresh();
+  }
+
+  /** The id of the filing that is open, if one is. */
+  get openId() {
+    const { page, rank, filingId } = this.#opened ?? {};
+    return page && this.#isInDialog(page) && page.items.has(rank) ? filingId : undefined;
+  }
+
+  /** Opens the filing with this id, if it is listed. */
+  async reopen(id) {
+    const item = this.pages.flatMap((page) => [...page.items.values()]).find((item) => item.dataset.id === id);
+    await this.#openers.get(item)?.();
   }
 
   #isInDialog(page) {
@@ -90,50 +106,40 @@ export class Listing {
       const item = page.items.get(rank);
       if (this.#isInDialog(page) && this.#opened.rank === rank) byId("dialog-body").replaceChildren(notice("warning", SEALED));
       if (this.root.contains(item)) {
-        this.part("notices").append(notice("warning", `Result ${item.value} has been sealed, and is not shown.`));
+        const said = `Result ${item.value} has been sealed, and is not shown.`;
+        // The reader may be at the top of the list or at the hit, so both places say it.
+        this.part("notices").append(notice("warning", said));
+        item.before(notice("warning", said));
       }
       item.remove();
       page.items.delete(rank);
     }
   }
 
-  /** Under each snippet that lacks one of the search's terms, shows a passage that has it. */
-  async #addPassages(page, hits, items) {
-    const { request, terms } = page;
-    if (request.syntax === "plain" || !JOINS_TERMS.test(request.text ?? "")) return;
-    const lacking = (text) => terms.filter((term) => !placesOf([term], text).length);
-    const wanting = hits.filter((hit) => hit.snippet && lacking(hit.snippet.text).length);
-    if (!wanting.length) return;
-    const filings = await readFilings(wanting, page.stages.keyword.commit);
-    for (const [place, hit] of wanting.entries()) {
-      if (!filings[place].isRanked) continue;
-      const shown = [hit.snippet.text];
-      for (const term of terms) {
-        const isWanted = shown.length <= FURTHER_PASSAGES && !shown.some((text) => placesOf([term], text).length);
-        const passage = isWanted && passageWith(term, filings[place].text ?? "");
-        if (!passage) continue;
-        shown.push(passage);
-        // Joined to the snippet, it would read as one quotation with an omission.
-        const apart = element("p", { className: "snippet" }, element("small", {}, "Elsewhere: "), ...marked(passage, placesOf(terms, passage)));
-        items[hits.indexOf(hit)].lastChild.before(apart);
-      }
-    }
-    if (filings.some((filing) => filing.text === undefined)) await this.watch.check(page);
-  }
-
   #item(hit, rank, page) {
     const warning = (text) => ({ parts: [notice("warning", text)] });
     const isUnsealed = () => this.watch.check(page).then(() => page.items.has(rank));
-    const show = async (view) => {
+    // `failed` is the opening that this one repeats.
+    const show = async (view, failed) => {
       // The dialog gives the focus back to this. On a button, Space would then press it and not scroll.
-      item.focus({ preventScroll: true });
+      if (!failed) item.focus({ preventScroll: true });
       item.ariaBusy = "true";
-      const made = await isUnsealed().then((isSo) => isSo && view()).catch((error) => ({ parts: [refusal(error)] }));
+      const made = await isUnsealed().then((isSo) => isSo && view()).catch((error) => ({ parts: [refusalWhileTrying(error)], error }));
       item.ariaBusy = "false";
       // Meanwhile the reader may have gone elsewhere, or another check have found a seal.
       if (!this.root.checkVisibility()) return;
-      const { parts, jump } = page.items.has(rank) ? made : warning(SEALED);
-      this.#opened = { page, rank };
+      const { parts, jump, error } = page.items.has(rank) ? made : warning(SEALED);
+      const isStillOpen = (opened) => this.#opened === opened && this.#isInDialog(page);
+      if (failed && !isStillOpen(failed)) return;
+      const opened = (this.#opened = { page, rank, filingId: view === open ? hit.id : undefined });
+      if (error && isOutage(error)) {
+        opened.retry = () => {
+          opened.retry = undefined;
+          if (isStillOpen(opened)) show(view, opened);
+        };
+        // The dialog already tells of the outage.
+        if (failed) return;
+      }
       showDialog(() => show(view), ...parts);
       jump?.();
     };
@@ -153,10 +159,13 @@ export class Listing {
       { value: page.before + rank, tabIndex: -1 },
       element("button", { className: "title", onclick: () => show(open) }, shortened(titleOf(hit), TITLE_CHARACTERS)),
       element("p", { className: "facts" }, ...facts.flatMap((fact) => [" · ", element("span", {}, fact)]).slice(1)),
-      hit.snippet && element("p", { className: "snippet" }, ...marked(hit.snippet.text, highlighted(hit.snippet))),
+      hit.snippet && element("p", { className: "snippet" }, ...quoted(hit.snippet)),
+      // Joined to the snippet, a further passage would read as one quotation with an omission.
+      ...(hit.snippet?.elsewhere ?? []).map((passage) => element("p", { className: "snippet" }, element("small", {}, "Elsewhere: "), ...quoted(passage))),
       element("button", { onclick: () => show(cite) }, "Cite"),
     );
     item.dataset.id = hit.id;
+    this.#openers.set(item, () => show(open));
     return item;
   }
 }

@@ -1,11 +1,13 @@
 // Shows the view that the address names. A search is all in the address, so a link repeats it.
 
+import { readAddress, searchAddress } from "./address.js";
 import { watchCluster } from "./cluster.js";
 import { followHistory } from "./dialog.js";
 import { byId, notice } from "./dom.js";
 import { Listing } from "./listing.js";
+import { keepPlace, keptPlace } from "./place.js";
 import { DAMAGED, showReceipt } from "./receipt.js";
-import { fillForm, showSearch } from "./search.js";
+import { asksForSomething, fillForm, showSearch } from "./search.js";
 
 const LISTS_KEPT = 20;
 const AGE_REFRESH_MS = 5000;
@@ -15,19 +17,22 @@ const listings = new Map();
 /** The address's hash when it was last routed, and its list if it has one. */
 let shown = {};
 let leavingCluster = new AbortController();
+/** How the address last changed. It is "traverse" for Back and Forward, and unknown in a browser that does not say. */
+let move;
 
 /** A tab that nobody sees asks nothing, and so shows nothing until it has asked again. */
 const watchSeals = () => (document.hidden ? shown.listing?.watch.stop() : shown.listing?.watch.start());
 
-function route({ afresh = false } = {}) {
+/** Shows a list as the reader left it only if `isReturn`. Otherwise it asks anew, and then goes to `place`. */
+async function route({ isReturn = false, place } = {}) {
   const { hash } = location;
   if (shown.listing) shown.listing.scrollY = scrollY;
   shown.listing?.watch.stop();
   shown = { hash };
   leavingCluster.abort();
   leavingCluster = new AbortController();
-  const [, name, query] = hash.match(/^#?([^?]*)\??(.*)$/);
-  const params = new URLSearchParams(query);
+  const { name, params } = readAddress(hash);
+  document.title = [subjectOf(name, params), "Tidemark"].filter(Boolean).join(" | ");
   const view = name === "cluster" ? "cluster" : "search";
   for (const tab of ["search", "cluster"]) {
     byId(`${tab}-view`).hidden = tab !== view;
@@ -40,9 +45,9 @@ function route({ afresh = false } = {}) {
 
   fillForm(name === "search" ? params : new URLSearchParams());
   byId("search-tab").hash = hash || "#search";
-  if (["", "search"].includes(name) && !params.has("q")) return byId("query").elements.q.focus();
+  if (["", "search"].includes(name) && !asksForSomething(params)) return byId("query").elements.q.focus();
 
-  const isKept = !afresh && listings.get(hash)?.length > 0;
+  const isKept = isReturn && listings.get(hash)?.length > 0;
   const listing = (shown.listing = isKept ? listings.get(hash) : new Listing());
   listings.delete(hash);
   listings.set(hash, listing);
@@ -56,16 +61,33 @@ function route({ afresh = false } = {}) {
     return scrollTo(0, listing.scrollY);
   }
   const show = new Map([["search", showSearch], ["receipt", showReceipt]]).get(name);
-  if (show) show(listing, params);
-  else listing.part("notices").append(notice("error", DAMAGED));
+  if (!show) return listing.part("notices").append(notice("error", DAMAGED));
+  await show(listing, params, place?.length);
+  if (!place || shown.listing !== listing) return;
+  await listing.reopen(place.openId);
+  // A citation's page goes to the cited hit, or to the notice that it is withheld.
+  if (name === "search") scrollTo(0, place.scrollY);
 }
+
+/** What tells this tab from the others. It has nothing of any filing, since the browser's history keeps it. */
+function subjectOf(name, params) {
+  if (name === "cluster") return "Cluster";
+  if (name === "receipt") return `Cited result ${Number(params.get("rank"))}`;
+  return ["q", "court", "field", "from", "to"].map((key) => params.get(key)).filter(Boolean).join(", ");
+}
+
+byId("query").addEventListener("input", () => byId("query").elements.q.setCustomValidity(""));
 
 byId("query").addEventListener("submit", (event) => {
   event.preventDefault();
   const filled = [...new FormData(event.target)].filter(([, value]) => value.trim());
-  const hash = `#search?${new URLSearchParams(filled)}`;
+  if (!asksForSomething(new URLSearchParams(filled))) {
+    event.target.elements.q.setCustomValidity("Type some words, or choose a court, dates or another field.");
+    return event.target.reportValidity();
+  }
+  const hash = searchAddress(filled);
   if (hash !== location.hash) history.pushState(null, "", hash);
-  route({ afresh: true });
+  route();
 });
 
 byId("sign-in").addEventListener("submit", (event) => {
@@ -73,11 +95,23 @@ byId("sign-in").addEventListener("submit", (event) => {
   sessionStorage.setItem("key", event.target.elements.key.value.trim());
   event.target.reset();
   event.target.hidden = true;
-  route({ afresh: true });
+  route();
 });
 
+byId("search-tab").addEventListener("click", (event) => {
+  // With one of these keys, the click opens another tab or window.
+  if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  if (event.target.hash === location.hash) return;
+  history.pushState(null, "", event.target.hash);
+  route({ isReturn: true });
+});
+
+globalThis.navigation?.addEventListener("navigate", (event) => (move = event.navigationType));
+addEventListener("pagehide", () => keepPlace(shown.hash, shown.listing));
 addEventListener("popstate", () => {
-  if (location.hash !== shown.hash) route();
+  // A link to the address that is already shown replaces it, and asks anew like any other link.
+  if (location.hash !== shown.hash || move === "replace") route({ isReturn: move === "traverse" });
   followHistory();
 });
 document.addEventListener("visibilitychange", watchSeals);
@@ -85,5 +119,8 @@ setInterval(() => shown.listing?.refreshAge(), AGE_REFRESH_MS);
 history.scrollRestoration = "manual";
 // A session belongs to one cluster, and a reload is what people try when theirs has been replaced.
 sessionStorage.removeItem("session");
-followHistory();
-route();
+const place = keptPlace();
+// A filing that is opened again takes its old step in the history. If it can't be opened, that step is given up.
+if (!place?.openId) followHistory();
+await route({ place });
+if (place?.openId && !byId("dialog").open) followHistory();

@@ -1,6 +1,6 @@
 // Marks a search's words in a filing.
 //
-// The cluster marks one passage, the snippet. For the rest of the text the page looks for the query's words, roots
+// The cluster marks the passages in the list. For the rest of the text the page looks for the query's words, roots
 // and phrases itself, wherever they stand. That only guides the eye, and never decides what matches.
 
 import { element } from "./dom.js";
@@ -18,8 +18,6 @@ const GAP = String.raw`[^\p{L}\p{N}]{1,20}(?:\*\d+[^\p{L}\p{N}]{1,20})?`;
 /** These bound the page's work on a very long filing. Of a pasted paragraph, the longest words are kept. */
 const MOST_TERMS = 24;
 const MOST_MARKS = 5000;
-/** The characters on each side of a further passage's match. */
-const CONTEXT = 90;
 
 /** Takes accents off. Each letter keeps its place. */
 const fold = (text) => text.replace(/[\u00c0-\u024f]/g, (letter) => letter.normalize("NFD")[0]);
@@ -113,14 +111,4 @@ export function marked(text, places) {
     done = end;
   }
   return [...nodes, text.slice(done)];
-}
-
-/** The words around the first place of `term`, or nothing. */
-export function passageWith(term, text) {
-  const start = fold(text).search(term);
-  if (start < 0) return;
-  const before = text.slice(Math.max(0, start - CONTEXT), start);
-  const after = text.slice(start, start + 2 * CONTEXT);
-  const whole = (part, cutWord, size) => (part.length === size ? part.replace(cutWord, "") : part);
-  return (whole(before, /^\S*\s/, CONTEXT) + whole(after, /\s\S*$/, 2 * CONTEXT)).toWellFormed();
 }

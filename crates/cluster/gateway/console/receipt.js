@@ -1,37 +1,61 @@
 // The view that a citation's link opens.
 
-import { call } from "./api.js";
+import { call, isOutage } from "./api.js";
 import { notice } from "./dom.js";
-import { describeFilter, describeOptions, describeOrder } from "./filter.js";
+import { describeFilter, describeOptions, describeOrder, describeSought } from "./filter.js";
 import { markCited } from "./listing.js";
-import { refusal } from "./refusal.js";
+import { refusal, refusalWhileTrying } from "./refusal.js";
 
 export const DAMAGED = "This link is damaged: it has been cut short or changed. Copy it again, whole.";
+const RETRY_MS = 2000;
+
+/** Waits out an outage while the reader stays. It then opens every page again, since a hit may have been sealed meanwhile. */
+async function openReceipts(listing, receipts) {
+  let outage;
+  try {
+    for (;;) {
+      try {
+        const pages = [];
+        for (const receipt of receipts) pages.push(await call("v1/receipts/open", { receipt }));
+        return pages;
+      } catch (error) {
+        if (!isOutage(error) || !listing.root.isConnected) throw error;
+        if (!outage) listing.part("notices").append((outage = refusalWhileTrying(error)));
+        await new Promise((resume) => setTimeout(resume, RETRY_MS));
+      }
+    }
+  } finally {
+    outage?.remove();
+  }
+}
 
 export async function showReceipt(listing, params) {
   const say = (kind, message) => listing.part("notices").append(notice(kind, message));
   const rank = Number(params.get("rank"));
+  const before = Number(params.get("before"));
   // A link that is copied from a sentence takes its punctuation along. A receipt has only letters, digits, - and _.
   const receipts = params.get("pages")?.replace(/[^\w-]+$/, "").split(".");
-  if (!receipts || !Number.isInteger(rank) || rank < 1) return say("error", DAMAGED);
-  const pages = [];
+  if (!receipts || ![rank, before].every(Number.isInteger) || rank < 1 || before < 0) return say("error", DAMAGED);
+  let pages;
   try {
-    for (const receipt of receipts) pages.push(await call("v1/receipts/open", { receipt }));
+    pages = await openReceipts(listing, receipts);
   } catch (error) {
     const isDamaged = error.code === "invalid_request" && error.message.includes("damaged");
     return isDamaged ? say("error", DAMAGED) : listing.part("notices").append(refusal(error));
   }
   // The cited hit is on the last page, unless the link was cut between two receipts.
   const sizes = pages.map((page) => page.hits.length + page.withheld.length);
-  const total = sizes.reduce((sum, size) => sum + size);
+  const total = sizes.reduce((sum, size) => sum + size, before);
   if (rank > total || rank <= total - sizes.at(-1)) return say("error", DAMAGED);
 
+  listing.length = before;
   const items = pages.flatMap((page, place) => listing.add(receipts[place], page));
   const { request } = pages[0];
   const filter = describeFilter(request.filter);
   const options = describeOptions(request);
-  const search = [`“${request.text ?? "a vector"}”`, filter && `where ${filter}`, describeOrder(request.sort)];
-  say("info", `These were the first results for ${search.filter(Boolean).join(", ")}.${options && ` Options: ${options}.`}`);
+  const search = [describeSought(request, (text) => `“${text}”`), filter && `where ${filter}`, describeOrder(request.sort)];
+  const results = before ? `results ${before + 1} to ${total}` : "the first results";
+  say("info", `These were ${results} for ${search.filter(Boolean).join(", ")}.${options && ` Options: ${options}.`}`);
   listing.showFreshness();
 
   const withheld = pages.flatMap((page, place) => page.withheld.map((rank) => listing.pages[place].before + rank));

@@ -1,6 +1,7 @@
 // Turns the API's refusals, which are written for programmers, into sentences that a reader can act on.
 
-import { askForKey } from "./api.js";
+import { searchAddress } from "./address.js";
+import { askForKey, isOutage } from "./api.js";
 import { duration, element, folded, notice } from "./dom.js";
 import { commitsView, stalenessOf } from "./freshness.js";
 
@@ -13,7 +14,7 @@ export const forOperator = (error) => folded("For your operator", error.message)
 /** A link to the search of `params`, with some of them changed. Null takes one away. */
 export function searchLink(params, changes, text) {
   const changed = Object.entries({ ...Object.fromEntries(params), ...changes }).filter(([, value]) => value !== null);
-  return element("a", { href: `#search?${new URLSearchParams(changed)}` }, text);
+  return element("a", { href: searchAddress(changed) }, text);
 }
 
 /** Where a malformed query goes wrong, in code points from 0, or nothing. */
@@ -24,6 +25,9 @@ export function placeOfMistake(error) {
 
 /** `params` are those of the search that was refused, if it was one. */
 export const refusal = (error, params) => notice("error", ...explain(error, params));
+
+/** For a call that the page repeats by itself while there is an outage. */
+export const refusalWhileTrying = (error) => notice("error", isOutage(error) && "This page keeps trying. ", ...explain(error));
 
 export function explain(error, params) {
   const [malformed, , words, cause] = error.message.match(MALFORMED) ?? [];

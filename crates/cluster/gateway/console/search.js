@@ -17,8 +17,16 @@ const MAX_CANDIDATES = 2000;
 const SLOW_MS = 1500;
 /** What a link that names its commits has beside the form's controls. */
 const OF_A_LINK = ["at", "cited", "rank"];
+const BETTER_CONTROLS = new Map([
+  ["court", " For several courts, use “Courts”."],
+  ["filed", " For a range of dates, use “Filed from” and “to”."],
+]);
+
+/** Whether the search has words or a filter. The other options alone ask for nothing. */
+export const asksForSomething = (params) => ["q", "court", "from", "to", "field"].some((name) => params.get(name)?.trim());
 
 export function fillForm(params) {
+  byId("query").elements.q.setCustomValidity("");
   const named = [...byId("query").elements].filter((input) => input.name);
   for (const input of named) {
     if (input.type === "checkbox") input.checked = params.has(input.name);
@@ -40,7 +48,8 @@ function checkFormShows(params) {
   }
 }
 
-export const showSearch = (listing, params) => new Search(listing, params).start();
+/** Lists the first page, or as many pages as give `length` hits. */
+export const showSearch = (listing, params, length = 0) => new Search(listing, params).start(length);
 
 class Search {
   #listing;
@@ -57,13 +66,14 @@ class Search {
     listing.onSealed = () => this.#counts?.recount();
   }
 
-  async start() {
+  async start(length) {
     const notices = this.#listing.part("notices");
     try {
       checkFormShows(this.#params);
       this.#request = requestOf(this.#params);
       const items = this.#addFirst(await this.#askFirst(notices));
       await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
+      while (this.#listing.length < length && this.#last.cursor) this.#add(await this.#ask(notices, { cursor: this.#last.cursor }));
     } catch (error) {
       notices.append(this.#refusal(error));
       if (notices.checkVisibility()) pointAtMistake(error);
@@ -106,8 +116,18 @@ class Search {
     this.#listing.clear();
     const items = this.#add(answer);
     this.#listing.showFreshness(this.#request.at ? undefined : answeredAt);
-    if (this.#params.has("count")) this.#counts = new Counts(this.#listing, this.#params, this.#request, answer);
+    if (answer.understood) this.#listing.part("understood").append("Understood as: ", element("code", {}, answer.understood));
+    // The courts get advice of their own, with a list to choose from.
+    const warnings = (answer.warnings ?? []).filter(({ field }) => field !== "court" || !this.#params.has("court"));
+    this.#listing.part("notices").append(...warnings.map((warning) => this.#warning(warning)));
+    // Beside a warning, "0 filings match" would pass for a finding.
+    if (this.#params.has("count") && !answer.warnings) this.#counts = new Counts(this.#listing, this.#params, this.#request, answer);
     return items;
+  }
+
+  #warning({ code, field, message }) {
+    const isOtherField = code === "unmatched_value" && typeof this.#request.filter[field] === "string";
+    return notice("warning", message, isOtherField && ` “Other field” takes one exact value.${BETTER_CONTROLS.get(field) ?? ""}`);
   }
 
   #add(answer) {
@@ -186,7 +206,7 @@ class Search {
     for (const court of courtsOf(this.#params)) {
       const names = spellings(court);
       if (hits.some((hit) => [hit.fields.court].flat().some((name) => names.includes(name)))) continue;
-      const alone = { ...this.#request, filter: { ...this.#request.filter, court: names }, limit: 1, snippets: false, receipt: false };
+      const alone = { ...this.#request, filter: { ...this.#request.filter, court: names }, limit: 1, elsewhere: false, receipt: false };
       if (this.#listing.length && (await call("v1/search", alone)).hits.length) continue;
       const none = `No result is from the court “${court.name}”.`;
       const { total } = await countFilings({ filter: { court: names }, total: true });
@@ -206,6 +226,7 @@ class Search {
       yield notice("warning", `The list was cut at ${cut_at} candidates, and more filings may match. Narrow the search`, ...remedy, ".");
     } else if (!this.#listing.length) {
       const filter = describeFilter(this.#request.filter);
+      if (this.#last.warnings?.some(({ code }) => code === "no_words")) return;
       yield notice("info", filter ? `No filing matches the search and its filters: ${filter}.` : "No filing matches.");
     }
   }
@@ -218,13 +239,13 @@ class Search {
 
 function requestOf(params) {
   return {
-    text: params.get("q"),
+    text: params.get("q") ?? undefined,
     filter: filterOf(params),
     syntax: params.has("plain") ? "plain" : undefined,
     candidates: params.has("deep") ? MAX_CANDIDATES : CANDIDATES,
     sort: params.get("order") ? { filed: params.get("order") } : undefined,
     at: params.has("at") ? commitsOf(params) : undefined,
-    snippets: true,
+    elsewhere: true,
     receipt: true,
     timeout_ms: SEARCH_MS,
   };

@@ -2,12 +2,16 @@
 //
 // The page can't know of a seal until it asks, so it asks again and again. A check that fails for any reason, or
 // is slow, hides everything. Only a whole round of checks that began after the reader came back shows it again.
+// A page that is scrolled out of sight is checked less often, and is blank from when it returns until it has been checked.
 
 import { call } from "./api.js";
 import { byId, notice } from "./dom.js";
 import { explain } from "./refusal.js";
 
 const PAUSE_MS = 2000;
+const OUT_OF_SIGHT_MS = 30_000;
+/** A page this near the window counts as in sight, so that it is usually checked before the reader reaches it. */
+const NEAR_PIXELS = 200;
 /** A check that takes longer hides the list while it waits. */
 const SLOW_MS = 3000;
 /** Past the gateway's own deadline, so that its reason can be shown. */
@@ -18,26 +22,54 @@ const HIDDEN = "The results are hidden until this page can check that none has b
 
 export class SealWatch {
   #root;
-  #pages;
-  #onWithheld;
+  #list;
   #stopping = new AbortController();
   /** What had the focus, which it loses when it is hidden. */
   #focused;
+  /** When each page's last good check began. */
+  #checkedAt = new WeakMap();
+  /** The pages that the last round passed over. */
+  #passedOver = new Set();
 
-  /** `pages()` gives those on show in `root`. `onWithheld(page, ranks)` takes hits off one. */
-  constructor(root, pages, onWithheld) {
+  /**
+   * `list.pages()` gives those on show in `root`, and `list.isInDialog(page)` says if the dialog shows a hit of one.
+   * `list.onWithheld(page, ranks)` takes hits off a page. `list.onChecked()` follows each round that succeeds.
+   */
+  constructor(root, list) {
     this.#root = root;
-    this.#pages = pages;
-    this.#onWithheld = onWithheld;
+    this.#list = list;
   }
 
   async start() {
     this.#stopping.abort();
     const { signal } = (this.#stopping = new AbortController());
+    for (const event of ["scroll", "resize"]) addEventListener(event, () => this.#checkNewlyInSight(), { signal });
+    let isChecked = false;
     while (!signal.aborted) {
-      const isChecked = await this.#checkAll(signal);
-      if (isChecked && !signal.aborted) this.#show();
+      const pages = this.#list.pages().filter((page) => page.items.size);
+      const mayWait = (page) => isChecked && Date.now() - this.#checkedAt.get(page) < OUT_OF_SIGHT_MS && !this.#isInSight(page);
+      this.#passedOver = new Set(pages.filter(mayWait));
+      isChecked = await this.#checkAll(pages.filter((page) => !this.#passedOver.has(page)), signal);
+      if (isChecked && !signal.aborted) {
+        this.#show();
+        this.#list.onChecked();
+      }
       await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+    }
+  }
+
+  #isInSight(page) {
+    const isNear = ({ top, bottom }) => bottom > -NEAR_PIXELS && top < innerHeight + NEAR_PIXELS;
+    return this.#list.isInDialog(page) || [...page.items.values()].some((item) => isNear(item.getBoundingClientRect()));
+  }
+
+  /** The browser calls this before it draws, so a page that was passed over is never seen unchecked. */
+  #checkNewlyInSight() {
+    for (const page of [...this.#passedOver].filter((page) => this.#isInSight(page))) {
+      this.#passedOver.delete(page);
+      for (const item of page.items.values()) item.classList.add("awaiting");
+      // A check that fails has hidden the list, and the next round repeats it.
+      this.check(page).catch(() => {});
     }
   }
 
@@ -58,8 +90,11 @@ export class SealWatch {
     };
     const slow = setTimeout(() => this.#places()[0].hasChildNodes() || doubt("The search service is slow to answer."), SLOW_MS);
     try {
+      const began = Date.now();
       const { withheld } = await call("v1/receipts/open", { receipt: page.receipt }, PATIENCE_MS);
-      this.#onWithheld(page, withheld);
+      this.#list.onWithheld(page, withheld);
+      this.#checkedAt.set(page, began);
+      for (const item of page.items.values()) item.classList.remove("awaiting");
     } catch (error) {
       doubt(...explain(error));
       throw error;
@@ -68,8 +103,7 @@ export class SealWatch {
     }
   }
 
-  async #checkAll(signal) {
-    const waiting = this.#pages().filter((page) => page.items.size);
+  async #checkAll(waiting, signal) {
     let hasFailed = false;
     const work = async () => {
       while (waiting.length && !hasFailed && !signal.aborted) await this.check(waiting.pop()).catch(() => (hasFailed = true));

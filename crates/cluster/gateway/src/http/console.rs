@@ -20,6 +20,7 @@ macro_rules! asset {
 const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     asset!("style.css", "text/css"),
+    asset!("address.js", "text/javascript"),
     asset!("api.js", "text/javascript"),
     asset!("citation.js", "text/javascript"),
     asset!("cluster.js", "text/javascript"),
@@ -33,6 +34,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("listing.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
     asset!("marks.js", "text/javascript"),
+    asset!("place.js", "text/javascript"),
     asset!("receipt.js", "text/javascript"),
     asset!("refusal.js", "text/javascript"),
     asset!("search.js", "text/javascript"),
