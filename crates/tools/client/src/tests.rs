@@ -152,7 +152,7 @@ async fn a_load_makes_one_empty_write_and_waits_for_no_unanswered_attempt() {
     let (url, seen) = gateway(&[None, Some(ErrorCode::Unavailable)]).await;
     let loader = crate::Loader::new(Client::for_url(&url).unwrap(), Duration::from_secs(60));
     for _ in 0..2 {
-        loader.load(Index::Keyword, redaction().ops.into()).await.unwrap();
+        loader.load(Index::Keyword, vec![Op::put_text("a", Revision(1), "text", None)].into()).await.unwrap();
     }
     let stamps = Vec::from_iter(seen.lock().iter().map(|request| request.2["stamp"].as_u64()));
     assert_eq!(stamps, [None, Some(7), Some(7), Some(7)]);
@@ -167,7 +167,7 @@ async fn a_watermark_goes_with_the_lead_of_this_machines_clock() {
     let seen = seen.lock();
     assert_eq!(seen[0].2, json!({"ops": []}));
     // The gateway's clock stands at 1970.
-    assert!(seen[1].2["clock_lead_ms"].as_u64().unwrap() >= before);
+    assert!(seen.last().unwrap().2["clock_lead_ms"].as_u64().unwrap() >= before);
 }
 
 /// A gateway that answers with `name`, but only while the watch is true. Its probes may ignore the watch.
