@@ -29,6 +29,8 @@ pub(super) struct Calls {
     end: usize,
     /// The calls above this number have not been answered.
     answered: u16,
+    /// The number of the last call before this page.
+    last_page: u16,
     glued_tries: u8,
     /// How many more bytes may be searched for answers. It keeps the cost of any text in proportion to its length.
     search_bytes: usize,
@@ -242,8 +244,11 @@ impl Calls {
         is_answer.then_some(end)
     }
 
-    /// A call is answered on its own page, or not at all.
+    /// A call is answered on its own page or on the next, or not at all.
     pub fn end_page(&mut self) {
-        self.answered = self.number;
+        let overdue = std::mem::replace(&mut self.last_page, self.number);
+        if overdue <= self.number {
+            self.answered = self.answered.max(overdue);
+        }
     }
 }

@@ -10,7 +10,7 @@ use super::{
     Mark, Marks,
     boundary::{ends_in_stop, has_blank_line, is_abbreviation},
     calls::Calls,
-    lines::{FORM_FEED, MAX_SPACE_BYTES, is_line_end, leading_digits},
+    lines::{FORM_FEED, Line, MAX_SPACE_BYTES, is_line_end, leading_digits},
     pages::{self, MAX_PAGE_BYTES, has_label},
     paragraphs::Paragraphs,
     unicode,
@@ -135,8 +135,14 @@ impl Footnotes {
             self.end_page(is_stopped, calls);
             return Marks::when(resumes, Mark::Resumed);
         }
-        let answers = calls.answer(text, &word);
-        let is_numbered = is_numbered(text, &word);
+        // The numbers of three short footnotes look like those of ruled paper, and have been passed over.
+        let passed_over = gap.bytes().position(|byte| byte.is_ascii_digit()).map(|at| previous.end + at);
+        let is_unruled =
+            |_: &usize| Line::before(text, previous.end).is_some_and(|line| line.margin_number().is_none());
+        let number =
+            passed_over.filter(is_unruled).map(|start| start..start + leading_digits(&text[start..]));
+        let answers = calls.answer(text, number.as_ref().unwrap_or(&word));
+        let is_numbered = text.as_bytes()[word.start].is_ascii_digit() && is_numbered(text, &word);
         let is_set_apart = has_blank_line(gap);
         // Captions have typed rules too, but above capitals.
         let is_below_rule =
@@ -145,14 +151,9 @@ impl Footnotes {
         let is_among_them = self.is_below_text || self.start.is_some_and(|start| start.is_sure);
         self.is_below_text |= answers || (self.runs_on && is_sure);
         let is_likely = || {
-            // The numbers of three short footnotes look like those of ruled paper, which are passed over.
-            let is_passed_over = gap
-                .bytes()
-                .position(|byte| byte.is_ascii_digit())
-                .is_some_and(|at| calls.is_unanswered(&gap[at..at + leading_digits(&gap[at..])]));
             let may_run_on = || is_set_apart && !is_double_spaced(text, previous.end..word.start);
-            is_passed_over
-                || (is_before_feed && (is_numbered || may_run_on()))
+            is_numbered
+                || (is_before_feed && may_run_on())
                 || (self.awaits_rest() && Paragraphs::is_in_smaller_type(text, word.start))
         };
         // A footnote that runs on may begin in lower case, which must not hide the end of a sentence above it.

@@ -106,6 +106,12 @@ impl Layout {
         self.interruption.is_some() || self.follows_call
     }
 
+    /// Whether no interruption, list or range is being read.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        !self.is_interrupted() && self.members.is_empty() && self.ranges.is_empty()
+    }
+
     /// The marks of a rejoined word, whose second half starts at `resumes`.
     pub fn rejoined(&mut self, start: usize, resumes: usize) -> Marks {
         if self.is_aside_past(resumes) {
@@ -300,11 +306,11 @@ impl Layout {
         let to_feed = if has_feed { 0 } else { self.bytes_to_feed(text.as_bytes(), word.start) };
         let may_be_footer = to_feed <= MAX_SPACE_BYTES
             && (!first.is_ascii_lowercase() || matches!(first, b'i' | b'v' | b'x'));
-        if !first.is_ascii_digit()
-            && !has_feed
-            && !may_be_footer
-            && pages::is_prose(&text.as_bytes()[word.start..])
-        {
+        let is_prose = || match first {
+            b'0'..=b'9' => matches!(text.as_bytes().get(word.end), Some(b',' | b';' | b'.' | b')' | b'(')),
+            _ => pages::is_prose(&text.as_bytes()[word.start..]),
+        };
+        if !has_feed && !may_be_footer && is_prose() {
             return None;
         }
         pages::printed_end(text, from).filter(|&end| end > word.start).or_else(|| {

@@ -144,10 +144,10 @@ pub(super) fn is_prose(line: &[u8]) -> bool {
     };
     line.first().is_some_and(u8::is_ascii_lowercase)
         || line
-            .iter()
-            .take_while(|&&byte| byte >= b' ')
+            .windows(2)
+            .take_while(|pair| pair[0] >= b' ')
             .enumerate()
-            .any(|(at, &byte)| byte == b' ' && is_prose_at(at + 1))
+            .any(|(at, pair)| matches!(pair, [b' ', b'a'..=b'z']) && is_prose_at(at + 1))
 }
 
 /// Whether the line stands on a page nearby too, with any page number.

@@ -37,6 +37,8 @@ const SMALLER_TYPE_PERCENT: usize = 108;
 pub(super) struct Paragraphs {
     /// The last lines that showed their layout had a paragraph each. Short lines after them do too.
     is_unwrapped: bool,
+    /// Lines just before this place were wrapped, so one that ends in mid-sentence is no heading.
+    wrapped_until: usize,
 }
 
 /// A line that is not blank, without the space around it. Of a very long line it is only the nearer end.
@@ -212,6 +214,9 @@ impl Paragraphs {
         if (is_interrupted && !ends_sentence) || (goes_on && !is_blank && !signs.contains(['.', ';', ':'])) {
             return false;
         }
+        if !is_blank && !ends_sentence && gap.start < self.wrapped_until && !signs.contains(['.', ':']) {
+            return false;
+        }
         let Some(line_end) = signs.bytes().position(is_line_end).map(|at| gap.start + at) else {
             return is_blank;
         };
@@ -260,9 +265,13 @@ impl Paragraphs {
                     }));
             return is_blank || self.is_unwrapped || (ends_sentence && below.is_indented_after(line));
         };
+        self.wrapped_until = next + MAX_WRAPPED_BYTES;
         if !is_interrupted && line_ends(signs.as_bytes()) > wraps[0].unwrap_or(wrap).spacing {
             return true;
         }
-        may_end && (line.is_short_of(wrap.margin, below) || below.is_indented_after(line))
+        // Most lines that end in an abbreviation run on, so such a line must be far shorter.
+        let is_short =
+            || line.is_short_of(wrap.margin, below) && (ends_sentence || 3 * line.width() < 2 * wrap.margin);
+        may_end && (is_short() || below.is_indented_after(line))
     }
 }

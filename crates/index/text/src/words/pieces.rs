@@ -67,6 +67,12 @@ fn next_initial(text: &str, previous: usize) -> Option<Initial<'_>> {
 /// The pieces of the initials that begin with the letter at `start`, if a `V.` among them may be a case name's, or if
 /// a sentence may end among them. In a query, none does.
 pub(super) fn of_initials(text: &str, start: usize, is_query: bool) -> Option<Pieces> {
+    // The commonest initials by far are a reporter's, which have no pieces.
+    if let [b'U', b'.', b' ', b'S', b'.', b' ', b'0'..=b'9', ..]
+    | [b'U', b'.', b'S', b'.', b' ', b'0'..=b'9', ..] = text.as_bytes()[start..]
+    {
+        return None;
+    }
     let later =
         std::iter::successors(Some(next_initial(text, start)?), |last| next_initial(text, last.start));
     let later = Vec::from_iter(later.take(MAX_PIECES));

@@ -97,9 +97,20 @@ impl<'a> Reader<'a> {
                 boundary::dot_ends_sentence(&self.text[previous.0..previous.1], &self.text[start..]),
                 Mark::Sentence,
             ),
+            _ if self.is_plain_page(previous.0) => Marks::NONE,
             _ => self.marks_after(previous),
         };
         Some((self.current(plain), marks))
+    }
+
+    /// Whether the word last read is the page of `at 113` or `U.S. 113`. The word before it starts at `previous`.
+    #[inline]
+    fn is_plain_page(&self, previous: usize) -> bool {
+        let bytes = self.text.as_bytes();
+        matches!(bytes.get(previous..self.last.0), Some(b"at " | b"U.S. " | b"U. S. " | b"2d " | b"3d "))
+            && (self.head as u8).is_ascii_digit()
+            && bytes.get(self.last.1) != Some(&b'(')
+            && self.layout.is_idle()
     }
 
     /// The marks of the word last read.

@@ -33,6 +33,12 @@ pub(super) struct SectionNumbers {
 
 /// Whether only details and a joint stand between the section at `last` and the word at `start`.
 pub(super) fn is_joined(text: &str, last: &Range<usize>, start: usize, skip_printed: Skip) -> bool {
+    // A word of prose after the section ends its list.
+    if let [b' ', b'b'..=b'd' | b'f'..=b'n' | b'p'..=b's' | b'u'..=b'z', ..] | [b' ', b'o', b'f', ..] =
+        text.as_bytes()[last.end..start]
+    {
+        return false;
+    }
     let number = |at: usize| leading(&text[at..], u8::is_ascii_digit);
     let is_part =
         |next: char| next.is_ascii_alphanumeric() || matches!(next, '.' | ':') || DASHES.contains(&next);
