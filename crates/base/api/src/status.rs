@@ -27,6 +27,10 @@ pub struct Status {
     pub cluster: String,
     /// Null unless analysts are kept out.
     pub closed: Option<Closed>,
+    /// How many filings are still under an earlier version's rules for words. The cluster splits them again by itself.
+    pub documents_to_resplit: u64,
+    /// That work is waiting, because a shard's disk is nearly full.
+    pub resplit_lacks_room: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

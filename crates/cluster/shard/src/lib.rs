@@ -3,6 +3,7 @@
 //! [`recovery`] opens the store, or refills it from a peer. While it is open, [`follow`] feeds it commits,
 //! [`upkeep`] saves and compacts it, [`training`] keeps the codebook fit, and [`serve`] answers gateways.
 //! [`peers`] holds what a replica keeps for the others of its partition, and [`erasure`] rids its files of sealed content.
+//! [`resplit`] brings old filings under the newest rules for words.
 
 mod erasure;
 mod follow;
@@ -10,6 +11,7 @@ mod health;
 mod peers;
 mod recovery;
 mod replica;
+mod resplit;
 mod serve;
 mod shard;
 mod training;

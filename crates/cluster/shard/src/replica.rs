@@ -35,6 +35,8 @@ pub(crate) struct State {
     /// It has missed an erasure, or has yet to learn that it has not.
     pub owes_erasure: bool,
     pub room: Room,
+    /// As last counted, which is every second or so.
+    pub documents_to_resplit: u64,
     /// Applying pauses above this.
     pub max_unsaved_bytes: PerIndex<u64>,
     closed: bool,
@@ -85,6 +87,7 @@ impl Replica {
             caught_up: false,
             owes_erasure: true,
             room: Room::default(),
+            documents_to_resplit: store.documents_to_resplit(),
             max_unsaved_bytes: PerIndex::from_fn(|_| MAX_UNSAVED_BYTES),
             closed: false,
         });

@@ -81,6 +81,14 @@ pub fn encode(text: &str, fields_json: &str) -> Bytes {
 
 /// As [`encode`], for a copy of a row, which must be split as the row was.
 pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
+    let frame = COMPRESSORS
+        .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
+    let frame = frame.expect("any text compresses");
+    assemble(rules, &frame, fields_json)
+}
+
+/// The content of a put whose text is compressed already.
+pub(crate) fn assemble(rules: Rules, frame: &[u8], fields_json: &str) -> Bytes {
     let (version, label): (u8, &[u8]) = match rules {
         Rules::First => (1, &[]),
         Rules::Second => (2, &[SECOND_RULES]),
@@ -89,11 +97,8 @@ pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
         Rules::Fifth => (5, &[FIFTH_RULES]),
         Rules::Sixth => (VERSION, &[SIXTH_RULES]),
     };
-    let frame = COMPRESSORS
-        .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
-    let frame = frame.expect("any text compresses");
     let fields_length = (fields_json.len() as u32).to_le_bytes();
-    [&[version][..], &fields_length, fields_json.as_bytes(), label, &frame].concat().into()
+    [&[version][..], &fields_length, fields_json.as_bytes(), label, frame].concat().into()
 }
 
 /// zstd takes the dictionary's tables for a short text however badly they fit, and they give long codes to the bytes that

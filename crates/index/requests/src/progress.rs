@@ -21,6 +21,8 @@ pub struct Progress {
     /// Every commit from here to `applied` is readable.
     pub oldest: Commits,
     pub documents: PerIndex<u64>,
+    /// How many keyword documents are still under earlier rules for words.
+    pub documents_to_resplit: u64,
     /// The dense codebooks in use at `applied`, newest last.
     pub generations: Vec<Generation>,
     pub room: Room,

@@ -38,4 +38,4 @@ pub use error::StoreError;
 pub use index::{Erasing, FOLDER};
 pub use shelf::{Folders, Shelf};
 pub use store::{Layout, Store, Tier};
-pub use write::{Built, Decided};
+pub use write::{Built, Decided, Resplit};

@@ -18,6 +18,7 @@ use tidemark_wire::{
     map::{self, ClusterMap, Member, Role, Vitals},
     replica::DiskFails,
     shard::Progress,
+    shard::Room,
 };
 use tokio::time::Instant;
 
@@ -96,6 +97,12 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
     let survey = &views.waves.next().await.survey;
     let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
     let status = Status {
+        documents_to_resplit: survey
+            .furthest(Index::Keyword)
+            .flatten()
+            .map(|it| it.documents_to_resplit)
+            .sum(),
+        resplit_lacks_room: survey.reports().any(|it| it.documents_to_resplit > 0 && it.room < Room::Holds),
         indexes: PerIndex::from_fn(|index| {
             index_status(services, index, survey, saved[index], sequencers[index].as_ref())
         }),

@@ -47,13 +47,14 @@ fn text_bytes(changes: &Changes) -> usize {
     changes.puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content)).sum()
 }
 
-/// Cuts a step between its commits, and gives each part's size.
-fn cut(step: Step) -> Vec<(Step, usize)> {
+/// Cuts a step between its commits, and gives each part's size. A commit that resplits rows begins a part.
+fn cut(store: &Store, step: Step) -> Vec<(Step, usize)> {
     let mut parts: Vec<(Step, usize)> = Vec::new();
     for commit in step {
-        let bytes = text_bytes(&commit.1);
+        let resplit = store.resplit_in(&commit.1);
+        let bytes = text_bytes(&commit.1) + resplit.map_or(0, |it| it.text_bytes as usize);
         match parts.last_mut() {
-            Some((part, total)) if bytes == 0 || *total + bytes <= STEP_TEXT_BYTES => {
+            Some((part, total)) if resplit.is_none() && (bytes == 0 || *total + bytes <= STEP_TEXT_BYTES) => {
                 part.push(commit);
                 *total += bytes;
             }
@@ -119,14 +120,19 @@ impl Applier<'_> {
         let build = async {
             let (room, turn) = (&room, &turn);
             let decide = move |(step, bytes): (Step, usize)| async move {
+                if self.replica.store.resplit_in(&step[0].1).is_some() {
+                    // All the room is free only once the steps before this one have been published.
+                    drop(room.acquire_many(TEXT_BYTES_IN_HAND as u32).await);
+                }
                 let place = room
-                    .acquire_many(bytes.min(TEXT_BYTES_IN_HAND) as u32)
+                    .acquire_many(bytes.clamp(1, TEXT_BYTES_IN_HAND) as u32)
                     .await
                     .expect("it is never closed");
                 self.until_there_is_room().await;
                 Ok((self.run(OWN_LANE, |store| store.decide_keyword(step)).await?, place))
             };
-            let decided = steps.flat_map(|step| stream::iter(cut(step))).then(decide).boxed();
+            let decided =
+                steps.flat_map(|step| stream::iter(cut(&self.replica.store, step))).then(decide).boxed();
             let in_hand = 1 + self.shard.env.load(Lane::CatchUp).threads;
             let build = move |(step, place)| async move {
                 Ok::<_, StoreError>((self.build(step, turn).await?, place))

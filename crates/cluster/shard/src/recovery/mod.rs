@@ -32,6 +32,7 @@ use crate::{
     health::{self, Task},
     peers::parents::Parents,
     replica::{Ended, Replica},
+    resplit,
     shard::Shard,
     training, upkeep,
 };
@@ -174,6 +175,7 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>) -> Ended {
         upkeep::scrub(shard, replica).boxed(),
         erasure::erase(shard, replica).boxed(),
         training::train(shard, replica).boxed(),
+        resplit::resplit(shard, replica).boxed(),
         // A large merge lasts for many checkpoints, whose files would slow the gathering stages.
         upkeep::compact(shard, replica, Index::Keyword, Tier::NewFiles).boxed(),
         upkeep::compact(shard, replica, Index::Dense, Tier::NewFiles).boxed(),

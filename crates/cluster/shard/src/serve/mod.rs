@@ -32,7 +32,13 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
 }
 
 fn progress(replica: &Replica) -> Progress {
-    Progress { ready: replica.is_ready(), room: replica.state().room, ..replica.store.progress() }
+    let state = replica.state();
+    Progress {
+        ready: replica.is_ready(),
+        room: state.room,
+        documents_to_resplit: state.documents_to_resplit,
+        ..replica.store.progress()
+    }
 }
 
 async fn watch(

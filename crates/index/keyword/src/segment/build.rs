@@ -132,6 +132,10 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     let lengths = Lengths::write(&Vec::from_iter(filings.iter().map(|filing| filing.length)), out)?;
     Column::write(FIELDS, filings.iter().map(|filing| filing.fields.as_bytes()), out)?;
     Column::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
+    super::earlier::write(
+        filings.iter().map(|filing| content::rules_of(filing.frame).0 < Rules::NEWEST),
+        out,
+    )?;
 
     let order = texts.vocabulary.sorted();
     // The keys are gathered now, while the sort has left them in the cache.

@@ -31,6 +31,10 @@ pub(super) fn merge(
         Lengths::write(&Vec::from_iter(origins.iter().map(|origin| source(origin).length(origin.row))), out)?;
     Column::write(FIELDS, origins.iter().map(|origin| source(origin).fields.get(origin.row)), out)?;
     Column::write(TEXTS, origins.iter().map(|origin| source(origin).texts.get(origin.row)), out)?;
+    super::earlier::write(
+        origins.iter().map(|it| source(it).under_earlier_rules.contains(it.row as usize)),
+        out,
+    )?;
     let segments = Vec::from_iter(inputs.iter().map(|input| input.0));
     wide(
         #[inline(always)]

@@ -3,6 +3,7 @@
 mod build;
 mod column;
 mod dictionary;
+mod earlier;
 mod fates;
 mod guide;
 mod lengths;
@@ -14,6 +15,7 @@ mod vocabulary;
 use std::io;
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections, undecodable};
 use tidemark_text::{Mark, Rules, Term};
@@ -65,6 +67,7 @@ pub struct KeywordSegment {
     made_sketches: Option<HashMap<usize, SketchInMemory>>,
     fields: Column,
     texts: Column,
+    under_earlier_rules: FixedBitSet,
     pub(crate) visible_rows: VisibleRows,
 }
 
@@ -106,6 +109,16 @@ impl KeywordSegment {
     /// The rules by which a row's text is split into words.
     pub fn rules(&self, row: u32) -> Rules {
         content::rules_of(self.texts.get(row)).0
+    }
+
+    /// The rows whose rules are not the newest. The set ends with the last of them.
+    pub fn under_earlier_rules(&self) -> &FixedBitSet {
+        &self.under_earlier_rules
+    }
+
+    /// The content of a put that would make the row again, split into words by `rules`.
+    pub fn content_under(&self, rules: Rules, row: u32) -> Bytes {
+        content::assemble(rules, content::rules_of(self.texts.get(row)).1, self.fields(row))
     }
 
     /// Some rows' texts as [`content`] packed them. Those that are not in memory are read together, into `copies`.
@@ -199,6 +212,7 @@ impl Format for KeywordSegment {
             made_sketches: None,
             fields: Column::open(FIELDS, sections, lengths.rows())?,
             texts: Column::open(TEXTS, sections, lengths.rows())?,
+            under_earlier_rules: earlier::read(sections, lengths.rows()),
             visible_rows: VisibleRows::default(),
             lengths,
         };

@@ -1,10 +1,12 @@
 //! Following the log, and what each index does besides making rows.
 
 mod keyword;
+mod resplit;
 
 use std::{sync::Arc, thread};
 
 pub use keyword::{Built, Decided};
+pub use resplit::Resplit;
 use tidemark_core::{
     Commit, DocKey, Index,
     record::{Changes, Put, Record},
@@ -36,8 +38,11 @@ impl Store {
             return;
         }
         let _ = match index {
-            Index::Keyword => (self.decide_keyword(commits.to_vec()))
-                .and_then(|decided| self.publish_keyword(self.build_keyword(decided)?)),
+            Index::Keyword => {
+                commits.chunk_by(|_, next| self.resplit_in(&next.1).is_none()).try_for_each(|run| {
+                    self.publish_keyword(self.build_keyword(self.decide_keyword(run.to_vec())?)?)
+                })
+            }
             Index::Token => self.checked(|| self.token.apply(&steps(commits), None)),
             // A directive may move rows, and moves read them from published segments.
             Index::Dense => self.checked(|| {

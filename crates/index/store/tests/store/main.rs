@@ -14,6 +14,7 @@ mod model;
 mod queries;
 mod random;
 mod replays;
+mod resplit;
 mod retention;
 mod rot;
 mod scenarios;

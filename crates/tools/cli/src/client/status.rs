@@ -76,6 +76,7 @@ fn describe(status: &Status) -> String {
     parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.extend(describe_archive(status));
+    parts.extend(describe_resplit(status));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));
     parts.join("\n\n")
 }
@@ -87,6 +88,18 @@ fn describe_late_writer(index: Index, status: &IndexStatus) -> Option<String> {
     let (name, time) = (inert(&writer.name), humantime::format_duration(late));
     (late >= LATE)
         .then(|| format!("The writer {name} of the {index} index is {time} behind, and so are all searches."))
+}
+
+fn describe_resplit(status: &Status) -> Option<String> {
+    let left = Some(status.documents_to_resplit).filter(|&left| left > 0)?;
+    let outlook = match status.resplit_lacks_room {
+        true => "The cluster will split them again once every shard has more free disk",
+        false => "The cluster is splitting them again",
+    };
+    Some(format!(
+        "{left} of {} filings are still under an earlier version's rules for words. {outlook}.",
+        status.indexes.keyword.documents
+    ))
 }
 
 /// Only while a replica has been away or behind for long enough to need it.

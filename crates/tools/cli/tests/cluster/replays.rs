@@ -80,9 +80,14 @@ async fn replay_holds(release: &str) {
             serde_json::from_reader(zstd::Decoder::new(file).unwrap()).unwrap();
         corrections.into_iter().for_each(|(place, answer)| record[place].2 = answer);
     }
-    // The second time, the files have been written by this version.
-    for _ in 0..2 {
+    // The first time, the filings are being resplit. The second time they all have been, and this version has written the files.
+    for is_second in [false, true] {
         cluster.start_stopped().await;
+        let is_resplit =
+            async || (cluster.get("/v1/status").await.ok()?["documents_to_resplit"] == 0).then_some(());
+        if is_second {
+            eventually("every filing is resplit", is_resplit).await;
+        }
         for (path, body, expected) in &record {
             let mut answer = answer(&cluster, path, body).await;
             // The recorded counts lack the documents that `same_revision` left out.

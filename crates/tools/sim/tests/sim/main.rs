@@ -20,6 +20,7 @@ mod paused_gateway;
 mod placement;
 mod readiness;
 mod recovered_voters;
+mod resplit;
 mod returning;
 mod seeds;
 mod slow_leader;

@@ -1,0 +1,110 @@
+//! Filings under earlier rules for words are split again by the cluster itself.
+
+use std::sync::Arc;
+
+use tidemark_api::{HoldRequest, SearchRequest, Status};
+use tidemark_check::Gateway;
+use tidemark_core::{DocKey, Index, PutStamp, Revision, record::Put};
+use tidemark_env::Disk;
+use tidemark_log::{LogClient, Submission};
+use tidemark_sim::{Client, Cluster, Shape, filings, within};
+use tidemark_text::Rules;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::support::*;
+
+/// Puts filings as a restore of an old backup does. Only the newest rules find `immunity` in them.
+async fn put_old_filings(cluster: &Arc<Cluster>, client: &Client, count: u64) {
+    let numbers = Vec::from_iter(FILINGS.end..FILINGS.end + count);
+    for index in [Index::Dense, Index::Token] {
+        for numbers in numbers.chunks(5000) {
+            let ops = Vec::from_iter(numbers.iter().map(|&number| filings::put(index, number, 1)));
+            client.write(index, ops.into()).await.unwrap();
+        }
+    }
+    let put = |&number: &u64| {
+        let id = filings::id(number);
+        let text = format!("immu\u{fffe}nity{}", " barred".repeat(number as usize % 7));
+        let content = tidemark_keyword::encode_under(Rules::Fifth, &text, "{}");
+        Put { key: DocKey::of(&id), id, revision: Revision(1), stamp: PutStamp::ZERO, content }
+    };
+    let map = watch::channel(Arc::new(cluster.map().await.unwrap()));
+    let log = LogClient::new(cluster.bed.env("restore:1"), cluster.operator.clone(), map.1);
+    let submission = Submission { puts: numbers.iter().map(put).collect(), ..Submission::default() };
+    log.submit(Index::Keyword, submission, Instant::now() + seconds(20)).await.unwrap();
+}
+
+async fn status(client: &Client) -> Status {
+    client.call(async |gateway| gateway.status().await).await.unwrap()
+}
+
+async fn until_none_is_left(client: &Client) {
+    let is_done = async || match status(client).await.documents_to_resplit {
+        0 => Ok(()),
+        left => Err(left),
+    };
+    within(seconds(60), is_done).await.unwrap();
+}
+
+fn query() -> SearchRequest {
+    serde_json::from_str(r#"{"text": "immunity", "total": true, "limit": 50}"#).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_give_the_same_bits_although_the_one_with_the_job_keeps_losing_power() {
+    const OLD: u64 = 15_000;
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let shards = replicas(&cluster, 0).await;
+    // Lag slows the job down, so that it lasts through the faults.
+    shards.iter().for_each(|shard| cluster.delay_applying(shard, Index::Keyword, seconds(2)));
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    put_old_filings(&cluster, &client, OLD).await;
+    sleep(seconds(6)).await;
+
+    let mut answers = Vec::new();
+    for round in 0..3 {
+        let first = &shards[round % 2];
+        let second = &shards[1 - round % 2];
+        cluster.cut_power(first);
+        let answer = client.search(query()).await.unwrap();
+        client
+            .place_hold(HoldRequest { at: Some(answer.at()), ttl_seconds: 3600, ..HoldRequest::default() })
+            .await
+            .unwrap();
+        cluster.boot(first);
+        sleep(seconds(5)).await;
+        cluster.bed.speed(second).pause();
+        assert_repeats(&client, &query(), &answer).await;
+        cluster.bed.speed(second).resume();
+        answers.push(answer);
+    }
+    let totals = Vec::from_iter(answers.iter().map(|answer| answer.total.unwrap()));
+    assert!(totals[0] < totals[2] && totals[2] < OLD, "the faults missed the job: {totals:?}");
+
+    until_none_is_left(&client).await;
+    assert_eq!(client.search(query()).await.unwrap().total, Some(OLD));
+    for answer in &answers {
+        assert_repeats(&client, &query(), answer).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_job_waits_while_any_replica_is_short_of_disk_and_the_status_says_so() {
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let disk = cluster.bed.disk(&replicas(&cluster, 0).await[1]);
+    let capacity = 20 << 20;
+    disk.set_capacity(capacity);
+    disk.replace("other", &vec![0; capacity as usize * 82 / 100]).unwrap();
+    sleep(seconds(2)).await;
+    put_old_filings(&cluster, &client, 100).await;
+    sleep(seconds(10)).await;
+    let waiting = status(&client).await;
+    assert_eq!((waiting.documents_to_resplit, waiting.resplit_lacks_room), (100, true));
+
+    disk.set_capacity(2 * capacity);
+    until_none_is_left(&client).await;
+    assert!(!status(&client).await.resplit_lacks_room);
+}
