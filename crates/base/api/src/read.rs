@@ -43,6 +43,9 @@ pub struct HeldDocument {
     /// The highest ever deleted.
     #[schema(value_type = Option<u64>)]
     pub deleted_revision: Option<Revision>,
+    /// Only a seal by filter keeps the content back. If that is a vector, a public correction of the text will use it again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub veiled: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -17,6 +17,11 @@ pub fn held_values(held: &HeldDocument) -> Option<Vec<f32>> {
     held.vector.clone().or_else(|| Some(held.tokens.as_ref()?.concat()))
 }
 
+/// Vectors under a veil can't be read, but a public correction will use them again.
+fn may_be_real(held: &HeldDocument) -> bool {
+    held.veiled || held_values(held).is_some_and(|values| !is_blank(&values))
+}
+
 fn puts_real_vectors(op: &Op) -> bool {
     op.vector.iter().map(|it| &it.0).chain(op.tokens.iter().map(|it| &it.values)).any(|it| !is_blank(it))
 }
@@ -36,8 +41,8 @@ pub async fn drop_needless(
     }
     let ids: Vec<_> = blanks.iter().map(|&place| ops[place].id.clone()).collect();
     let held = loader.read(index, &ids).await?;
-    let in_index = (held.iter().filter(|held| held_values(held).is_some_and(|values| !is_blank(&values))))
-        .filter_map(|held| Some((&held.id, held.revision?)));
+    let in_index =
+        held.iter().filter(|held| may_be_real(held)).filter_map(|held| Some((&held.id, held.revision?)));
     let in_batch = ops.iter().filter(|op| puts_real_vectors(op)).map(|op| (&op.id, op.revision));
     let mut real = HashMap::<_, Revision>::new();
     for (id, revision) in in_index.chain(in_batch) {

@@ -284,9 +284,9 @@ impl<'a> Conflicts<'a> {
     /// The revision that the index shows, if the redaction would leave content of it that should go.
     fn uncovered(&self, filing: &Filing, index: Index, held: &HeldDocument) -> Option<Revision> {
         let values = held_values(held);
-        // Without content, what is held is sealed already.
-        let revision =
-            held.revision.filter(|&it| it >= filing.revision && (held.text.is_some() || values.is_some()))?;
+        // Without content, what is held is sealed already. But veiled vectors would come back with the new text.
+        let has_content = held.text.is_some() || values.is_some() || (held.veiled && index != Index::Keyword);
+        let revision = held.revision.filter(|&it| it >= filing.revision && has_content)?;
         let is_harmless = if filing.has_content_for(index) {
             // The redaction of a text leaves zeros until its vectors come.
             self.is_repeat(filing, index, held)

@@ -71,7 +71,9 @@ impl Access {
 pub(super) fn as_shown_to(key: &Key, mut response: ReadResponse) -> ReadResponse {
     for document in response.documents.iter_mut().filter(|_| key.may_only_search()) {
         let is_shown = document.text.is_some() || document.vector.is_some() || document.tokens.is_some();
-        (document.revision, document.deleted_revision) = (document.revision.filter(|_| is_shown), None);
+        document.revision = document.revision.filter(|_| is_shown);
+        document.deleted_revision = None;
+        document.veiled = false;
     }
     response
 }

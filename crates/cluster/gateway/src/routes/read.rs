@@ -158,8 +158,8 @@ async fn document(views: &Views, id: &str, query: DocumentQuery) -> Result<Docum
 }
 
 fn held_document(index: Index, id: String, held: Held) -> HeldDocument {
-    let Held { revision, deleted_revision, content, .. } = held;
-    let bare = HeldDocument { id, revision, deleted_revision, ..HeldDocument::default() };
+    let Held { revision, deleted_revision, content, is_veiled } = held;
+    let bare = HeldDocument { id, revision, deleted_revision, veiled: is_veiled, ..HeldDocument::default() };
     match content {
         None => bare,
         Some(Content::Keyword { text, fields }) => {
