@@ -1,5 +1,7 @@
 # A batch that a cut held between a gateway and the log undid a correction
 
+[Stamps](../stamps.md) replaced this fix in 0.4.0.
+
 ## Found by
 An independent check of a record of clients' requests.
 

@@ -1,5 +1,7 @@
 # The leader's check of held-up batches had holes that the gateway's had not
 
+[Stamps](../stamps.md) replaced this fix in 0.4.0.
+
 ## Found by
 An independent test of [the fix for cut gateways](cut-gateway-undoes-correction.md), which had replaced the gateway's check of late bodies.
 

@@ -1,5 +1,7 @@
 # A held-up draft with `land_within` undid another writer's correction
 
+[Stamps](../stamps.md) replaced this fix in 0.4.0.
+
 ## Found by
 An independent test of [the check of held-up batches](held-up-draft-regressions.md).
 

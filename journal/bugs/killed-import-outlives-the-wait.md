@@ -1,5 +1,7 @@
 # A killed import's request outlived the next import's wait
 
+[Stamps](../stamps.md) replaced this fix in 0.4.0.
+
 ## Found by
 An independent test of the clients.
 

@@ -1,5 +1,7 @@
 # A forced recovery wiped the only replica that had the lost writes
 
+Since 0.4.0 a handed-over put keeps its [stamp](../stamps.md), and the log is not read. That closed the cases of moved vectors and of two witnesses below.
+
 ## Found by
 An independent test of [old disks](old-disks-of-most-voters.md). It was a known issue.
 

@@ -1,6 +1,8 @@
 # Three ways in which a late batch still wins
 
-Open. In each, the draft's call has not been answered when the correction is sent, and both have one revision. A higher revision rules out all three.
+[Stamps](../stamps.md) closed all three in 0.4.0, for a batch that has one. This page describes 0.3.0.
+
+In each, the draft's call has not been answered when the correction is sent, and both have one revision. A higher revision rules out all three.
 
 ## Found by
 A reading of api.md, which named them, against the known issues, which did not.

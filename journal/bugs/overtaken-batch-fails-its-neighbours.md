@@ -1,5 +1,7 @@
 # An overtaken batch failed its neighbours while the leader was slow
 
+[Stamps](../stamps.md) replaced this design in 0.4.0, which also ended the two refusals that remained.
+
 ## Found by
 A test of [batches that waited](waiting-connection-undoes-correction.md), with twelve clusters on four cores.
 

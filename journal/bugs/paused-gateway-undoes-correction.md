@@ -1,5 +1,7 @@
 # A batch that a paused gateway had kept undid a correction
 
+[Stamps](../stamps.md) replaced this fix in 0.4.0.
+
 ## Found by
 An independent test of the known leads.
 

@@ -1,5 +1,7 @@
 # A proxy's second copy of a finished import's write undid a correction
 
+[Stamps](../stamps.md) replaced this fix in 0.4.0.
+
 ## Found by
 An independent check of recorded histories.
 

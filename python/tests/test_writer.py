@@ -106,8 +106,11 @@ def test_a_later_watermark_never_passes_ops_that_failed(gateway):
     for ops in [put("a")], [put("b")]:
         with pytest.raises(ApiError):
             writer.write(ops, complete_through=NOON)
-    assert gateway.seen[-1] == (400, ["a", "b"], True)
-    writer.write(writer.discard()[:1], complete_through=NOON)
+    # The batch in doubt keeps its stamp, so it goes again alone.
+    assert gateway.seen[-1] == (400, ["a"], False)
+    unsaved = writer.discard()
+    assert [op.id for op in unsaved] == ["a", "b"]
+    writer.write(unsaved[:1], complete_through=NOON)
     assert gateway.seen[-1] == (200, ["a"], True)
 
 
@@ -187,7 +190,7 @@ def test_nor_does_a_refusal_of_a_second_attempt_at_the_same_gateway(gateway):
     # So many commits pass that the first attempt seems to have come too late.
     gateway.script, gateway.commits = [503, 429], count(1, 1000)
     with pytest.raises(ApiError) as raised:
-        gateway.client.write("keyword", [put("a")])
+        gateway.client.writer("keyword", "w", patience=0).write([put("a")], complete_through=NOON)
     assert (raised.value.status, len(gateway.seen)) == (503, 2)
 
 
