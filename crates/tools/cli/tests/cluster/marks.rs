@@ -78,7 +78,10 @@ impl Marked {
             ("tokens", json!({"text": "immunity", "tokens": [self.token]})),
         ] {
             let search = with(search, json!({"at": at, "session": session, "timeout_ms": 30_000}));
-            if self.is_named_in(&ask(gateway, "/v1/search", Some(search)).await.unwrap()) {
+            let mut answer = ask(gateway, "/v1/search", Some(search.clone())).await.unwrap();
+            // The answer repeats the query, which is the asker's own word and no trace.
+            assert_eq!(answer["understood"].take(), search["text"]);
+            if self.is_named_in(&answer) {
                 ways.insert(way);
             }
         }
