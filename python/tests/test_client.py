@@ -102,9 +102,9 @@ def test_a_receipt_states_both_conditions_on_one_field(url):
 
 def test_a_page_says_how_its_query_was_read(url):
     with Client(url) as client:
-        load(client, "assumpsit", 3)
-        page = client.search("assumpsit -Roe v. Wade, 410 U.S. 113")
-        assert page.understood == "assumpsit NOT {Roe v. Wade, 410 U.S. 113}"
+        load(client, "champerty", 3)
+        page = client.search("champerty -Roe v. Wade, 410 U.S. 113")
+        assert page.understood == "champerty NOT {Roe v. Wade, 410 U.S. 113}"
         assert len(page.hits) == 3 and client.search(page.understood, at=page.at).hits == page.hits
 
 
