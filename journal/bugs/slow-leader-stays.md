@@ -17,7 +17,11 @@ A leader hands over once another voter's figure, doubled and with 50 ms added, h
 | Sites 30, 60 and 80 ms apart | Their figures are 30, 30 and 60 ms, which is within the margin |
 | The heir would hand back | It must be ready, have a working disk, and be reached by a gateway |
 
+On real processes, over 15 s that begin with the fault, the median write took 9 to 16 ms at delays of 300 to 500 ms, and the slowest 1.7 to 3.3 s (four runs, a debug build on a busy machine).
+
 **What failed.** At first a slow leader sometimes found no heir. A voter counted as alive if its last answer was under a lease old, but openraft dates an answer from
-the sending of its heartbeat, which on such a link is often longer ago. The limit now allows for the round trip. A fixed limit on the time of a commit was dropped before any code, since it can't tell a slow leader from a slow cluster.
+the sending of its heartbeat, which on such a link is often longer ago. The limit now allows for the round trip.
+On real processes it then still stayed at 400 ms, though not at 200: its lease lapsed every second or so, and each lapse began the count of 2 s again.
+A fixed limit on the time of a commit was dropped before any code, since it can't tell a slow leader from a slow cluster.
 
 **Test.** `slow_leader` in the simulation.

@@ -190,12 +190,12 @@ impl Replica {
                 let applied = self.storage.machine.applied().log_id.clone();
                 raft.trigger().purge_log(applied.map_or(0, |log_id| log_id.index)).await?;
             }
+            // This goes by Raft's role and not by `leading`, which lapses again and again over slow links.
+            let quicker = if raft.is_leader() { self.quicker_voters() } else { BTreeSet::new() };
+            slow_rounds = if quicker.is_empty() { 0 } else { slow_rounds + 1 };
             if self.status.borrow().leading.is_none() {
-                slow_rounds = 0;
                 continue;
             }
-            let quicker = self.quicker_voters();
-            slow_rounds = if quicker.is_empty() { 0 } else { slow_rounds + 1 };
             if self.storage.log.is_stalled() || uncalled_rounds >= UNCALLED_ROUNDS {
                 let _ = timeout(2 * LEASE, self.hand_over(|_| true)).await;
             } else if slow_rounds >= SLOW_ROUNDS {

@@ -200,7 +200,8 @@ impl Barriers {
         let cause = self.memory.lock().failure.clone().unwrap_or_else(|| "the deadline passed".into());
         unavailable(format!(
             "seals could not be checked with a majority of the log's voters ({cause}); try again, and if \
-             it lasts, start the voters that /v1/status shows as down"
+             it lasts, start the voters that /v1/status shows as down. If most are running and wait for those, an admin can \
+             run `tidemark admin trust-disks`"
         ))
     }
 

@@ -26,11 +26,11 @@ async fn assert_leaders_stay(client: &Client, expected: &PerIndex<String>, each_
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_with_slow_links_hands_over_for_good() {
-    for voters in [3, 5] {
+    for (voters, delay_ms) in [(3, 200), (3, 400), (3, 450), (3, 500), (5, 400)] {
         let (cluster, client) =
             loaded(Shape { voters, partitions: 1, gateways: 1, ..Shape::default() }).await;
         let slow = leaders(&client).await.keyword;
-        cluster.bed.network.set_extra_delay(&slow, SLOW);
+        cluster.bed.network.set_extra_delay(&slow, Duration::from_millis(delay_ms));
         sleep(seconds(10)).await;
         delete(&client, 0).await.unwrap();
         let sent = Instant::now();
