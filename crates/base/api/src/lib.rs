@@ -37,8 +37,8 @@ pub use read::{
 };
 pub use receipts::{OpenedReceipt, ReceiptRequest};
 pub use seals::{
-    Seal, SealImport, SealPage, SealQuery, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, Sweep,
-    WithholdRequest,
+    Seal, SealImport, SealOrderRequest, SealOrderResponse, SealPage, SealQuery, SealRule, SealRuleList,
+    SealRuleRequest, SealRuleResponse, Sweep, SweepProgress, WithholdRequest,
 };
 pub use search::{
     Direction, Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax, Warning,

@@ -1,12 +1,56 @@
-//! `/v1/seal-rules` and `/v1/seals`
+//! `/v1/seal-orders`, `/v1/seal-rules` and `/v1/seals`
 
 use std::ops::Not;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, Index, Revision, Timestamp, limits::MAX_REVISION, record::Delete};
+use tidemark_core::{
+    Commit, DocKey, Index, PerIndex, Revision, Timestamp, limits::MAX_REVISION, record::Delete,
+};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ListedDocument, SearchFilter, Session};
+use crate::{ByIndex, ListedDocument, SearchFilter, Session};
+
+/// `POST /v1/seal-orders`
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SealOrderRequest {
+    pub filter: SearchFilter,
+    /// Seals the filings that match through this revision. Give this or `forever`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub through: Option<Revision>,
+    /// Seals them for ever, and leaves a rule that seals later matches.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub forever: bool,
+    /// From the last answer. The request then goes on with that order, and places no new one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
+    /// The order is saved within this many of the keyword index's commits after the one in `session`, or never.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub land_within: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SealOrderResponse {
+    /// The rule that `forever` has left.
+    pub rule: Option<SealRule>,
+    /// The filings that this request sealed.
+    pub documents: Vec<ListedDocument>,
+    /// The commit in which each index saved their seals, or null.
+    #[schema(value_type = ByIndex<Option<u64>>)]
+    pub commits: PerIndex<Option<Commit>>,
+    /// Null once the seal is complete. Until then, send the request again with it. The cluster completes the seal either way.
+    pub cursor: Option<String>,
+}
+
+/// The answer to `POST /v1/seal-orders/sweep`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SweepProgress {
+    /// How many seals and rules have yet to reach all the filings that came before them.
+    pub unswept: usize,
+}
 
 /// `POST /v1/seal-rules`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -22,10 +66,6 @@ pub struct SealRuleRequest {
     /// The rule is another cluster's, so old revisions of filings that have stopped matching may yet arrive here.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub imported: bool,
-    /// When another cluster made the rule. The request then fails if the rule has been lifted here since.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub first_created: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
     /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.
@@ -40,9 +80,9 @@ pub enum Sweep {
     /// Those that match in their newest revision are sealed for ever.
     #[default]
     Forever,
-    /// Each is sealed through the revision that matches. For a rule from a cluster that may have later revisions.
+    /// Each is sealed only through the version that matches. A new rule then counts as `imported`.
     Matching,
-    /// They are left to a later request.
+    /// They are left to a later request, or to the cluster, which takes over after a few seconds.
     None,
 }
 
@@ -62,7 +102,7 @@ pub struct SealRule {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SealRuleResponse {
-    /// Until it is `swept`, send the request again.
+    /// To wait until it is `swept`, send the request again with its `created`.
     pub rule: SealRule,
     /// Those that this request sealed.
     pub documents: Vec<ListedDocument>,
@@ -86,11 +126,6 @@ pub struct WithholdRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub ended: Option<Timestamp>,
-    /// A keyword commit time from before the listing whose filings the caller has sealed. Backups from before it are then
-    /// bound, though later filings match.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub swept_before: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
     /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.

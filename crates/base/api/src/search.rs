@@ -191,6 +191,9 @@ pub struct Hit {
     pub fields: Fields,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub snippet: Option<Snippet>,
+    /// That of the keyword row. Only a receipt keeps it.
+    #[serde(skip)]
+    pub stamp: tidemark_core::PutStamp,
 }
 
 pub type Scores = PerIndex<Option<f32>>;

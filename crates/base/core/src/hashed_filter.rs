@@ -86,16 +86,6 @@ impl HashedFilter {
         let fields = Filter::read_fields(fields);
         self.matched_values(&fields, &ValueHash::all_of(&fields)).is_some()
     }
-
-    /// False if no document whose values are among these can match.
-    pub fn may_match(&self, hashes: &BTreeSet<ValueHash>) -> bool {
-        self.lists.iter().all(|list| list.iter().any(|hash| hashes.contains(hash)))
-    }
-
-    /// `hashes` are those of `fields`.
-    pub fn matches(&self, fields: &Map<String, Value>, hashes: &BTreeSet<ValueHash>) -> bool {
-        self.may_match(hashes) && self.ranges.matches(fields)
-    }
 }
 
 #[cfg(test)]

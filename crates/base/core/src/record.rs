@@ -154,26 +154,6 @@ pub struct Changes {
     pub directives: Vec<Bytes>,
 }
 
-/// A directive of version 2, which changes nothing in any index. It says that no writer sent its batch's puts: a replica
-/// gave them back, and had got them in this lost commit or earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct GivenBack(pub Commit);
-
-impl GivenBack {
-    /// Every directive begins with its version less one.
-    const LEAD: u32 = 1;
-
-    pub fn encode(self) -> Bytes {
-        postcard::to_stdvec(&(Self::LEAD, self.0)).expect("writing to memory cannot fail").into()
-    }
-
-    /// Nothing, if it is any other directive.
-    pub fn decode(directive: &[u8]) -> Option<Self> {
-        let (lead, commit): (u32, Commit) = postcard::from_bytes(directive).ok()?;
-        (lead == Self::LEAD).then_some(Self(commit))
-    }
-}
-
 impl Changes {
     /// Adds the commit's next batch.
     pub fn append(&mut self, next: Self) {

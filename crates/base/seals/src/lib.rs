@@ -19,6 +19,7 @@ mod fact;
 mod filter_index;
 mod order;
 mod orders;
+mod transfer;
 mod verdict;
 
 pub use book::{Kinship, Moment, OrderBook, OrderChange, Refused, RulesVersion};
@@ -26,4 +27,5 @@ pub use fact::{Fact, InvalidFact};
 pub use order::{End, EndedOrder, Extent, OrderId, RuleId, SealOrder, StandingOrder};
 pub use orders::{Edition, EndedOrders, Orders, StandingOrders};
 pub use tidemark_core::{MatchedValues, Seals, Veil};
-pub use verdict::{Citation, Filing, OldCluster, Row, Source, Verdict};
+pub use transfer::ExportedFact;
+pub use verdict::{Citation, Filing, OldCluster, Replay, Row, Source, Verdict};

@@ -1,6 +1,6 @@
 //! What the orders make of one keyword row. No other code decides what a filter covers.
 
-use tidemark_core::{Commit, CommitStamp, DocKey, PutVersion, Revision, record::Delete};
+use tidemark_core::{Commit, CommitStamp, DocKey, PutVersion, Revision, Timestamp, record::Delete};
 
 use crate::{End, EndedOrder, MatchedValues, Orders, Seals, StandingOrder, Veil};
 
@@ -28,8 +28,7 @@ pub struct Filing<'a> {
 pub enum Source<'a> {
     Writer {
         filing: Filing<'a>,
-        /// Writers are known to be delivering history again, so a revision that is new here may be long replaced.
-        is_catching_up: bool,
+        replay: Replay,
     },
     Receipt(Citation<'a>),
     Backup {
@@ -41,6 +40,16 @@ pub enum Source<'a> {
         /// The replica's last lost commit.
         last: CommitStamp,
     },
+}
+
+/// Whether a writer is delivering history again, so that a revision which is new here may have been replaced long ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Replay {
+    No,
+    Yes,
+    /// A restore or a forced recovery at this time called for it, and the writer does not say how far it has come. Only the
+    /// rules from before then allow for that, or no rule would delete again.
+    Unannounced(Timestamp),
 }
 
 /// What is known of a receipt's hit.
@@ -145,7 +154,7 @@ impl StandingOrder {
 impl Orders {
     pub fn judge(&self, row: &Row, source: Source) -> Verdict {
         match source {
-            Source::Writer { filing, is_catching_up } => self.judge_put(row, filing, is_catching_up),
+            Source::Writer { filing, replay } => self.judge_put(row, filing, replay),
             Source::Receipt(citation) if self.withholds(row, citation) => Verdict::LEFT_OUT,
             Source::Receipt(_) => Verdict::ADMITTED,
             Source::Backup { at, old_cluster } => self.judge_restored(row, at, old_cluster),
@@ -167,7 +176,7 @@ impl Orders {
             || self.ended.matching(row.fields).iter().any(|(order, _)| binds(order))
     }
 
-    fn judge_put(&self, row: &Row, filing: Filing, is_catching_up: bool) -> Verdict {
+    fn judge_put(&self, row: &Row, filing: Filing, replay: Replay) -> Verdict {
         let Filing { seals, held, is_unsealed } = filing;
         let orders = self.standing.matching(row.fields);
         if orders.is_empty() {
@@ -181,11 +190,15 @@ impl Orders {
             return Verdict::LEFT_OUT;
         }
         let known = seals.vectors_through(false).max(held.unwrap_or_default().revision);
-        let is_surely_newest = row.version.revision > known && !is_catching_up;
         let mut verdict = Verdict::ADMITTED;
-        orders
-            .iter()
-            .for_each(|order| order.seal_latest(row.veil_for(order), is_surely_newest, &mut verdict));
+        for order in orders {
+            let is_live = match replay {
+                Replay::No => true,
+                Replay::Yes => false,
+                Replay::Unannounced(since) => order.order.created > since,
+            };
+            order.seal_latest(row.veil_for(order), is_live && row.version.revision > known, &mut verdict);
+        }
         verdict.beyond(seals)
     }
 

@@ -5,15 +5,12 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, Timestamp, Waiver,
+    Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
+use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
 
-use crate::{
-    Address, Call, Link,
-    batch::Slice,
-    seals::{RuleChange, RulesVersion},
-};
+use crate::{Address, Call, Link, batch::Slice};
 
 /// Asks a log node to keep an encoded batch. The reply comes once it is synced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +104,7 @@ pub enum Action {
         name: String,
         copied: Option<Commit>,
     },
+    /// Only the logs of 0.3.0 and earlier have it.
     ChangeRules(RuleChange),
     /// A part of what [`Self::BeginRestore`] does. Only the logs of 0.3.0 and earlier have it.
     OffsetCommits(u64),
@@ -145,6 +143,7 @@ pub enum Action {
     AwaitWriters,
     /// Interrupts a working index, so that it resumes without these batches, which no log node has.
     GiveUpBatches(BTreeSet<BatchId>),
+    ChangeOrders(OrderChange),
 }
 
 /// What an index must know of the backup that it is restored from.
@@ -214,8 +213,47 @@ pub struct Write {
     pub text_bytes: u64,
     pub deletes: Vec<Delete>,
     pub watermarks: Vec<(String, Timestamp)>,
-    /// The seal rules that its puts were tested against.
-    pub screened: Option<RulesVersion>,
+    pub screening: Screening,
+}
+
+/// What the seal orders have made of a write.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredScreening", into = "StoredScreening")]
+pub struct Screening {
+    /// Names the orders that its puts were tested against.
+    pub version: Option<RulesVersion>,
+    pub veils: Vec<Veil>,
+}
+
+/// Formats 2 to 5 have an optional version here, which is encoded as the first two are.
+#[derive(Serialize, Deserialize)]
+enum StoredScreening {
+    None,
+    Version(RulesVersion),
+    WithVeils(Option<RulesVersion>, Vec<Veil>),
+}
+
+impl From<StoredScreening> for Screening {
+    fn from(stored: StoredScreening) -> Self {
+        match stored {
+            StoredScreening::None => Self::default(),
+            StoredScreening::Version(version) => Self { version: Some(version), veils: Vec::new() },
+            StoredScreening::WithVeils(version, veils) => Self { version, veils },
+        }
+    }
+}
+
+impl From<Screening> for StoredScreening {
+    fn from(Screening { version, veils }: Screening) -> Self {
+        Self::WithVeils(version, veils)
+    }
+}
+
+impl Write {
+    /// The size of its deletes and veils, in units of one delete.
+    pub fn seal_weight(&self) -> usize {
+        self.deletes.len() + self.screening.veils.iter().map(Veil::weight).sum::<usize>()
+    }
 }
 
 /// Why a sequencer left an order out of a commit. It never changes its mind, so the order never takes effect;

@@ -8,46 +8,69 @@ use std::fmt::{Arguments, Write};
 
 use tidemark_api::{ApiError, Seal};
 use tidemark_core::{DocKey, Index, Revision, record::Delete};
+use tidemark_seals::{ExportedFact, Fact, Veil};
 
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
 const EVENT_BYTES: usize = 8 << 10;
 
+// `tidemark seals import --audit-log` reads the events that have these words.
+pub const ABOUT_TO: &str = "about to ";
+pub const DELETE: &str = "delete";
+pub const KEEP_ORDER: &str = "keep seal order";
+pub const END_ORDER: &str = "withhold from receipts";
+
 pub struct Audit {
-    action: &'static str,
-    /// Each makes one event.
-    subjects: Vec<String>,
+    /// Each action and subject makes one event.
+    events: Vec<(&'static str, String)>,
     outcome: String,
 }
 
 impl Audit {
     pub fn begin(action: &'static str, subject: String) -> Self {
-        Self::announce(action, vec![subject])
+        Self::announce([(action, subject)])
     }
 
     /// Writes nothing if the list is empty.
     pub fn of_deletes(index: Index, deletes: &DeleteList) -> Self {
-        let subjects = deletes.0.iter().map(|line| format!("{index}:{line}")).collect();
-        Self::announce("delete", subjects)
+        Self::announce(
+            deletes.deletes.iter().chain(&deletes.veils).map(|line| (DELETE, format!("{index}:{line}"))),
+        )
     }
 
-    /// Takes each seal's name, and the ASCII text by which it can be made again.
-    pub fn of_past_seals(seals: impl Iterator<Item = (String, String)>) -> Self {
-        let mut subjects = Vec::new();
-        for (name, text) in seals {
+    /// Gives each fact's name, and the text by which it can be added again.
+    pub fn of_facts(cluster: u128, facts: &[Fact]) -> Self {
+        Self::of_exported(
+            facts.iter().map(|fact| ExportedFact { fact: fact.clone(), cluster: Some(cluster) }),
+        )
+    }
+
+    /// The same for any cluster's facts. Veils are left out, since they are listed with the deletes of their commit.
+    pub fn of_exported(facts: impl Iterator<Item = ExportedFact>) -> Self {
+        let mut events = Vec::new();
+        for exported in facts {
+            let (action, name) = match &exported.fact {
+                Fact::Standing(standing) => (KEEP_ORDER, standing.order.rule().to_string()),
+                Fact::Ended(ended) => {
+                    (END_ORDER, format!("{} through {} part", ended.id.rule, ended.through))
+                }
+                Fact::Veil(_) => continue,
+            };
+            let text = exported.to_string();
             let parts = text.len().div_ceil(EVENT_BYTES);
             for (number, part) in (1..).zip(text.as_bytes().chunks(EVENT_BYTES)) {
-                subjects.push(format!("{name} part {number}/{parts} {}", String::from_utf8_lossy(part)));
+                events.push((action, format!("{name} {number}/{parts} {}", String::from_utf8_lossy(part))));
             }
         }
-        Self::announce("withhold from receipts", subjects)
+        Self::announce(events)
     }
 
-    fn announce(action: &'static str, subjects: Vec<String>) -> Self {
-        let subjects = Vec::from_iter(subjects.iter().map(|subject| on_one_line(subject)));
-        for subject in &subjects {
-            tracing::info!(target: "audit", subject = %subject, "about to {action}");
+    fn announce(events: impl IntoIterator<Item = (&'static str, String)>) -> Self {
+        let events =
+            Vec::from_iter(events.into_iter().map(|(action, subject)| (action, on_one_line(&subject))));
+        for (action, subject) in &events {
+            tracing::info!(target: "audit", subject = %subject, "{ABOUT_TO}{action}");
         }
-        Self { action, subjects, outcome: "unknown".into() }
+        Self { events, outcome: "unknown".into() }
     }
 
     pub fn end(mut self, outcome: String) {
@@ -67,8 +90,8 @@ impl Audit {
 
 impl Drop for Audit {
     fn drop(&mut self) {
-        for subject in &self.subjects {
-            tracing::info!(target: "audit", subject = %subject, outcome = %self.outcome, "{}", self.action);
+        for (action, subject) in &self.events {
+            tracing::info!(target: "audit", subject = %subject, outcome = %self.outcome, "{action}");
         }
     }
 }
@@ -92,15 +115,18 @@ fn on_one_line(text: &str) -> String {
     line
 }
 
-/// Every delete of a batch, as `"id"@revision`, with the id in JSON.
+/// Every delete of a batch, as `"id"@revision` with the id in JSON, and every veil. Each list is cut into lines.
 #[derive(Clone, Default)]
-pub struct DeleteList(Vec<String>);
+pub struct DeleteList {
+    deletes: Vec<String>,
+    veils: Vec<String>,
+}
 
 impl DeleteList {
     /// Deletes are repeated by copying from the log, so an id that can't be written as it is gets its key too.
     pub fn push(&mut self, id: &str, revision: Revision) {
         let quoted = on_one_line(&serde_json::to_string(id).expect("text is plain data"));
-        self.add(format_args!(" {quoted}@{revision}"));
+        add(&mut self.deletes, format_args!(" {quoted}@{revision}"));
         if quoted.contains('\\') {
             let seal = Seal::new(Index::Keyword, Delete { key: DocKey::of(id), revision });
             self.push_key(&seal.key, revision);
@@ -109,13 +135,30 @@ impl DeleteList {
 
     /// For a delete whose id is not known.
     pub fn push_key(&mut self, key: &str, revision: Revision) {
-        self.add(format_args!(" key:{key}@{revision}"));
+        add(&mut self.deletes, format_args!(" key:{key}@{revision}"));
     }
 
-    fn add(&mut self, entry: Arguments<'_>) {
-        match self.0.last_mut().filter(|line| line.len() < EVENT_BYTES) {
-            Some(line) => drop(line.write_fmt(entry)),
-            None => self.0.push(entry.to_string()),
-        }
+    /// The entry has no `@`, so that nobody repeats it as a delete.
+    pub fn push_veil(&mut self, cluster: u128, id: Option<&str>, veil: &Veil) {
+        let quoted = id.map(|id| on_one_line(&serde_json::to_string(id).expect("text is plain data")));
+        add(
+            &mut self.veils,
+            format_args!(
+                " veil({})={}",
+                quoted.unwrap_or_default(),
+                ExportedFact { fact: Fact::Veil(veil.clone()), cluster: Some(cluster) }
+            ),
+        );
+    }
+
+    pub fn without_veils(self) -> Self {
+        Self { veils: Vec::new(), ..self }
+    }
+}
+
+fn add(lines: &mut Vec<String>, entry: Arguments<'_>) {
+    match lines.last_mut().filter(|line| line.len() < EVENT_BYTES) {
+        Some(line) => drop(line.write_fmt(entry)),
+        None => lines.push(entry.to_string()),
     }
 }

@@ -38,7 +38,7 @@ impl Gateway {
         let gateway = Self { parts: parts.clone(), last_commit: None };
         gateway.parts.env.spawn(async move {
             match Services::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
-                Ok(services) => drop(parts.services.set(services)),
+                Ok(services) => parts.services.get_or_init(|| services).watch_sweeps().await,
                 Err(error) => tracing::error!(%error, "the gateway cannot join the cluster"),
             }
         });

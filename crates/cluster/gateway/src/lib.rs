@@ -3,9 +3,9 @@
 //! [`Gateway`] has one typed method for each route, and takes all that it needs from an `Env`, so it also
 //! runs in a simulation. [`http`] puts it on a socket. A gateway keeps nothing on disk.
 //!
-//! Imports run one way: `http`, `routes`, `services`, `ingest`, `ranking`, `view`, `fanout`.
+//! Imports run one way: `http`, `routes` and `seals`, `services`, `ingest`, `ranking`, `view`, `fanout`.
 
-mod audit;
+pub mod audit;
 mod encoder;
 mod error;
 mod fanout;
@@ -17,8 +17,8 @@ pub mod keys;
 mod metrics;
 mod numbering;
 mod ranking;
-mod receipts;
 mod routes;
+mod seals;
 mod services;
 mod staleness;
 mod view;

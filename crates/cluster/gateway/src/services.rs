@@ -13,7 +13,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{fanout::Shards, ingest::Ingest, metrics::Metrics, receipts::Ring, view::Views};
+use crate::{fanout::Shards, ingest::Ingest, metrics::Metrics, seals::receipts::Ring, view::Views};
 
 /// How often a gateway looks whether it can let go of replicas that the map has taken from it.
 const STAND_IN_CHECK: Duration = Duration::from_millis(500);

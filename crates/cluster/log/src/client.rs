@@ -8,8 +8,7 @@ mod leader;
 mod peers;
 mod records;
 mod recovery;
-mod screen;
-mod seal_rules;
+mod seal_orders;
 mod storing;
 mod submit;
 mod window;
@@ -22,6 +21,7 @@ use tidemark_consensus::Barrier;
 use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_rpc::{CallError, Detours, Rpc};
+use tidemark_seals::Orders;
 use tidemark_wire::{
     Address, Call, Refusal,
     log::{CopiesStatus, GetCopies, Rejection},
@@ -29,8 +29,8 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
+pub use self::submit::Submission;
 use self::{leader::Leader, peers::Suspects, window::Window};
-pub use self::{screen::Screen, submit::Submission};
 use crate::placement::{self, COPIES};
 
 /// Encoding or checking this much takes about as long as handing it to another thread and back.
@@ -74,7 +74,7 @@ pub struct LogClient {
     /// Gives this client its own favourite nodes, so that many clients spread evenly.
     salt: [u8; 8],
     indexes: Arc<PerIndex<Knowledge>>,
-    rule_book: Arc<Mutex<Arc<Screen>>>,
+    seal_orders: Arc<Mutex<Orders>>,
     /// See [`Self::landing_by`].
     last_commit: Option<(Index, Commit)>,
 }
@@ -99,7 +99,7 @@ impl LogClient {
             rpc,
             map,
             indexes: Arc::default(),
-            rule_book: Arc::default(),
+            seal_orders: Arc::default(),
             last_commit: None,
         }
     }

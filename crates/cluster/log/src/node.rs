@@ -16,7 +16,7 @@ use tidemark_wire::{
     },
     map::{ClusterMap, Report},
     recovery::{GetMissingBatches, GetRecoveries},
-    seals::{GetRule, GetRules},
+    seals::{GetOrders, GetOrdersOf},
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -265,8 +265,8 @@ struct LeaderRoutes<'a> {
 impl LeaderRoutes<'_> {
     fn add_all(&self, archive_room: watch::Receiver<u64>) {
         self.add(|it, call: Submit| async move { it.submit(call).await });
-        self.add(|it, call: GetRules| async move { it.seal_rules(call.known_edition).await });
-        self.add(|it, GetRule(id)| async move { it.seal_rule(id).await });
+        self.add(|it, call: GetOrders| async move { it.changed_orders(call).await });
+        self.add(|it, GetOrdersOf(rule)| async move { it.orders_of(rule).await });
         self.add(|it, call: GetRecoveries| async move { it.recoveries(call.partition).await });
         self.add(|it, _: GetErasures| async move { it.erasures().await });
         self.add(move |it, _: GetSequencer| std::future::ready(it.status(*archive_room.borrow())));

@@ -18,12 +18,13 @@ use std::{
 
 use tidemark_consensus::{FormatError, Group, GroupId, StateMachine};
 use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms, Timestamp};
+use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
     recovery::Recoveries,
-    seals::{FilterSeals, RuleChange, RuleId},
+    seals::{ChangedOrders, GetOrders},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -155,7 +156,7 @@ impl Sequencer {
         {
             return Err(Refusal::Invalid(format!("a batch must be synced on {needed} log nodes")));
         }
-        if matches!(&order.action, Action::Write(write) if !write.deletes.is_empty())
+        if matches!(&order.action, Action::Write(write) if write.seal_weight() > 0)
             && self.refuses_deletes.load(Relaxed)
         {
             return Err(Refusal::Invalid(format!(
@@ -211,18 +212,21 @@ impl Sequencer {
         Ok(self.group.read(|state| state.holds(owner.as_ref())))
     }
 
-    /// Reflects every order that has been acknowledged. `None` if that is the edition `known`.
-    pub async fn seal_rules(&self, known: u64) -> Result<Option<FilterSeals>, Refusal> {
+    /// Reflects every order that has been acknowledged.
+    pub async fn changed_orders(&self, known: GetOrders) -> Result<ChangedOrders, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| (state.seal_rules().edition != known).then(|| state.filter_seals())))
+        Ok(self.group.read(|state| ChangedOrders {
+            standing: state.seal_orders().standing_unless(known.standing),
+            ended: known.ended.and_then(|known| state.seal_orders().ended_unless(known)),
+        }))
     }
 
     /// Reflects every order that has been acknowledged.
-    pub async fn seal_rule(&self, id: RuleId) -> Result<FilterSeals, Refusal> {
+    pub async fn orders_of(&self, rule: RuleId) -> Result<Orders, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| state.seals_of_filter(id)))
+        Ok(self.group.read(|state| state.seal_orders().orders_of(rule)))
     }
 
     /// Reflects every order that has been acknowledged.
@@ -254,13 +258,9 @@ fn weight(order: &Order) -> usize {
     match &order.action {
         // A shard indexes a commit's texts all at once, in about ten times their size.
         Action::Write(write) => {
-            8 + write.deletes.len() + 4 * write.watermarks.len() + (write.text_bytes >> 10) as usize
+            8 + write.seal_weight() + 4 * write.watermarks.len() + (write.text_bytes >> 10) as usize
         }
-        Action::ChangeRules(
-            RuleChange::Add { filter, .. }
-            | RuleChange::Import { filter, .. }
-            | RuleChange::Restore { filter, .. },
-        ) => 64 + filter.0.iter().map(|(_, condition)| condition.values()).sum::<usize>(),
+        Action::ChangeOrders(change) => 64 + change.bytes() / 25,
         _ => 64,
     }
 }

@@ -8,8 +8,9 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
     DocumentResponse, Erasure, ErrorCode, Hold, HoldList, HoldRequest, HoldsToErase, Landing, ListRequest,
     ListResponse, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport,
-    SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse,
-    Session, Status, Usage, WaiverRequest, WaiverResponse, WithholdRequest,
+    SealOrderRequest, SealOrderResponse, SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse,
+    SearchRequest, SearchResponse, Session, Status, SweepProgress, Usage, WaiverRequest, WaiverResponse,
+    WithholdRequest,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -67,6 +68,23 @@ impl Client {
             Request::post("/v1/seal-rules", &SealRuleRequest { session, land_within, ..rule.clone() })
         };
         self.call_bounded(Index::Keyword, request).await
+    }
+
+    /// Places an order to seal by filter, or with its cursor goes on with it.
+    pub async fn seal(&self, order: &SealOrderRequest) -> Result<SealOrderResponse, Error> {
+        // One that has a cursor can't make a rule again after a lift.
+        if order.cursor.is_some() {
+            return self.call(&Request::post("/v1/seal-orders", order)).await;
+        }
+        let request = |Landing { session, land_within }| {
+            Request::post("/v1/seal-orders", &SealOrderRequest { session, land_within, ..order.clone() })
+        };
+        self.call_bounded(Index::Keyword, request).await
+    }
+
+    /// Has the gateway work for some seconds on the sweeps that are unfinished.
+    pub async fn finish_sweeps(&self) -> Result<SweepProgress, Error> {
+        self.call(&Request::post("/v1/seal-orders/sweep", &serde_json::json!({}))).await
     }
 
     /// Begins an erasure, which ends the holds that keep anything sealed.

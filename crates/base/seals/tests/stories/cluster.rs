@@ -122,7 +122,7 @@ impl Cluster {
             Filing { seals: self.seals(text.key), held, is_unsealed: self.unsealed(text.key).is_some() };
         self.receive(
             text,
-            self.book.orders().judge(&text.row(), Source::Writer { filing, is_catching_up: false }),
+            self.book.orders().judge(&text.row(), Source::Writer { filing, replay: Replay::No }),
         );
     }
 

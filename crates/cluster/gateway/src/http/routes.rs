@@ -79,6 +79,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, confirm_rules, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
+        seals::seal, seals::finish_sweeps,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
         seals::export_seals, seals::import_seals
     ),

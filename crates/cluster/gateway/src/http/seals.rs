@@ -1,4 +1,4 @@
-//! The routes for seal rules, and for carrying seals to another cluster.
+//! The routes for seals by filter, and for carrying seals to another cluster.
 
 use std::sync::Arc;
 
@@ -17,10 +17,35 @@ use crate::keys::Role;
 
 pub fn routes() -> Router<Arc<Service>> {
     Router::new()
+        .route("/v1/seal-orders", post(seal))
+        .route("/v1/seal-orders/sweep", post(finish_sweeps))
         .route("/v1/seal-rules", get(seal_rules).post(add_seal_rule))
         .route("/v1/seal-rules/{id}", delete(lift_seal_rule))
         .route("/v1/receipts/withhold", post(withhold))
         .route("/v1/seals", get(export_seals).post(import_seals))
+}
+
+/// Seals what a filter matches. The seal is complete once the answer has no cursor.
+#[utoipa::path(
+    post, path = "/v1/seal-orders", request_body = api::SealOrderRequest,
+    responses((status = 200, description = "The order is saved", body = api::SealOrderResponse))
+)]
+async fn seal(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Write(Index::Keyword)).await?;
+    let order: api::SealOrderRequest = service.parse(body).await?;
+    let landing = api::Landing { session: order.session, land_within: order.land_within };
+    let seal = service.gateway.within(Index::Keyword, landing, async |gateway| gateway.seal(order).await);
+    done(&seal.instrument(caller(&key)).await?)
+}
+
+/// Works for some seconds on the unfinished seals and rules, and says how many are left.
+#[utoipa::path(
+    post, path = "/v1/seal-orders/sweep",
+    responses((status = 200, description = "What is left", body = api::SweepProgress))
+)]
+async fn finish_sweeps(State(service): Shared, request: Request) -> Answer {
+    let key = service.allow(&request, &[Role::Admin])?;
+    done(&service.gateway.finish_sweeps().instrument(caller(&key)).await?)
 }
 
 /// Makes a seal rule if it is new, and seals a page of the filings that already match.

@@ -1,4 +1,4 @@
-//! The write path: check, encode, stamp, apply the seal rules and queue.
+//! The write path: check, encode, stamp and queue. [`crate::seals`] screens keyword puts before they are queued.
 
 mod arrival;
 mod batch;
@@ -8,14 +8,12 @@ mod pulse;
 mod queue;
 mod rivals;
 mod save;
-mod screen;
 mod sightings;
 mod stamping;
 
 pub use arrival::{Head, Moment};
 pub use batch::{Batch, Prepared};
 pub use prepare::Target;
-pub use queue::SUBMIT_TIMEOUT;
+pub use queue::{SUBMIT_TIMEOUT, Unsaved};
 pub use save::Ingest;
-pub use screen::{RULES_IN_DOUBT, lifted_meanwhile};
 pub use stamping::{Upload, apply_stamp};

@@ -106,7 +106,10 @@ impl Queues {
         let is_plain = submission.puts.is_empty() && submission.screened.is_none();
         let queue = if is_plain { &self.deletes } else { &self.puts };
         let puts = submission.puts.iter().map(|put| size_of_val(put) + put.id.len() + put.content.len());
-        let bytes = REQUEST_BYTES + puts.sum::<usize>() + size_of_val(&submission.deletes[..]);
+        let bytes = REQUEST_BYTES
+            + puts.sum::<usize>()
+            + size_of_val(&submission.deletes[..])
+            + size_of_val(&submission.veils[..]);
         let room = queue.room.clone().try_acquire_many_owned(bytes.min(QUEUE_BYTES) as u32);
         let room =
             room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
@@ -180,6 +183,7 @@ fn join<'a>(
         all.puts.extend(part.puts);
         all.text_bytes += part.text_bytes;
         all.deletes.extend(part.deletes);
+        all.veils.extend(part.veils);
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
         all.screened = part.screened;

@@ -5,12 +5,8 @@ use std::sync::Arc;
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{CommitStamp, Index, PerIndex};
 use tidemark_env::{Env, Lane};
-use tidemark_log::{LogClient, Screen, Submission};
-use tidemark_wire::{
-    Refusal,
-    map::{ClusterMap, NodeState},
-    seals::RuleId,
-};
+use tidemark_log::{LogClient, Submission};
+use tidemark_wire::map::{ClusterMap, NodeState};
 use tokio::{sync::watch, time::Instant};
 
 use super::{
@@ -25,9 +21,8 @@ use crate::{
 };
 
 pub struct Ingest {
-    pub(super) env: Env,
-    pub(super) log: LogClient,
-    pub(super) views: Arc<Views>,
+    pub env: Env,
+    views: Arc<Views>,
     pub stamper: Arc<Stamper>,
     queues: PerIndex<Queues>,
     map: watch::Receiver<Arc<ClusterMap>>,
@@ -44,7 +39,7 @@ impl Ingest {
     ) -> Self {
         let stamper = Stamper::start(env.clone(), views.clone());
         let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, metrics, index));
-        Self { env, log, views, stamper, queues, map, started: Instant::now() }
+        Self { env, views, stamper, queues, map, started: Instant::now() }
     }
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {
@@ -66,7 +61,8 @@ impl Ingest {
         self.audited(index, &deletes, self.queues[index].submit(submission)).await
     }
 
-    pub(super) async fn audited(
+    /// Writes the deletes and veils of a save to the audit log.
+    pub async fn audited(
         &self,
         index: Index,
         deletes: &DeleteList,
@@ -112,18 +108,4 @@ impl Ingest {
         );
         Some(ApiError::new(ErrorCode::IndexLagging, message))
     }
-
-    /// The rules, with every change that has been acknowledged.
-    pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<Screen>, ApiError> {
-        self.log.seal_rules(deadline).await.map_err(no_rules)
-    }
-
-    /// The same for one filter alone.
-    pub async fn seal_rule(&self, id: RuleId, deadline: Instant) -> Result<Screen, ApiError> {
-        self.log.seal_rule(id, deadline).await.map_err(no_rules)
-    }
-}
-
-fn no_rules(refusal: Refusal) -> ApiError {
-    unavailable(format!("the log could not give the seal rules ({refusal}); try again, and see /v1/status"))
 }

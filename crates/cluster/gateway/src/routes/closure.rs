@@ -11,7 +11,8 @@ use crate::{
     audit::Audit,
     error::{from_log, unavailable},
     gateway::Gateway,
-    ingest::{RULES_IN_DOUBT, SUBMIT_TIMEOUT},
+    ingest::SUBMIT_TIMEOUT,
+    seals::RULES_IN_DOUBT,
     services::Services,
     view::{READ_TIMEOUT, Views},
 };

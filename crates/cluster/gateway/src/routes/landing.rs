@@ -51,7 +51,7 @@ impl Gateway {
     }
 
     /// The log, for the orders that make a call's change.
-    pub(super) fn log_for_change(&self) -> Result<LogClient, ApiError> {
+    pub(crate) fn log_for_change(&self) -> Result<LogClient, ApiError> {
         Ok(self.services()?.log.landing_by(self.last_commit()))
     }
 }

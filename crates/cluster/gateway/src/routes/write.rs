@@ -60,7 +60,7 @@ impl Gateway {
     }
 
     async fn save_batch(&self, index: Index, batch: Batch, head: Head) -> Result<WriteResponse, ApiError> {
-        let Services { settings, shards, views, ingest, .. } = self.services()?;
+        let services @ Services { settings, shards, views, ingest, .. } = self.services()?;
         let target = Target {
             index,
             now: views.barriers.wall(),
@@ -101,7 +101,7 @@ impl Gateway {
                 .collect()
         });
         let outcome = if index == Index::Keyword && !submission.puts.is_empty() {
-            ingest.save_screened(submission, deletes).await
+            services.save_screened(submission, deletes).await
         } else {
             ingest.save(index, submission, deletes).await.map_err(ApiError::from)
         };
@@ -145,7 +145,8 @@ impl Gateway {
 fn has_lost(index: Index, PutVersion { revision, stamp }: PutVersion, now: &Standing) -> bool {
     // A batch with stamp 0 has asked to lose to any put of its own revision.
     let is_corrected = stamp != PutStamp::ZERO && now.stamps[index] > stamp;
-    now.held[index] != Some(revision) || now.sealed >= revision || is_corrected
+    let is_sealed = now.sealed >= revision || (index == Index::Keyword && now.is_veiled);
+    now.held[index] != Some(revision) || is_sealed || is_corrected
 }
 
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.

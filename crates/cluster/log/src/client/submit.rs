@@ -4,15 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidemark_core::{
-    Commit, CommitStamp, Index, Timestamp,
+    Commit, CommitStamp, Index, Timestamp, Veil,
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tidemark_env::warn_if_slow;
+use tidemark_seals::RulesVersion;
 use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
-    log::{Action, Leads, Order, StoreBatch, Submit, Write},
-    seals::RulesVersion,
+    log::{Action, Leads, Order, Screening, StoreBatch, Submit, Write},
 };
 use tokio::time::Instant;
 
@@ -30,6 +30,8 @@ pub struct Submission {
     /// Instructions that every partition gets.
     pub directives: Vec<Bytes>,
     pub deletes: Vec<Delete>,
+    /// Only the keyword index takes any.
+    pub veils: Vec<Veil>,
     /// Writers' names, each with its `complete_through`.
     pub watermarks: Vec<(String, Timestamp)>,
     pub leads: Leads,
@@ -58,12 +60,22 @@ impl LogClient {
         mut deadline: Instant,
         mut finished: impl FnMut(&'static str),
     ) -> Result<CommitStamp, LogError> {
-        let Submission { puts, text_bytes, directives, deletes, watermarks, leads, screened, last_commit } =
-            submission;
+        let Submission {
+            puts,
+            text_bytes,
+            directives,
+            deletes,
+            veils,
+            watermarks,
+            leads,
+            screened,
+            last_commit,
+        } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let expires = last_commit.map_or(expires, |last| last.min(expires));
+        let screening = Screening { version: screened, veils };
         let mut write =
-            Write { text_bytes: text_bytes as u64, deletes, watermarks, screened, ..Write::default() };
+            Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;

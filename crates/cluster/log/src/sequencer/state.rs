@@ -6,11 +6,10 @@ pub mod format1;
 pub mod format5;
 mod history;
 mod holds;
-mod past_seals;
 mod provenance;
 mod recoveries;
 mod retention;
-mod seal_rules;
+mod seals;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +21,7 @@ use tidemark_core::{
     Allowances, Commit, CommitStamp, Fence, Index, Numbering, PerIndex, ReadTerms, Timestamp, WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
 };
+use tidemark_seals::OrderBook;
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
@@ -29,18 +29,15 @@ use tidemark_wire::{
         Action, Awaited, Hold, Kept, Leads, Order, Owner, Records, Rejection, SequencerStatus, StandIn, Write,
     },
     recovery::Recoveries,
-    seals::{FilterSeals, RuleBook, RuleId},
 };
 
 use self::{
     clocks::Clocks,
     history::History,
     holds::Holds,
-    past_seals::PastSeals,
     provenance::{Loss, Provenance},
     recoveries::RecoveryBook,
     retention::Retention,
-    seal_rules::{Origins, SealRules},
 };
 pub use self::{
     clocks::Readings,
@@ -118,15 +115,12 @@ pub struct State {
     decided: BTreeMap<(Commit, u128), Outcome>,
     /// No record depends on it.
     clocks: Clocks,
-    seal_rules: SealRules,
+    seal_orders: OrderBook,
     /// Only the keyword index's is used.
     fence: Fence,
     erasures: Erasures,
     recoveries: RecoveryBook,
     provenance: Provenance,
-    past_seals: PastSeals,
-    imported_rules: BTreeSet<RuleId>,
-    restored_rules: BTreeMap<RuleId, Commit>,
 }
 
 impl State {
@@ -168,6 +162,9 @@ impl State {
             ..Record::default()
         };
         let commit = record.stamp.commit;
+        if tick.rules >= Rules::Format4 {
+            self.seal_orders.date_earlier_sweeps(self.moment(&record));
+        }
         self.clocks.note_tick(previous.time, record.stamp.time, since.is_some(), tick.readings);
         // Collecting keeps a writer's last lead, which after sorting is its largest.
         tick.leads.sort_unstable();
@@ -305,16 +302,8 @@ impl State {
             }
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
-            Action::ChangeRules(change) => {
-                let (past, imported_before) = (&mut self.past_seals, self.imported_rules.len());
-                let origins =
-                    Origins { imported: &mut self.imported_rules, restored: &mut self.restored_rules };
-                self.seal_rules.change(change, past, origins, &record.stamp, record.previous_hash)?;
-                if self.imported_rules.len() > imported_before {
-                    self.provenance.door.refilled_since = Some(record.stamp.time);
-                }
-                Ok(())
-            }
+            Action::ChangeRules(change) => self.change_orders(record, |book, now| book.replay(change, now)),
+            Action::ChangeOrders(change) => self.change_orders(record, |book, now| book.change(change, now)),
             Action::PlaceFence => {
                 self.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
                 Ok(())
@@ -371,7 +360,7 @@ impl State {
     fn offset_commits(&mut self, offsets: PerIndex<u64>, record: &Record) {
         if self.provenance.offsets.keyword == 0 {
             self.provenance.offsets = offsets;
-            self.seal_rules.offset_past_seals(&mut self.past_seals, offsets.keyword, record.previous_hash);
+            self.seal_orders.offset_by(offsets.keyword, self.moment(record).edition);
         }
     }
 
@@ -382,7 +371,7 @@ impl State {
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
     ) -> Result<(), Rejection> {
-        self.seal_rules.check(write)?;
+        self.check_screening(write)?;
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
         if self.writers.len() + self.provenance.stand_ins().count() + newcomers.len() > MAX_WRITERS {
@@ -400,6 +389,7 @@ impl State {
         }
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
+        record.veils.extend_from_slice(&write.screening.veils);
         Ok(())
     }
 
@@ -452,28 +442,6 @@ impl State {
         self.holds.list(owner)
     }
 
-    pub fn seal_rules(&self) -> &RuleBook {
-        self.seal_rules.book()
-    }
-
-    pub fn filter_seals(&self) -> FilterSeals {
-        let (book, imported) = (self.seal_rules().clone(), self.imported_rules.clone());
-        FilterSeals { book, past: self.past_seals.list(), imported, restored: self.restored_rules.clone() }
-    }
-
-    pub fn seals_of_filter(&self, id: RuleId) -> FilterSeals {
-        let book = self.seal_rules();
-        let rules = book.rules.get(&id).map(|rule| (id, rule.clone())).into_iter().collect();
-        let imported = self.imported_rules.get(&id).copied().into_iter().collect();
-        let restored = self.restored_rules.get(&id).map(|&swept_by| (id, swept_by)).into_iter().collect();
-        FilterSeals {
-            book: RuleBook { rules, ..*book },
-            past: self.past_seals.of_filter(id),
-            imported,
-            restored,
-        }
-    }
-
     pub fn erasures(&self) -> &Erasures {
         &self.erasures
     }
@@ -494,7 +462,7 @@ impl State {
             closure: self.provenance.closure(),
             is_catching_up: self.provenance.door.catching_up_to.is_some(),
             whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
-            rules_in_doubt: self.provenance.loss.rules_in_doubt(self.seal_rules.book()),
+            rules_in_doubt: self.provenance.loss.rules_in_doubt(&self.seal_orders),
             restored_at: self.provenance.door.restored_at,
             refilled_since: self.provenance.door.refilled_since,
             is_refill_unconfirmed: self.provenance.restored.awaited.is_some(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_core::{Condition, Filter, Scalar};
-use tidemark_wire::seals::{RuleChange, RuleId};
+use tidemark_seals::{Extent, OrderChange, RuleId};
 
 use crate::harness::*;
 
@@ -12,13 +12,15 @@ async fn one_rule_is_fetched_without_the_others() {
     let cluster = Cluster::start(1, 1, 0).await;
     let filter = |docket| Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Integer(docket)]))]);
     for docket in 0..20 {
-        let change = RuleChange::Import { filter: Arc::new(filter(docket)), created: None };
-        cluster.client.change_seal_rules(change, soon()).await.unwrap();
+        let change =
+            OrderChange::Place { filter: Arc::new(filter(docket)), extent: Extent::Forever, nonce: 1 };
+        cluster.client.change_orders(change, soon()).await.unwrap();
     }
-    let (id, all) = (RuleId::of(&filter(7)), cluster.client.seal_rules(soon()).await.unwrap());
-    let one = cluster.client.seal_rule(id, soon()).await.unwrap();
-    assert_eq!((&one.rules, &one.imported), (&[(id, all.rules[&id].clone())].into(), &[id].into()));
+    let rule = RuleId::of(&filter(7));
+    let all = cluster.client.standing_orders(soon()).await.unwrap();
+    let one = cluster.client.orders_of(rule, soon()).await.unwrap().standing;
+    assert_eq!(Vec::from_iter(one.iter().map(|it| it.order.rule())), [rule]);
     assert_eq!(one.version, all.version);
-    assert_eq!(cluster.client.last_seal_rules().rules.len(), 20, "puts are tested against all");
-    assert!(cluster.client.seal_rule(RuleId::of(&filter(20)), soon()).await.unwrap().rules.is_empty());
+    assert_eq!(cluster.client.last_standing_orders().iter().len(), 20, "puts are tested against all");
+    assert!(cluster.client.orders_of(RuleId::of(&filter(20)), soon()).await.unwrap().standing.is_empty());
 }

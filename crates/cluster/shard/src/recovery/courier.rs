@@ -1,22 +1,21 @@
 //! Writes again what the log has lost and a partition lacks. That is safe at any time, and any number of times:
 //!
-//! - Each delete was once committed, and a delete is for ever.
+//! - Each delete and veil was once committed, and neither is ever withdrawn.
 //! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that.
-//! - A put is left out if it has been sealed since, by id or by filter. No new seal is made of it.
+//! - A put is left out if it has been sealed since, by id or by filter. One that a filter covers leaves a veil.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, PutVersion, Revision, SlotRange, View,
-    limits::MAX_REVISION,
+    Commit, CommitStamp, DocKey, Index, PutVersion, SlotRange, Veil, View,
     record::{Delete, Put},
 };
 use tidemark_env::{Lane, state_file::StateFileError};
 use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_rpc::{CallError, LinkError};
+use tidemark_seals::{Row, Source};
 use tidemark_wire::{
     Refusal,
-    seals::PastSeal,
     shard::{self as calls, Addressed, GetStandings, Guarded, ReadError, Standing},
 };
 use tokio::time::Instant;
@@ -80,7 +79,8 @@ impl<'a> Courier<'a> {
     /// of every index.
     pub async fn deliver(&self, parcel: &Parcel, covered: &mut BTreeSet<DocKey>) -> Result<(), Obstacle> {
         match &parcel.contents {
-            Contents::Deletes(deletes) => self.send_deletes(parcel.index, deletes.clone()).await,
+            Contents::Deletes(deletes) => self.send_seals(parcel.index, deletes, &[]).await,
+            Contents::Veils(veils) => self.send_seals(parcel.index, &[], veils).await,
             Contents::Puts(puts) => {
                 let mut rest = &puts[..];
                 while !rest.is_empty() {
@@ -91,8 +91,8 @@ impl<'a> Courier<'a> {
         }
     }
 
-    pub async fn send_deletes(&self, index: Index, deletes: Vec<Delete>) -> Result<(), Obstacle> {
-        let submission = Submission { deletes, ..Submission::default() };
+    pub async fn send_seals(&self, index: Index, deletes: &[Delete], veils: &[Veil]) -> Result<(), Obstacle> {
+        let submission = Submission { deletes: deletes.into(), veils: veils.into(), ..Submission::default() };
         self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
         Ok(())
     }
@@ -124,7 +124,7 @@ impl<'a> Courier<'a> {
         if index == Index::Keyword {
             covered.extend(self.screen(&mut submission, last_keyword_commit).await?);
         }
-        if !submission.puts.is_empty() {
+        if !submission.puts.is_empty() || !submission.veils.is_empty() {
             let puts = submission.puts.len();
             self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
             tracing::warn!(%index, puts, "gave the log the puts that only this replica had");
@@ -134,18 +134,21 @@ impl<'a> Courier<'a> {
 
     /// Takes out the puts that a seal by filter would have found if they had not been lost, and returns their keys.
     async fn screen(&self, submission: &mut Submission, last: CommitStamp) -> Result<Vec<DocKey>, Obstacle> {
-        let rules = self.log.seal_rules(Instant::now() + CALL_TIME).await?;
-        let is_ruled = Vec::from_iter(submission.puts.iter().map(|put| rules.seals(fields(put))));
+        let orders = self.log.seal_orders(Instant::now() + CALL_TIME).await?;
         let terms = &self.log.pass_barrier(Instant::now() + CALL_TIME).await?.terms;
-        if is_ruled.contains(&true) && terms.rules_in_doubt.is_some() {
+        let is_ruled = |put: &Put| !orders.standing.matching(fields(put)).is_empty();
+        if terms.rules_in_doubt.is_some() && submission.puts.iter().any(is_ruled) {
             return Err(Obstacle::RulesInDoubt);
         }
-        let later =
-            rules.past_seals.iter().filter(|seal| may_follow(seal, last, terms.numbering.offsets.keyword));
-        let was_swept = PastSeal::cover(later, submission.puts.iter().map(|put| (put.revision, fields(put))));
-        let mut is_covered = is_ruled.into_iter().zip(was_swept).map(|(ruled, swept)| ruled || swept);
-        submission.screened = Some(rules.version);
-        Ok(submission.puts.extract_if(.., |_| is_covered.next() == Some(true)).map(|put| put.key).collect())
+        let last = CommitStamp { commit: terms.numbering.outer(Index::Keyword, last.commit), ..last };
+        submission.screened = Some(orders.standing.version);
+        let covered = submission.puts.extract_if(.., |put| {
+            let row = Row { key: put.key, version: put.version(), fields: fields(put) };
+            let verdict = orders.judge(&row, Source::Handover { last });
+            submission.veils.extend(verdict.veils);
+            !verdict.admits
+        });
+        Ok(covered.map(|put| put.key).collect())
     }
 
     /// Some documents as the partition has them, with all that has been acknowledged.
@@ -186,16 +189,6 @@ impl<'a> Courier<'a> {
             shard.rpc.call(peer, &request, deadline).await?.answers.pop().ok_or_else(malformed)?;
         Ok(calls::decode(&reply?).ok_or_else(malformed)?)
     }
-}
-
-/// Whether the seal may have swept after `last`, a lost commit. A recovery raises commit numbers above the lost ones, but
-/// not commit times, so an earlier time alone clears no seal.
-fn may_follow(seal: &PastSeal, last: CommitStamp, commit_offset: u64) -> bool {
-    let Some(swept_before) = seal.swept_before else { return false };
-    // It stood until a time from before the loss, which both histories share.
-    let repeats_lost_lifting = seal.through == Revision(MAX_REVISION) && swept_before < seal.ended;
-    let is_numbered_later = seal.reach.includes(Commit(last.commit.0 + commit_offset), last.time);
-    swept_before > last.time || (is_numbered_later && !repeats_lost_lifting)
 }
 
 fn fields(put: &Put) -> &str {

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    DocKey, Index, PerIndex, PutVersion, View,
+    DocKey, Index, PerIndex, PutVersion, Veil, View,
     limits::MAX_BATCH_OPS,
     record::{Delete, Put},
 };
@@ -32,16 +32,21 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A log may refuse deletes until it is trimmed, which waits for this replica.
 const UNSAVED_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Hands over the deletes that a replica has noted ahead of applying, which closing its store would forget.
+/// Hands over the deletes and veils that a replica has noted ahead of applying, which closing its store would forget.
 pub(super) async fn unsaved_deletes(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
     let handover = Handover::new(shard, replica, WithoutPeer::Wait);
     let send = async {
         for index in Index::ALL {
             let deletes = handover.on_store(move |store| store.unsaved_deletes(index)).await;
             for part in deletes.chunks(MAX_BATCH_OPS) {
-                while let Err(obstacle) = handover.courier.send_deletes(index, part.to_vec()).await {
+                while let Err(obstacle) = handover.courier.send_seals(index, part, &[]).await {
                     handover.wait_out(obstacle).await?;
                 }
+            }
+        }
+        for part in handover.on_store(|store| store.unsaved_veils()).await.chunks(MAX_BATCH_OPS) {
+            while let Err(obstacle) = handover.courier.send_seals(Index::Keyword, &[], part).await {
+                handover.wait_out(obstacle).await?;
             }
         }
         Ok(())
@@ -64,7 +69,7 @@ pub(super) async fn all_that_peers_lack(
     without_peer: WithoutPeer,
 ) -> Result<(), Ended> {
     let mut handover = Handover::new(shard, replica, without_peer);
-    // Every delete goes first, since a put may have to wait for an admin.
+    // Every seal goes first, since a put may have to wait for an admin.
     let mut lacked = PerIndex::<Vec<DocKey>>::default();
     for index in Index::ALL {
         lacked[index] = handover.compare(index).await?;
@@ -124,6 +129,14 @@ fn explain(shard: &Shard, obstacle: &Obstacle) {
     }
 }
 
+/// What a peer lacks of some filings in one index.
+#[derive(Default)]
+struct Lacked {
+    deletes: Vec<Delete>,
+    veils: Vec<Veil>,
+    puts: Vec<DocKey>,
+}
+
 struct Handover<'a> {
     shard: &'a Shard,
     replica: &'a Replica,
@@ -140,7 +153,7 @@ impl<'a> Handover<'a> {
         Self { shard, replica, courier, without_peer, covered: BTreeSet::new(), is_log_full: false }
     }
 
-    /// Sends the deletes that the peer lacks, and returns the keys of the puts that it lacks, in order.
+    /// Sends the deletes and veils that the peer lacks, and returns the keys of the puts that it lacks, in order.
     async fn compare(&mut self, index: Index) -> Result<Vec<DocKey>, Ended> {
         let (at, mut after, mut lacked) = (self.replica.store.applied()[index], None, Vec::new());
         loop {
@@ -149,38 +162,44 @@ impl<'a> Handover<'a> {
             let page = self.insist(|| async { Ok(self.on_store(list).await?) }).await?;
             let Some(last) = page.last() else { return Ok(lacked) };
             for part in page.chunks(MAX_BATCH_OPS) {
-                let (deletes, puts) = self.insist(|| self.compare_part(index, part)).await?;
+                let Lacked { deletes, veils, puts } = self.insist(|| self.compare_part(index, part)).await?;
                 lacked.extend(puts);
                 if !deletes.is_empty() {
                     self.send(index, Contents::Deletes(deletes)).await?;
+                }
+                if !veils.is_empty() {
+                    self.send(index, Contents::Veils(veils)).await?;
                 }
             }
             after = Some(last.key);
         }
     }
 
-    async fn compare_part(
-        &self,
-        index: Index,
-        part: &[Stocked],
-    ) -> Result<(Vec<Delete>, Vec<DocKey>), Obstacle> {
+    async fn compare_part(&self, index: Index, part: &[Stocked]) -> Result<Lacked, Obstacle> {
         let keys = Vec::from_iter(part.iter().map(|stocked| stocked.key));
         let at_peer = self.courier.look_up(self.replica.partition, keys.clone()).await?;
-        let (mut deletes, mut puts) = (Vec::new(), Vec::new());
+        let mut lacked = Lacked::default();
         for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(&at_peer) {
             let is_lacked = |delete: &Delete| {
                 peers.sealed < delete.revision
                     || peers.held[index].is_some_and(|held| held <= delete.revision)
             };
-            deletes.extend(stocked.delete().filter(is_lacked));
+            lacked.deletes.extend(stocked.delete().filter(is_lacked));
+            let is_new = |veil: &&Veil| {
+                veil.version.revision > peers.sealed && !peers.veils.iter().any(|it| it.includes(veil))
+            };
+            lacked.veils.extend(stocked.veils.iter().filter(is_new).cloned());
+            if index == Index::Keyword && own.is_veiled {
+                continue;
+            }
             if let Some(held) = own.held[index].filter(|held| *held > own.sealed) {
                 let version = PutVersion { revision: held, stamp: own.stamps[index] };
                 if is_needed(index, version, peers) {
-                    puts.push(stocked.key);
+                    lacked.puts.push(stocked.key);
                 }
             }
         }
-        Ok((deletes, puts))
+        Ok(lacked)
     }
 
     /// The puts of the first keys, and of one at least.

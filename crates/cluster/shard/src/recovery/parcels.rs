@@ -8,7 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Index, PutStamp,
+    Commit, CommitStamp, Index, PutStamp, Veil,
     record::{Delete, Put, UnstampedPut},
 };
 use tidemark_env::{
@@ -35,6 +35,7 @@ pub(super) struct Parcel<P = Put> {
 pub(super) enum Contents<P = Put> {
     Deletes(Vec<Delete>),
     Puts(Vec<P>),
+    Veils(Vec<Veil>),
 }
 
 /// The first format has the lost commit of each put in place of a stamp.
@@ -44,6 +45,7 @@ impl Parcel<(UnstampedPut, Commit)> {
         let stamped = |(put, born): (UnstampedPut, Commit)| put.stamped(PutStamp::before(born));
         let contents = match contents {
             Contents::Deletes(deletes) => Contents::Deletes(deletes),
+            Contents::Veils(veils) => Contents::Veils(veils),
             Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
         };
         Parcel { partition, index, last_keyword_commit, contents }
@@ -54,9 +56,10 @@ impl Parcel {
     /// Names sort in the order of delivery. A handover that starts again replaces its own files, and no other's.
     fn name(&self) -> String {
         let (turn, first) = match &self.contents {
-            Contents::Deletes(deletes) => (0, deletes[0].key),
-            Contents::Puts(puts) if self.index == Index::Keyword => (1, puts[0].key),
-            Contents::Puts(puts) => (2, puts[0].key),
+            Contents::Deletes(deletes) => ("0", deletes[0].key),
+            Contents::Veils(veils) => ("0-veils", veils[0].key),
+            Contents::Puts(puts) if self.index == Index::Keyword => ("1", puts[0].key),
+            Contents::Puts(puts) => ("2", puts[0].key),
         };
         format!(
             "{turn}-{}-{:032x}-{}",

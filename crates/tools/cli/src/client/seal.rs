@@ -2,11 +2,10 @@
 //!
 //! A revision is sealed everywhere once any one index has saved its delete. The deletes go to all three, so
 //! that an index that is down holds nothing up, and so that each drops its content.
+//!
+//! A seal by filter is the cluster's work. The command only asks for it, waits, and reports.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
@@ -14,14 +13,13 @@ use serde::Serialize;
 use tidemark_client::{
     Client, ClientOptions, Error,
     api::{
-        HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, Seal, SealImport, SealRule,
-        SealRuleRequest, SearchFilter, Sweep, WithholdRequest, WriteRequest,
+        HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, Seal, SealImport, SealOrderRequest,
+        SealRule, SearchFilter, WriteRequest,
     },
 };
 use tidemark_core::{
-    Commit, Index, PerIndex, Revision, Timestamp,
+    Commit, Index, PerIndex, Revision,
     limits::{MAX_BATCH_OPS, MAX_READ_IDS, MAX_REVISION},
-    sealing::last_revision_to_seal,
 };
 use tokio::time::timeout;
 
@@ -34,8 +32,6 @@ use super::{
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A listing waits for the keyword index to apply all that it has saved, which may take a minute.
 const LISTING_ATTEMPTS: u32 = 30;
-/// So many attempts with this pause outlast the default retention.
-const EXPIRY_PAUSE: Duration = Duration::from_secs(3);
 /// For each call that looks filings up after their seal, which only makes the report fuller.
 const LOOK_UP_PATIENCE: Duration = Duration::from_secs(6);
 const SHOWN_FILINGS: usize = 50;
@@ -77,9 +73,6 @@ struct Report {
     sealed: bool,
     through: Revision,
     documents: Vec<Document>,
-    /// The filings whose matching revision is left to expire, since sealing it would hide their correction.
-    #[serde(skip)]
-    expiring: BTreeMap<String, Revision>,
     rule: Option<SealRule>,
     #[serde(skip)]
     leaves_rule: bool,
@@ -100,6 +93,9 @@ struct Document {
     /// It matches now, but a later revision may yet be delivered, so it is not sealed for ever.
     #[serde(skip)]
     is_cut_short: bool,
+    /// It gets no delete, so that a correction of the revision stays public.
+    #[serde(skip)]
+    is_veiled: bool,
 }
 
 /// The audit log names an imported seal by its key, since a cluster does not know its id.
@@ -112,8 +108,8 @@ impl Document {
     fn listed(listed: ListedDocument, through: Revision) -> Self {
         // Only "for ever" rests on the revision being the newest. Any other limit is the operator's word.
         let is_cut_short = listed.may_be_replaced && through == FOREVER;
-        let listed = ListedDocument { may_be_replaced: is_cut_short, ..listed };
-        let through = through.min(last_revision_to_seal(listed.revision, listed.others()));
+        let is_veiled = listed.replaced || is_cut_short;
+        let through = if is_veiled { through.min(listed.revision) } else { through };
         let revision = Some(listed.revision);
         Self {
             id: listed.id,
@@ -121,6 +117,7 @@ impl Document {
             through,
             still_shown: revision.filter(|&it| it > through),
             is_cut_short,
+            is_veiled,
         }
     }
 }
@@ -132,7 +129,14 @@ pub async fn run(args: Args) -> Result<()> {
     if by_filter {
         report.add(list(&client, args.filter.filter(), false).await.context("nothing was sealed")?);
     } else {
-        let named = |id| Document { id, revision: None, through, still_shown: None, is_cut_short: false };
+        let named = |id| Document {
+            id,
+            revision: None,
+            through,
+            still_shown: None,
+            is_cut_short: false,
+            is_veiled: false,
+        };
         report.documents = args.ids.into_iter().map(named).collect();
     }
     let advice = args.filter.advice();
@@ -140,13 +144,8 @@ pub async fn run(args: Args) -> Result<()> {
         if by_filter && !args.yes {
             ensure!(super::output::confirm(report.question(&advice))?, "nothing was sealed");
         }
-        if let Some(corrected) = report.name_expiring() {
-            eprintln!("Sealing the other matches, and then waiting for up to the retention: {corrected}");
-        }
-        if report.leaves_rule {
-            report.seal_by_rule(&client, &args.filter).await?;
-        } else if by_filter {
-            report.seal_matches(&client, &args.filter).await?;
+        if by_filter {
+            report.seal_matches(&client, args.filter.filter()).await.context(UNFINISHED)?;
         } else {
             report.seal(&client).await?;
             report.seal_keys(&client).await?;
@@ -170,7 +169,6 @@ pub async fn run(args: Args) -> Result<()> {
             .push(format!("the keyword index did not say in time what it holds of these ids.{doubt}"));
     }
     report.note_still_shown();
-    report.warnings.extend(report.name_expiring());
     let doubts = if by_filter { check_doubts(&client, &args.filter).await } else { Ok(()) };
     report.sealed &= doubts.is_ok();
     args.format.print(&report, Report::describe)?;
@@ -186,19 +184,6 @@ fn extent(through: Revision) -> String {
         FOREVER => "for ever".into(),
         revision => format!("through revision {revision}"),
     }
-}
-
-async fn withhold(
-    client: &Client,
-    filter: &FilterArgs,
-    through: Revision,
-    swept_before: Option<Timestamp>,
-) -> Result<()> {
-    let filter = filter.filter();
-    let request =
-        WithholdRequest { filter, through, ended: None, swept_before, session: None, land_within: None };
-    patiently(async || client.withhold(&request).await).await.context(UNFINISHED)?;
-    Ok(())
 }
 
 /// A filing that may or may not match can't be sealed, as that is for good. Nor may it be passed over in silence.
@@ -232,65 +217,6 @@ pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T,
     call().await
 }
 
-/// Leaves the sweep to calls that name the rule, since those may be repeated for long, and must end if it is lifted.
-pub async fn make_rule(
-    client: &Client,
-    filter: SearchFilter,
-    imported: bool,
-    first_created: Option<Timestamp>,
-) -> Result<SealRule, Error> {
-    let request = SealRuleRequest {
-        filter,
-        sweep: Sweep::None,
-        created: None,
-        imported,
-        first_created,
-        session: None,
-        land_within: None,
-    };
-    Ok(patiently(async || client.add_seal_rule(&request).await).await?.rule)
-}
-
-fn next_page(rule: &SealRule, sweep: Sweep) -> SealRuleRequest {
-    SealRuleRequest {
-        filter: rule.filter.clone(),
-        sweep,
-        created: Some(rule.created),
-        imported: rule.imported,
-        first_created: None,
-        session: None,
-        land_within: None,
-    }
-}
-
-/// Sweeps until all that came before the rule is sealed. `on_page` gets what was.
-pub async fn sweep(
-    client: &Client,
-    rule: SealRule,
-    sweep: Sweep,
-    mut on_page: impl FnMut(Vec<ListedDocument>),
-) -> Result<SealRule, Error> {
-    let request = next_page(&rule, sweep);
-    loop {
-        let answer = patiently(async || client.add_seal_rule(&request).await).await?;
-        on_page(answer.documents);
-        if answer.rule.swept {
-            return Ok(answer.rule);
-        }
-    }
-}
-
-/// Sweeps until the first failure or wait, and returns the rule if it is not swept by then.
-pub async fn begin_sweep(client: &Client, rule: SealRule, sweep: Sweep) -> Option<SealRule> {
-    let request = next_page(&rule, sweep);
-    while let Ok(answer) = client.add_seal_rule(&request).await {
-        if answer.rule.swept {
-            return None;
-        }
-    }
-    Some(rule)
-}
-
 async fn list(client: &Client, filter: SearchFilter, in_doubt: bool) -> Result<Vec<ListedDocument>> {
     ensure!(!filter.0.0.is_empty(), "an empty filter would seal every filing");
     let (mut request, mut documents) =
@@ -307,55 +233,47 @@ async fn list(client: &Client, filter: SearchFilter, in_doubt: bool) -> Result<V
 
 impl Report {
     fn is_empty(&self) -> bool {
-        self.documents.is_empty() && self.expiring.is_empty()
+        self.documents.is_empty()
     }
 
-    /// Only the sweep decides how far a filing is sealed. What was listed before may have stopped matching.
-    async fn seal_by_rule(&mut self, client: &Client, filter: &FilterArgs) -> Result<()> {
+    /// Only the cluster decides what is sealed. Filings may have come and gone while the operator read the first list.
+    async fn seal_matches(&mut self, client: &Client, filter: SearchFilter) -> Result<(), Error> {
+        let forever = self.leaves_rule;
+        let through = (!forever).then_some(self.through);
+        let mut request = SealOrderRequest { filter, through, forever, ..SealOrderRequest::default() };
         let mut swept = Vec::new();
-        let rule = make_rule(client, filter.filter(), false, None).await.context(UNFINISHED)?;
-        let rule = sweep(client, rule, Sweep::Forever, |page| swept.extend(page)).await;
-        self.rule = Some(rule.context(UNFINISHED)?);
+        loop {
+            let answer = patiently(async || client.seal(&request).await).await?;
+            swept.extend(answer.documents);
+            self.commits = PerIndex::from_fn(|index| answer.commits[index].or(self.commits[index]));
+            self.rule = answer.rule;
+            request.cursor = answer.cursor;
+            if request.cursor.is_none() {
+                break;
+            }
+        }
+        self.saved = true;
 
-        // The sweep also leaves out those whose page was sealed, and its answer lost.
+        // No answer names the filings of a page whose answer was lost, or that another gateway swept.
         let ids = BTreeSet::from_iter(swept.iter().map(|listed| &listed.id));
         self.documents.retain(|document| !ids.contains(&document.id));
-        let held = self.held(client, None).await.unwrap_or_default();
-        let as_sealed = |(document, held): (Document, HeldDocument)| {
-            let through = held.deleted_revision.filter(|&deleted| Some(deleted) >= document.revision)?;
-            Some(Document { through, ..document })
-        };
-        self.documents =
-            std::mem::take(&mut self.documents).into_iter().zip(held).filter_map(as_sealed).collect();
-        self.add(swept);
-        self.seal(client).await
-    }
-
-    /// Lists again, since filings may have come and gone while the operator read the first list.
-    async fn seal_matches(&mut self, client: &Client, filter: &FilterArgs) -> Result<()> {
-        // Before the deletes, after which a second run would find nothing to seal.
-        withhold(client, filter, self.through, None).await?;
-        let now = client.deliver(Index::Keyword, &WriteRequest::from(Vec::new()), PATIENCE).await;
-        let listed_after = now.context(UNFINISHED)?.response.commit_time;
-        (self.documents, self.expiring) = Default::default();
-        self.add(list(client, filter.filter(), false).await.context(UNFINISHED)?);
-        self.seal(client).await?;
-        self.outlast_expiring(client, filter).await.context(UNFINISHED)?;
-        // This also binds the revisions that only a backup has.
-        withhold(client, filter, self.through, Some(listed_after)).await
-    }
-
-    /// Replaces the entries that have the same ids, and sorts by id.
-    fn add(&mut self, listed: Vec<ListedDocument>) {
-        let (expiring, listed): (Vec<_>, Vec<_>) = listed.into_iter().partition(|listed| listed.expiring);
-        self.expiring.extend(expiring.into_iter().map(|listed| (listed.id, listed.revision)));
-        for listed in &listed {
-            self.expiring.remove(&listed.id);
+        if let Some(held) = self.held(client, None).await {
+            let as_sealed = |(document, held): (Document, HeldDocument)| match held.deleted_revision {
+                Some(through) if Some(through) >= document.revision.min(Some(document.through)) => {
+                    Some(Document { through, ..document })
+                }
+                _ => document.is_veiled.then_some(document),
+            };
+            self.documents =
+                std::mem::take(&mut self.documents).into_iter().zip(held).filter_map(as_sealed).collect();
         }
-        let listed = listed.into_iter().map(|listed| Document::listed(listed, self.through));
-        let all = std::mem::take(&mut self.documents).into_iter().chain(listed);
-        let by_id: BTreeMap<_, _> = all.map(|document| (document.id.clone(), document)).collect();
-        self.documents = by_id.into_values().collect();
+        self.add(swept);
+        Ok(())
+    }
+
+    fn add(&mut self, listed: Vec<ListedDocument>) {
+        self.documents.extend(listed.into_iter().map(|listed| Document::listed(listed, self.through)));
+        self.documents.sort_by(|a, b| a.id.cmp(&b.id));
     }
 
     async fn seal(&mut self, client: &Client) -> Result<()> {
@@ -385,45 +303,6 @@ impl Report {
             format!("the seal is in force, but the {index} index did not save its deletes: {error}")
         }));
         Ok(())
-    }
-
-    /// Waits for those revisions to expire, and seals the ones that can still be read then.
-    async fn outlast_expiring(&mut self, client: &Client, filter: &FilterArgs) -> Result<()> {
-        if self.expiring.is_empty() {
-            return Ok(());
-        }
-        for _ in 0..LISTING_ATTEMPTS {
-            tokio::time::sleep(EXPIRY_PAUSE).await;
-            let mut left = list(client, filter.filter(), false).await?;
-            left.retain(|listed| self.expiring.contains_key(&listed.id));
-            if left.is_empty() {
-                return Ok(());
-            }
-            if left.iter().all(|listed| !listed.expiring) {
-                // A put that came during the wait is not covered. It hides whether the awaited one can still be read.
-                let as_awaited = |listed: ListedDocument| {
-                    let revision = listed.revision.min(self.expiring[&listed.id]);
-                    ListedDocument { revision, replaced: true, may_be_replaced: false, ..listed }
-                };
-                self.add(left.into_iter().map(as_awaited).collect());
-                return self.seal(client).await;
-            }
-        }
-        Err(anyhow!("a revision that matches has yet to expire"))
-    }
-
-    fn name_expiring(&self) -> Option<String> {
-        let ids = Vec::from_iter(self.expiring.keys().take(SHOWN_FILINGS).map(|id| inert(id)));
-        let more = if self.expiring.len() > ids.len() { " and others" } else { "" };
-        (!ids.is_empty()).then(|| {
-            format!(
-                "{} matched only before a recent correction, which a seal would hide too: {}{more}. Such a revision \
-                 is left to expire. If a hold keeps it, or the filing matches again meanwhile, it is sealed, which \
-                 hides the correction. To hide both at once, seal by id.",
-                count(self.expiring.len() as u64, "filing"),
-                ids.join(", ")
-            )
-        })
     }
 
     /// A name that looks like a key may be an id too, so it is sealed as both.
@@ -503,7 +382,6 @@ impl Report {
         if self.is_empty() {
             lines.push(format!("Warning: {}", no_match(advice)));
         }
-        lines.extend(self.name_expiring());
         // A receipt may cite a matching revision that has expired.
         lines.push(format!(
             "Any other filing that matches once you answer would be sealed {}, and receipts would withhold their \
@@ -549,10 +427,7 @@ mod tests {
 
     #[test]
     fn the_question_states_what_its_table_does_not() {
-        let mut report = Report { through: Revision(5), ..Report::default() };
+        let report = Report { through: Revision(5), ..Report::default() };
         assert!(report.question("").contains("matches once you answer would be sealed through revision 5"));
-        report.expiring.insert("moved".into(), Revision(1));
-        let question = report.question("");
-        assert!(question.contains(": moved.") && question.contains("If a hold keeps it"), "{question}");
     }
 }

@@ -38,5 +38,6 @@ mod seals;
 mod staleness;
 mod stored_past_seals;
 mod stored_seals;
+mod sweeps;
 mod upgrades;
 mod values;

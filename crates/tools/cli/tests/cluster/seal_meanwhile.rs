@@ -15,6 +15,7 @@ use crate::{
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
+const ORDER: &str = "POST /v1/seal-orders";
 
 /// Passes requests on. One that begins with `call` waits until the sender that it gives to `held` is dropped.
 async fn relay(client: TcpStream, gateway: String, call: &str, held: mpsc::Sender<oneshot::Sender<()>>) {
@@ -63,17 +64,17 @@ async fn try_held_up(
 
 #[tokio::test]
 async fn a_filing_that_leaves_the_docket_after_the_first_list_keeps_its_later_revisions() {
-    let seal = async |extent, call| {
+    let seal = async |extent| {
         let cluster = Cluster::start_with(SMALL, |_| {}).await;
         cluster.load(&[0, 1, 2].map(|rank| in_docket(rank, 1, "sealed"))).await;
         let edit_and_redact = async || {
             cluster.write("keyword", deletes([1], 1)).await;
             cluster.load(&[0, 1].map(|rank| in_docket(rank, 2, "open"))).await;
         };
-        run_held_up(&cluster, &format!("seal --where docket=sealed {extent}"), call, edit_and_redact).await;
+        run_held_up(&cluster, &format!("seal --where docket=sealed {extent}"), ORDER, edit_and_redact).await;
         assert_eq!(shown(&cluster).await, names([0, 1]), "{extent}");
     };
-    tokio::join!(seal("--forever", "POST /v1/seal-rules"), seal("--through 5", "POST /v1/receipts/withhold"));
+    tokio::join!(seal("--forever"), seal("--through 5"));
 }
 
 #[tokio::test]
@@ -95,8 +96,7 @@ async fn a_seal_fails_if_its_last_match_goes_after_the_first_list() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     let redact = async || drop(cluster.write("keyword", deletes([0], 1)).await);
-    let said =
-        try_held_up(&cluster, "seal --where docket=sealed --through 5", "POST /v1/receipts/withhold", redact);
+    let said = try_held_up(&cluster, "seal --where docket=sealed --through 5", ORDER, redact);
     assert_says(&said.await.unwrap_err(), &["no unsealed filing matches"]);
 }
 
@@ -106,28 +106,27 @@ async fn a_rule_that_seals_a_late_arrival_does_not_say_that_nothing_matches() {
     // Once only, or the rule would seal it before the sweep.
     let mut arrivals = vec![in_docket(0, 1, "sealed")];
     let arrive = async || drop(cluster.load(&std::mem::take(&mut arrivals)).await);
-    let said = try_held_up(&cluster, "seal --where docket=sealed --forever", "POST /v1/seal-rules", arrive);
+    let said = try_held_up(&cluster, "seal --where docket=sealed --forever", ORDER, arrive);
     let said = said.await.unwrap();
     assert!(said.contains("Sealed 1 filing") && !said.contains("no unsealed filing"), "{said}");
 }
 
 #[tokio::test]
-async fn an_import_sweeps_for_every_rule_before_it_waits() {
-    const WAITING: usize = 9;
+async fn an_import_sweeps_for_every_rule_and_waits_for_no_revision_to_expire() {
+    const RULES: usize = 9;
     let (source, target) = tokio::join!(
         Cluster::start_with(SMALL, |_| {}),
         Cluster::start_with(Settings { retention_ms: 600_000, ..SMALL }, |_| {})
     );
     let desk = Desk::new();
-    for rank in 0..WAITING {
+    for rank in 0..RULES {
         source.post("/v1/seal-rules", json!({"filter": {"docket": format!("d{rank}")}})).await.unwrap();
     }
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    let two_in_each = (0..2 * WAITING).map(|rank| in_docket(rank, 1, &format!("d{}", rank % WAITING)));
+    let two_in_each = (0..2 * RULES).map(|rank| in_docket(rank, 1, &format!("d{}", rank % RULES)));
     target.load(&Vec::from_iter(two_in_each)).await;
-    target.load(&Vec::from_iter((0..WAITING).map(|rank| in_docket(rank, 2, "open")))).await;
+    target.load(&Vec::from_iter((0..RULES).map(|rank| in_docket(rank, 2, "open")))).await;
 
-    let _waiting = desk.command(&target, "seals import seals.jsonl").spawn().unwrap();
-    let are_sealed = async || (shown(&target).await == names(0..WAITING)).then_some(());
-    eventually("the plain matches are sealed", are_sealed).await;
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    assert_eq!(shown(&target).await, names(0..RULES));
 }

@@ -125,10 +125,9 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
     desk.run(&target, "seals import first").await.unwrap();
     tokio::join!(lift_the_first_rule(&source), lift_the_first_rule(&target));
     target.load(&[in_docket(0, 1, "sealed")]).await;
-    let output = desk.command(&target, "seals import first --caught-up --json").output().await.unwrap();
+    let output = desk.command(&target, "seals import first --json").output().await.unwrap();
     assert_eq!(shown(&target).await, names([0]));
-    assert!(!output.status.success());
-    assert_says(&String::from_utf8(output.stderr).unwrap(), &["has been lifted here", "docket"]);
+    assert!(output.status.success());
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!((&report["rules"], report["rules_left_out"].as_array().unwrap().len()), (&json!(0), 1));
 
@@ -138,7 +137,7 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
 }
 
 #[tokio::test]
-async fn a_standing_rule_that_an_import_left_out_can_be_imported_and_then_spares_a_later_revision() {
+async fn another_clusters_rule_is_imported_though_one_with_its_filter_was_lifted_here() {
     let start = || Cluster::start_with(SMALL, |_| {});
     let ((source, target), desk) = (tokio::join!(start(), start()), Desk::new());
     for cluster in [&source, &target] {
@@ -147,14 +146,12 @@ async fn a_standing_rule_that_an_import_left_out_can_be_imported_and_then_spares
     lift_the_first_rule(&target).await;
     target.load(&[in_docket(0, 1, "sealed")]).await;
     desk.run(&source, "seals export file").await.unwrap();
-    assert_says(&desk.run(&target, "seals import file").await.unwrap_err(), &["--remake-lifted"]);
 
-    desk.run(&target, "seals import file --remake-lifted").await.unwrap();
+    desk.run(&target, "seals import file").await.unwrap();
     target.load(&[in_docket(1, 1, "sealed")]).await;
     assert_eq!(shown(&target).await, names([]));
     target.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
     assert_eq!(shown(&target).await, names(0..2));
-    desk.run(&target, "seals import file --caught-up").await.unwrap();
 }
 
 #[tokio::test]
@@ -180,5 +177,8 @@ async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();
     cluster.load(&[in_docket(1, 1, "sealed")]).await;
-    assert_eq!([deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await], [1, FOREVER]);
+    assert_eq!(
+        [deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await],
+        [Value::Null, json!(FOREVER)]
+    );
 }

@@ -248,5 +248,6 @@ fn hit(ranked: &Ranked, fetched: Fetched) -> Hit {
         revisions: fetched.revisions,
         fields: stored_fields(fetched.fields),
         snippet: fetched.snippet.map(snippet),
+        stamp: fetched.stamp,
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     gateway::Gateway,
     heavy::off_thread,
     ranking::{Plan, check_timeout},
-    receipts::Issuer,
+    seals::receipts::Issuer,
     services::Services,
 };
 

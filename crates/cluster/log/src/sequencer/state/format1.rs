@@ -162,10 +162,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         newest,
         history: history.into(),
         retention,
-        seal_rules: Default::default(),
-        past_seals: Default::default(),
-        imported_rules: Default::default(),
-        restored_rules: BTreeMap::new(),
+        seal_orders: Default::default(),
         fence: Default::default(),
         erasures: Default::default(),
         recoveries: Default::default(),
@@ -186,9 +183,14 @@ impl From<Readings> for clocks::Readings {
 impl From<Action> for log::Action {
     fn from(action: Action) -> Self {
         match action {
-            Action::Write { batch, copies, deletes, watermarks } => {
-                Self::Write(log::Write { screened: None, text_bytes: 0, batch, copies, deletes, watermarks })
-            }
+            Action::Write { batch, copies, deletes, watermarks } => Self::Write(log::Write {
+                screening: log::Screening::default(),
+                text_bytes: 0,
+                batch,
+                copies,
+                deletes,
+                watermarks,
+            }),
             Action::RemoveWriter(name) => Self::RemoveWriter(name),
             Action::PlaceHold { id, label, at, ttl_ms } => {
                 Self::PlaceHold { id, label, at, ttl_ms, owner: log::Owner::Unknown }

@@ -7,12 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Fence, PerIndex, Timestamp, WholeThrough, stored::or_default,
+    Commit, CommitStamp, Commits, Fence, PerIndex, Revision, Timestamp, WholeThrough, stored::or_default,
 };
-use tidemark_wire::{erasure::Erasures, log::Awaited, seals::RuleId};
+use tidemark_seals::{
+    OrderBook, RuleId,
+    earlier::{PastSeal, RuleBook},
+};
+use tidemark_wire::{erasure::Erasures, log::Awaited};
 
 use super::{
-    Clocks, History, Holds, Outcome, PastSeals, RecoveryBook, Retention, SealRules,
+    Clocks, History, Holds, Outcome, RecoveryBook, Retention,
     provenance::{self, Provenance, Restored},
 };
 
@@ -43,6 +47,18 @@ struct State {
     loss: Loss,
     #[serde(deserialize_with = "or_default")]
     restored_rules: BTreeMap<RuleId, Commit>,
+}
+
+#[derive(Deserialize)]
+struct SealRules {
+    book: RuleBook,
+    _bytes: usize,
+}
+
+#[derive(Default, Deserialize)]
+struct PastSeals {
+    seals: BTreeMap<(RuleId, Revision), PastSeal>,
+    _bytes: usize,
 }
 
 #[derive(Default, Deserialize)]
@@ -80,14 +96,16 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         writers: old.writers,
         decided: old.decided,
         clocks: old.clocks,
-        seal_rules: old.seal_rules,
+        seal_orders: OrderBook::of_earlier_release(
+            old.seal_rules.book,
+            old.past_seals.seals.into_values(),
+            &old.imported_rules,
+            &old.restored_rules,
+        ),
         fence: old.fence,
         erasures: old.erasures,
         recoveries: old.recoveries,
         provenance,
-        past_seals: old.past_seals,
-        imported_rules: old.imported_rules,
-        restored_rules: old.restored_rules,
     })
 }
 

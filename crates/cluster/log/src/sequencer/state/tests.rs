@@ -5,7 +5,8 @@ use tidemark_core::{
 };
 
 use tidemark_core::record::HeldChange;
-use tidemark_wire::{log::Awaited, seals::RuleChange};
+use tidemark_seals::{Extent, OrderChange, RuleId, RulesVersion, earlier::RuleChange};
+use tidemark_wire::log::{Awaited, Screening};
 
 use super::{holds::MAX_OWN_HOLDS, *};
 
@@ -482,19 +483,38 @@ fn a_recovery_doubts_a_restored_rule_from_a_clock_that_was_ahead() {
 }
 
 #[test]
-fn a_restore_claims_an_earlier_runs_rule_but_none_that_was_made_here() {
-    let add = |created| Action::ChangeRules(RuleChange::Add { filter: Arc::default(), created });
-    let swept_by = |actions: Vec<Action>| {
+fn an_old_logs_rule_is_the_clusters_own_only_if_it_was_made_here() {
+    let add = || Action::ChangeRules(RuleChange::Add { filter: Arc::default(), created: None });
+    let restore = || restore_rule(Timestamp(600_000), 7);
+    for (actions, is_own) in
+        [(vec![restore(), restore()], false), (vec![add(), restore()], true), (vec![restore(), add()], true)]
+    {
         let mut log = Log::default();
         actions.into_iter().for_each(|action| assert!(log.run(action).is_ok()));
-        log.state.filter_seals().restored.into_values().next()
+        assert_eq!(Vec::from_iter(log.state.seal_orders().standing().map(|it| it.is_own)), [is_own]);
+    }
+}
+
+#[test]
+fn puts_land_only_under_the_orders_that_they_were_tested_against() {
+    let Action::Write(unscreened) = write(1) else { unreachable!() };
+    let puts = |version| Write { screening: Screening { version, veils: Vec::new() }, ..unscreened.clone() };
+    let place = |nonce| {
+        Action::ChangeOrders(OrderChange::Place { filter: Arc::default(), extent: Extent::Forever, nonce })
     };
-    let ahead = Timestamp(600_000);
-    assert_eq!(swept_by(vec![restore_rule(ahead, 7), restore_rule(ahead, 9)]), Some(Commit(9)));
-    assert_eq!(swept_by(vec![add(Some(ahead)), restore_rule(ahead, 7)]), Some(Commit(7)));
-    assert_eq!(swept_by(vec![add(None), restore_rule(ahead, 7)]), None);
-    assert_eq!(
-        swept_by(vec![restore_rule(ahead, 7), add(None), restore_rule(ahead, 9)]),
-        Some(Commit::NEVER)
-    );
+    let mut log = Log::default();
+    log.run(Action::Write(puts(None))).unwrap();
+
+    log.run(place(1)).unwrap();
+    let with_rule = Some(log.state.seal_orders().version());
+    log.run(place(2)).unwrap();
+    log.run(Action::Write(puts(with_rule))).unwrap();
+    log.run(Action::Write(Write { batch: None, ..puts(None) })).expect("deletes need no test");
+    for stale in [None, Some(RulesVersion::default())] {
+        assert_eq!(log.run(Action::Write(puts(stale))), Err(Rejection::RulesChanged));
+    }
+
+    log.run(Action::ChangeOrders(OrderChange::Lift(RuleId::of(&Default::default())))).unwrap();
+    let deletes_by_rule = Write { batch: None, ..puts(with_rule) };
+    assert_eq!(log.run(Action::Write(deletes_by_rule)), Err(Rejection::RulesChanged));
 }

@@ -10,7 +10,8 @@ use tidemark_core::{
     Commit, CommitStamp, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
-use tidemark_wire::{recovery::Recovery, seals::RuleBook};
+use tidemark_seals::OrderBook;
+use tidemark_wire::recovery::Recovery;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
@@ -110,7 +111,9 @@ impl Loss {
         self.unopened.map(|(_, whole)| whole)
     }
 
-    pub fn rules_in_doubt(&self, book: &RuleBook) -> Option<Timestamp> {
-        self.rules_doubted_at.filter(|doubted_at| book.rules.values().any(|rule| rule.created < *doubted_at))
+    pub fn rules_in_doubt(&self, book: &OrderBook) -> Option<Timestamp> {
+        self.rules_doubted_at.filter(|doubted_at| {
+            book.standing().any(|it| it.order.is_rule() && it.order.created < *doubted_at)
+        })
     }
 }

@@ -5,9 +5,9 @@
 
 mod contents;
 mod envelope;
+mod opening;
 mod ring;
 mod search;
 
-pub use contents::{Contents, Issuer, read};
+pub use contents::Issuer;
 pub use ring::Ring;
-pub use search::stated;

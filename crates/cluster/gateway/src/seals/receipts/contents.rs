@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, Hit, SearchRequest, SearchResponse, Stages};
+use tidemark_core::PutStamp;
 use tidemark_env::Env;
 use tidemark_wire::receipts::ReceiptKey;
 use tokio::{
@@ -52,6 +53,9 @@ impl Backlog {
 pub struct Contents<Hits> {
     pub request: Box<RawValue>,
     pub hits: Hits,
+    /// The stamp of each hit's keyword row, by which a veil tells a draft from its correction.
+    #[serde(default)]
+    pub stamps: Vec<PutStamp>,
     pub stages: Stages,
     /// Tells whether the receipt is from before a forced recovery.
     #[serde(default)]
@@ -96,9 +100,11 @@ impl Issuer {
         let Self { request, max_staleness_ms, deadline, key, backlog } = self;
         let judged = Judged::now(answer.stages, None, max_staleness_ms);
         let hits = to_raw_value(&answer.hits).expect("an answer is plain data");
+        let stamps = Vec::from_iter(answer.hits.iter().map(|hit| hit.stamp));
         let bytes = hits.get().len() + request.get().len();
         let close = move |stages, nonce| {
-            let contents = Contents { request: request.clone(), hits: &hits, stages, era };
+            let contents =
+                Contents { request: request.clone(), hits: &hits, stamps: stamps.clone(), stages, era };
             envelope::close(&serde_json::to_vec(&contents).expect("an answer is plain data"), &key, nonce)
         };
         if bytes <= INLINE_BYTES {

@@ -1,0 +1,92 @@
+//! Facts on their way from one cluster to another, in a seals file or an audit log.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use tidemark_core::Commit;
+
+use crate::{
+    End, EndedOrder, EndedOrders, Fact, InvalidFact, Orders, RulesVersion, StandingOrder, StandingOrders,
+    earlier::{PastSeal, Reach},
+};
+
+/// A fact, and the cluster whose stamps and commits it names. Its text is one word, `FACT~CLUSTER`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ExportedFact {
+    pub fact: Fact,
+    /// Earlier releases did not name it.
+    pub cluster: Option<u128>,
+}
+
+impl fmt::Display for ExportedFact {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.fact.fmt(f)?;
+        self.cluster.map_or(Ok(()), |cluster| write!(f, "~{cluster:032x}"))
+    }
+}
+
+impl FromStr for ExportedFact {
+    type Err = InvalidFact;
+
+    fn from_str(text: &str) -> Result<Self, InvalidFact> {
+        if let Some((fact, cluster)) = text.split_once('~') {
+            let cluster = u128::from_str_radix(cluster, 16).ok().filter(|_| cluster.len() == 32);
+            return Ok(Self { fact: fact.parse()?, cluster: Some(cluster.ok_or(InvalidFact)?) });
+        }
+        let fact = match text.parse() {
+            Ok(rule @ Fact::Standing(_)) => rule,
+            _ => Fact::Ended(past_seal(text).ok_or(InvalidFact)?.into()),
+        };
+        Ok(Self { fact, cluster: None })
+    }
+}
+
+/// Reads a past seal as 0.3.0 exported it. Its audit log added the time of the sweep, and a commit after a dot.
+fn past_seal(text: &str) -> Option<PastSeal> {
+    let (text, commit) = match text.split_once('.') {
+        Some((text, commit)) => (text, Some(Commit(commit.parse().ok()?))),
+        None => (text, None),
+    };
+    let bytes = BASE64.decode(text).ok()?;
+    let ((id, filter, through, ended), rest) = postcard::take_from_bytes(&bytes).ok()?;
+    let swept_before = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
+    Some(PastSeal { id, filter, through, ended, swept_before, reach: Reach { commit, time: Some(ended) } })
+}
+
+impl EndedOrder {
+    /// Whether a history that writers deliver again may have a revision which it covered. Nothing would hide that revision,
+    /// so a cluster that is filled anew stays closed until they have caught up.
+    pub fn may_cover_replays(&self) -> bool {
+        self.end != End::Withdrawn
+    }
+}
+
+impl Orders {
+    /// A backup's orders, for judging its rows as a cluster does that has been given them.
+    pub fn restored(mut standing: Vec<StandingOrder>, mut ended: Vec<EndedOrder>) -> Self {
+        for order in &mut standing {
+            order.is_swept_by_ancestor = order.swept_at.is_some();
+        }
+        standing.sort_by_key(|it| it.order.id);
+        ended.sort_by_key(|it| it.id);
+        let standing = Arc::new(StandingOrders::new(RulesVersion::default(), 0, standing));
+        Self { standing, ended: Arc::new(EndedOrders::new(0, ended)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{DocKey, Revision};
+
+    use super::*;
+    use crate::Veil;
+
+    #[test]
+    fn a_word_that_is_cut_short_is_not_taken_for_another_clusters() {
+        let fact = Fact::Veil(Veil::whole(DocKey::of("a"), Revision(3)));
+        let exported = ExportedFact { fact, cluster: Some(7) };
+        let text = exported.to_string();
+        assert_eq!(text.parse(), Ok(exported));
+        assert!((0..text.len()).all(|length| text[..length].parse::<ExportedFact>().is_err()));
+    }
+}

@@ -1,0 +1,98 @@
+//! Listing the keyword index's filings by filter, so that a whole docket can be sealed.
+//!
+//! A filing that is saved but not yet applied must be listed too, or it would appear after its docket was
+//! sealed. So no page is read before a commit that covers all that had been acknowledged at the start.
+//! Pages go by key at the newest readable commit, so a long listing never expires, and sealing one page
+//! moves nothing in the next.
+
+use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
+use tidemark_core::{Commit, DocKey, Filter};
+use tidemark_wire::shard::{List, Listed};
+
+use super::soon;
+use crate::{
+    error::from_log,
+    gateway::Gateway,
+    ranking::{Cursors, checked_filter},
+    services::Services,
+    view::{READ_TIMEOUT, Wanted},
+};
+
+/// Each partition may send this many ids, of up to 512 bytes.
+const PAGE: usize = 2000;
+
+#[derive(Clone, Copy)]
+pub struct Listing<'a> {
+    pub filter: &'a Filter,
+    pub past_revisions: bool,
+    pub in_doubt: bool,
+    /// No page is read before this keyword commit.
+    pub least: Commit,
+}
+
+pub struct Page {
+    pub found: Vec<Listed>,
+    /// The next page begins after this key, if there is one.
+    pub last: Option<DocKey>,
+}
+
+pub fn described(listed: Listed, writers_are_behind: bool) -> ListedDocument {
+    let Listed { id, revision, replaced, .. } = listed;
+    ListedDocument {
+        id,
+        revision,
+        replaced,
+        may_be_replaced: writers_are_behind && !replaced,
+        expiring: false,
+    }
+}
+
+impl Gateway {
+    pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
+        let services = self.services()?;
+        let ListRequest { filter, past_revisions, in_doubt, cursor } = request;
+        services.check_unless_a_rules(&filter.0).await?;
+        let filter = &checked_filter(filter.0)?;
+        let cursors = Cursors::new(services.cluster, &("list", filter, past_revisions, in_doubt));
+        let (least, after) = match cursor {
+            Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
+            None => (services.views.acknowledged().await?.keyword, None),
+        };
+        let Page { found, last } =
+            services.list(Listing { filter, past_revisions, in_doubt, least }, after).await?;
+        if past_revisions && last.is_none() {
+            services.log.place_fence(soon()).await.map_err(from_log)?;
+        }
+        let writers_are_behind = past_revisions && services.writers_are_behind(None);
+        Ok(ListResponse {
+            documents: found.into_iter().map(|listed| described(listed, writers_are_behind)).collect(),
+            cursor: last.map(|_| cursors.write(&(least, last))),
+        })
+    }
+}
+
+impl Services {
+    pub(super) async fn list(&self, listing: Listing<'_>, after: Option<DocKey>) -> Result<Page, ApiError> {
+        let Listing { filter, past_revisions, in_doubt, least } = listing;
+        let mut wanted = Wanted::within(READ_TIMEOUT);
+        wanted.session.keyword = least;
+        let pages = self.views.pinned(&wanted, |pin| async move {
+            let view = pin.view().await?;
+            let call = List {
+                view,
+                filter: filter.clone(),
+                // No view from before the end of a restore can be read.
+                past_revisions_from: past_revisions.then(|| pin.restored_at().keyword),
+                in_doubt,
+                after,
+                limit: PAGE as u32 + 1,
+            };
+            pin.ask_all(&call).await
+        });
+        let mut found = Vec::from_iter(pages.await?.into_iter().flatten());
+        found.sort_unstable_by_key(|listed| listed.key);
+        let last = (found.len() > PAGE).then(|| found[PAGE - 1].key);
+        found.truncate(PAGE);
+        Ok(Page { found, last })
+    }
+}

@@ -1,0 +1,313 @@
+//! The routes that place, list and end orders to seal by filter.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidemark_api::{
+    ApiError, ErrorCode, SealOrderRequest, SealOrderResponse, SealRule, SealRuleList, SealRuleRequest,
+    SealRuleResponse, SearchFilter, Sweep, WithholdRequest,
+};
+use tidemark_core::{Commit, DocKey, Filter, HashedFilter, Index, PerIndex, Revision, limits::MAX_REVISION};
+use tidemark_log::{LogError, Submission};
+use tidemark_seals::{
+    End, EndedOrder, Extent, Fact, Kinship, OrderChange, OrderId, RuleId, SealOrder, StandingOrder,
+    earlier::{PastSeal, Reach},
+};
+use tidemark_wire::log::Rejection;
+
+use super::{
+    listing::Listing,
+    soon,
+    sweep::{Swept, lifted_meanwhile},
+};
+use crate::{
+    audit::Audit,
+    error::{from_log, not_found, unavailable},
+    gateway::Gateway,
+    ranking::{Cursors, check_new_filter, checked_filter},
+    services::Services,
+};
+
+/// The rules that these orders make up, oldest first. Of several orders with one filter, this cluster's own is shown.
+fn rules<'a>(orders: impl Iterator<Item = &'a StandingOrder>) -> Vec<&'a StandingOrder> {
+    let mut orders = Vec::from_iter(orders.filter(|it| it.order.is_rule()));
+    orders.sort_by_key(|it| (it.is_own, !it.is_swept));
+    let mut rules =
+        Vec::from_iter(BTreeMap::from_iter(orders.into_iter().map(|it| (it.order.rule(), it))).into_values());
+    rules.sort_by_key(|it| it.order.created);
+    rules
+}
+
+fn described(StandingOrder { order, is_own, is_swept, .. }: &StandingOrder) -> SealRule {
+    SealRule {
+        id: order.rule().to_string(),
+        filter: SearchFilter((*order.filter).clone()),
+        created: order.created,
+        swept: *is_swept,
+        imported: !is_own,
+    }
+}
+
+fn as_json(filter: &Filter) -> String {
+    serde_json::to_string(&SearchFilter(filter.clone())).expect("a filter is plain data")
+}
+
+fn sealing_filter(filter: SearchFilter) -> Result<Arc<Filter>, ApiError> {
+    let filter = checked_filter(filter.0)?;
+    if filter.0.is_empty() {
+        return Err(ApiError::invalid("an empty filter would seal every filing"));
+    }
+    Ok(Arc::new(filter))
+}
+
+fn check_through(through: Revision) -> Result<Revision, ApiError> {
+    match through.0 {
+        1..=MAX_REVISION => Ok(through),
+        _ => Err(ApiError::invalid("`through` must be from 1 to 2^53-1")),
+    }
+}
+
+/// The order is saved by now, so no failure may look like a refusal.
+fn unfinished(error: ApiError) -> ApiError {
+    match error.code {
+        ErrorCode::NotFound => error,
+        _ => unavailable(format!(
+            "the seal is saved, and the cluster goes on with it, but its sweep did not finish: {}",
+            error.message
+        )),
+    }
+}
+
+fn no_such_rule() -> ApiError {
+    not_found("no seal rule has this id; GET /v1/seal-rules lists them")
+}
+
+impl Gateway {
+    pub async fn seal_rules(&self) -> Result<SealRuleList, ApiError> {
+        let standing = self.services()?.standing_orders().await?;
+        Ok(SealRuleList { rules: rules(standing.iter()).into_iter().map(described).collect() })
+    }
+
+    /// Places an order, or with a cursor sweeps a page for it. No request does both: a sweep may be tried again for long, and
+    /// that must not bring back a rule which has been lifted.
+    pub async fn seal(&self, request: SealOrderRequest) -> Result<SealOrderResponse, ApiError> {
+        let services = self.services()?;
+        let filter = sealing_filter(request.filter)?;
+        let extent = match (request.through, request.forever) {
+            (Some(through), false) => Extent::Through(check_through(through)?),
+            (None, true) => Extent::Forever,
+            _ => return Err(ApiError::invalid("give either `through`, a revision, or `\"forever\": true`")),
+        };
+        let cursors = Cursors::new(services.cluster, &("seal", &filter, extent));
+        let has_ended = || match extent {
+            Extent::Forever => Err(lifted_meanwhile()),
+            // Another gateway has finished its sweep.
+            Extent::Through(_) => Ok(SealOrderResponse::default()),
+        };
+        let Some(cursor) = request.cursor else {
+            services.check_unless_a_rules(&filter).await?;
+            return self.place(filter, extent).await?.map_or_else(has_ended, |order| {
+                Ok(SealOrderResponse {
+                    rule: order.order.is_rule().then(|| described(&order)),
+                    cursor: Some(cursors.write(&(order.order.id, None::<DocKey>))),
+                    ..SealOrderResponse::default()
+                })
+            });
+        };
+        let (id, after): (OrderId, Option<DocKey>) = cursors.read(&cursor)?;
+        let orders = services.orders_of(id.rule).await?;
+        let (order, swept) = match (orders.standing.get(id), orders.ended.get(id)) {
+            (Some(order), _) => self.sweep_on(order.clone(), after).await?,
+            (None, Some(_)) => return has_ended(),
+            (None, None) => return Err(not_found("a forced recovery has lost this seal; make it again")),
+        };
+        let numbering = services.views.numbering();
+        Ok(SealOrderResponse {
+            rule: order.order.is_rule().then(|| described(&order)),
+            documents: swept.documents,
+            commits: PerIndex::from_fn(|index| swept.commits[index].map(|it| numbering.outer(index, it))),
+            cursor: swept.last.map(|last| cursors.write(&(order.order.id, Some(last)))),
+        })
+    }
+
+    /// Makes the rule if it is new, and sweeps one page. It needs no cursor, since a rule seals all that it lists.
+    pub async fn add_seal_rule(&self, request: SealRuleRequest) -> Result<SealRuleResponse, ApiError> {
+        let services = self.services()?;
+        let filter = sealing_filter(request.filter)?;
+        let rule = match request.created {
+            Some(created) => {
+                let standing = services.orders_of(RuleId::of(&filter)).await?.standing;
+                rules(standing.iter().filter(|it| it.order.created == created)).pop().cloned()
+            }
+            None if request.imported || request.sweep == Sweep::Matching => self.adopt_rule(filter).await?,
+            None => {
+                if request.sweep == Sweep::Forever {
+                    services.check_unless_a_rules(&filter).await?;
+                }
+                self.place(filter, Extent::Forever).await?
+            }
+        };
+        let rule = rule.ok_or_else(lifted_meanwhile)?;
+        if request.sweep == Sweep::None {
+            return Ok(SealRuleResponse { rule: described(&rule), documents: Vec::new() });
+        }
+        let as_asked = StandingOrder { is_own: request.sweep == Sweep::Forever, ..rule.clone() };
+        let (StandingOrder { is_swept, .. }, Swept { documents, .. }) = self.sweep_on(as_asked, None).await?;
+        Ok(SealRuleResponse { rule: described(&StandingOrder { is_swept, ..rule }), documents })
+    }
+
+    /// Sweeps one page, and returns the order as that leaves it.
+    async fn sweep_on(
+        &self,
+        order: StandingOrder,
+        after: Option<DocKey>,
+    ) -> Result<(StandingOrder, Swept), ApiError> {
+        let services = self.services()?;
+        let least = services.commit_after_orders().await.map_err(unfinished)?;
+        let swept = services.sweep_page(&order, least, after).await.map_err(unfinished)?;
+        if swept.last.is_none() {
+            services.end_sweeps(&[&order]).await.map_err(unfinished)?;
+        }
+        Ok((StandingOrder { is_swept: swept.last.is_none(), ..order }, swept))
+    }
+
+    /// Returns the operator's order, unless it has ended already.
+    async fn place(&self, filter: Arc<Filter>, extent: Extent) -> Result<Option<StandingOrder>, ApiError> {
+        let nonce = self.env().random_id() as u64;
+        let change = OrderChange::Place { filter: filter.clone(), extent, nonce };
+        self.add_order(&filter, extent, change, |it| it.is_own).await
+    }
+
+    /// Takes over another cluster's rule, of which only the filter is known.
+    async fn adopt_rule(&self, filter: Arc<Filter>) -> Result<Option<StandingOrder>, ApiError> {
+        if let Some(rule) =
+            rules(self.services()?.orders_of(RuleId::of(&filter)).await?.standing.iter()).pop()
+        {
+            return Ok(Some(rule.clone()));
+        }
+        // The sequencer dates it.
+        let order = SealOrder::new(
+            filter.clone(),
+            Extent::Forever,
+            Default::default(),
+            self.env().random_id() as u64,
+        );
+        let standing = vec![StandingOrder::foreign(order)];
+        let change = OrderChange::Unite { standing, ended: Vec::new(), kinship: Kinship::Stranger };
+        self.add_order(&filter, Extent::Forever, change, |_| true).await
+    }
+
+    /// Makes a change that adds an order, and finds that order. Only a rule's filter goes into the audit log, which no
+    /// erasure touches.
+    async fn add_order(
+        &self,
+        filter: &Filter,
+        extent: Extent,
+        change: OrderChange,
+        is_meant: fn(&StandingOrder) -> bool,
+    ) -> Result<Option<StandingOrder>, ApiError> {
+        let services = self.services()?;
+        let id = RuleId::of(filter);
+        let find = async || {
+            let standing = services.orders_of(id).await?.standing;
+            Ok(standing.iter().find(|it| it.order.extent == extent && is_meant(it)).cloned())
+        };
+        if extent != Extent::Forever || find().await?.is_some() {
+            self.change_orders(change).await?;
+            return find().await.map_err(unfinished);
+        }
+        let audit = Audit::begin("add seal rule", format!("{id} {}", as_json(filter)));
+        audit.around(self.change_orders(change), |()| "done".into()).await?;
+        let rule = find().await.map_err(unfinished)?;
+        Audit::of_facts(services.cluster, rule.clone().map(Fact::Standing).as_slice()).end("done".into());
+        Ok(rule)
+    }
+
+    pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, ApiError> {
+        let audit = Audit::begin("lift seal rule", format!("{id:?}"));
+        let services = self.services()?;
+        let lift = async {
+            let id = id.parse().map_err(|_| no_such_rule())?;
+            let standing = services.orders_of(id).await?.standing;
+            let rule = rules(standing.iter()).pop().ok_or_else(no_such_rule)?;
+            let orders = standing.iter().filter(|it| it.order.is_rule());
+            let ends = Vec::from_iter(orders.map(|it| Fact::Ended(it.ended())));
+            let lift = self.change_orders(OrderChange::Lift(id));
+            Audit::of_facts(services.cluster, &ends).around(lift, |()| "done".into()).await?;
+            Ok(described(rule))
+        };
+        audit.around(lift, |rule| format!("lifted {}", as_json(&rule.filter.0))).await
+    }
+
+    /// Adds the end of an order that this cluster never had, such as one that was lost.
+    pub async fn withhold(&self, request: WithholdRequest) -> Result<(), ApiError> {
+        let services = self.services()?;
+        let filter = sealing_filter(request.filter)?;
+        let through = check_through(request.through)?;
+        let now =
+            services.log.submit(Index::Keyword, Submission::default(), soon()).await.map_err(from_log)?;
+        // If no match is shown, the cluster is as a sweep would have left it.
+        let is_swept = !services.shows_a_match(&filter, through, now.commit).await?;
+        let rule = RuleId::of(&filter);
+        let filter = Arc::new(HashedFilter::of(&filter));
+        let (ended, kinship) = match request.ended.filter(|&ended| ended < now.time) {
+            // Only a past seal, in the form of earlier releases, can go by a time.
+            Some(ended) => {
+                let swept_before = is_swept.then_some(ended);
+                let seal = PastSeal {
+                    id: rule,
+                    filter,
+                    through,
+                    ended,
+                    swept_before,
+                    reach: Reach::through_time(ended),
+                };
+                (seal.into(), Kinship::Restored)
+            }
+            None => {
+                let id = OrderId { rule, nonce: self.env().random_id() as u64 };
+                let binds_before = services.views.numbering().outer(Index::Keyword, now.commit);
+                let end = if is_swept { End::Swept(binds_before) } else { End::Unswept };
+                (EndedOrder { id, filter, through, binds_before, end }, Kinship::Related)
+            }
+        };
+        let audit = Audit::of_facts(services.cluster, &[Fact::Ended(ended.clone())]);
+        let change = OrderChange::Unite { standing: Vec::new(), ended: vec![ended], kinship };
+        audit.around(self.change_orders(change), |()| "done".into()).await
+    }
+
+    async fn change_orders(&self, change: OrderChange) -> Result<(), ApiError> {
+        match self.log_for_change()?.change_orders(change, soon()).await {
+            Ok(_) => Ok(()),
+            Err(LogError::Rejected(Rejection::NotFound)) => Err(no_such_rule()),
+            Err(error) => Err(from_log(error)),
+        }
+    }
+}
+
+impl Services {
+    /// A rule that an earlier release made may have a bound which a new filter may not.
+    pub(super) async fn check_unless_a_rules(&self, filter: &Filter) -> Result<(), ApiError> {
+        let Err(refusal) = check_new_filter(filter) else { return Ok(()) };
+        let orders = self.orders_of(RuleId::of(&checked_filter(filter.clone())?)).await?;
+        if orders.standing.is_empty() { Err(refusal) } else { Ok(()) }
+    }
+
+    /// Whether a filing's current revision matches, is unsealed, and is no higher than `through`.
+    async fn shows_a_match(
+        &self,
+        filter: &Filter,
+        through: Revision,
+        least: Commit,
+    ) -> Result<bool, ApiError> {
+        let mut after = None;
+        loop {
+            let page =
+                self.list(Listing { filter, past_revisions: false, in_doubt: false, least }, after).await?;
+            let is_shown = page.found.iter().any(|listed| listed.revision <= through);
+            after = page.last;
+            if is_shown || after.is_none() {
+                return Ok(is_shown);
+            }
+        }
+    }
+}

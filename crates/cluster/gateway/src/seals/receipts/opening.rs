@@ -1,0 +1,140 @@
+//! Opening a receipt: its answer, less the hits that may no longer be shown.
+
+use std::sync::Arc;
+
+use futures::future::try_join;
+use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
+use tidemark_core::{Commit, CommitStamp, DocKey, Index, PerIndex, PutStamp, PutVersion, Timestamp};
+use tidemark_seals::{Citation, Orders, Row, Seals, Source};
+use tidemark_wire::shard::{Fetch, Fetched, GetStandings, Standing};
+use tokio::time::timeout_at;
+
+use super::{
+    contents::{Contents, read},
+    search::stated,
+};
+use crate::{
+    error::overloaded,
+    gateway::Gateway,
+    heavy::off_thread,
+    services::Services,
+    view::{READ_TIMEOUT, Wanted},
+};
+
+/// A receipt's hits, and all that decides whether they are shown.
+struct Case {
+    hits: Vec<Hit>,
+    stamps: Vec<PutStamp>,
+    standings: Vec<Standing>,
+    stages: Stages,
+    orders: Orders,
+    /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
+    kept_through: PerIndex<Option<Timestamp>>,
+    parted_at: Option<Commit>,
+}
+
+impl Case {
+    /// `current` is the filing as a search would show it now.
+    fn shows(&self, place: usize, current: Option<&Fetched>) -> bool {
+        let hit = &self.hits[place];
+        let standing = &self.standings[place];
+        let key = DocKey::of(&hit.id);
+        let stage = &self.stages.keyword;
+        // The receipts of earlier releases have no stamps.
+        let stamp = self.stamps.get(place).copied().unwrap_or(PutStamp::before(stage.commit));
+        let cited = Row {
+            key,
+            version: PutVersion { revision: hit.revisions.keyword, stamp },
+            fields: hit.fields.json(),
+        };
+        let citation = Citation {
+            at: CommitStamp { commit: stage.commit, time: stage.commit_time, ..CommitStamp::default() },
+            seals: Seals { deleted: standing.sealed, veils: &standing.veils },
+            shown: current.map(|it| Row {
+                key,
+                version: PutVersion { revision: it.revisions.keyword, stamp: it.stamp },
+                fields: &it.fields,
+            }),
+            parted_at: self.parted_at,
+        };
+        self.is_surely_undeleted(place) && self.orders.judge(&cited, Source::Receipt(citation)).admits
+    }
+
+    /// False if any of a hit's three revisions is deleted, or might be by a delete that a restore or a forced recovery lost.
+    fn is_surely_undeleted(&self, place: usize) -> bool {
+        let standing = &self.standings[place];
+        self.hits[place].revisions.iter().all(|(index, &revision)| {
+            let held = standing.held[index];
+            let is_known = match self.kept_through[index] {
+                None => true,
+                Some(kept) if self.stages[index].commit_time <= kept => held >= Some(revision),
+                // A later revision proves nothing here: it may be the redaction of one that was lost.
+                Some(_) => held == Some(revision),
+            };
+            revision > standing.sealed && is_known
+        })
+    }
+}
+
+impl Gateway {
+    pub async fn open_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
+        self.unless_closed(self.sort_out_receipt(request)).await
+    }
+
+    async fn sort_out_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
+        let services @ Services { views, ring, .. } = self.services()?;
+        let wanted = Wanted::within(READ_TIMEOUT);
+        let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;
+        let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
+        let (Contents { request, hits, stamps, stages, era }, key) =
+            read(self.env(), ring, request.receipt, wanted.deadline).await?;
+
+        let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
+        let standings = views.pinned(&wanted, |pin| async move {
+            let view = pin.view().await?;
+            pin.ask_by_key(keys.iter().copied(), |keys| GetStandings { view, keys }).await
+        });
+        let (standings, orders) = try_join(standings, services.seal_orders(wanted.deadline)).await?;
+        let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
+        let is_after_backup =
+            key.losses.backup().is_some_and(|backup| backup.keyword < stages.keyword.commit_time);
+        let parted_at = is_after_backup.then(|| views.numbering().outer(Index::Keyword, Commit(1)));
+        let case = Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, parted_at });
+
+        let judged = case.clone();
+        let judge = move || {
+            (stated(request), Vec::from_iter((0..judged.hits.len()).map(|place| judged.shows(place, None))))
+        };
+        let (request, mut is_shown) = off_thread(self.env(), wanted.deadline, judge).await?;
+
+        // An ended order also matches filings that came after it. What searches show now may clear those.
+        let in_doubt = Vec::from_iter(
+            (0..keys.len()).filter(|&place| !is_shown[place] && case.is_surely_undeleted(place)),
+        );
+        if !in_doubt.is_empty() && !case.orders.ended.is_empty() {
+            let keys = &Vec::from_iter(in_doubt.iter().map(|&place| keys[place]));
+            let current = views.pinned(&wanted, |pin| async move {
+                let view = pin.view().await?;
+                pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None }).await
+            });
+            let current = current.await?;
+            let judged = case.clone();
+            let judge_again = move || {
+                for (place, current) in in_doubt.into_iter().zip(current) {
+                    is_shown[place] = judged.shows(place, current.as_ref());
+                }
+                is_shown
+            };
+            is_shown = off_thread(self.env(), wanted.deadline, judge_again).await?;
+        }
+
+        let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
+        for ((rank, hit), is_shown) in (1..).zip(&case.hits).zip(is_shown) {
+            match is_shown {
+                true => opened.hits.push(hit.clone()),
+                false => opened.withheld.push(rank),
+            }
+        }
+        Ok(opened)
+    }
+}

@@ -1,0 +1,220 @@
+//! Tests a keyword batch against the standing orders. A put that one of them seals is saved as a delete or a veil.
+//!
+//! The gateway uses the orders that it last read. If they are out of date, the sequencer rejects the write, and the batch
+//! is tested again. So a write makes no extra call unless the orders have changed or one of them matches.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tidemark_api::ApiError;
+use tidemark_core::{CommitStamp, DocKey, Index, PutVersion, Timestamp, record::Put};
+use tidemark_log::Submission;
+use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
+use tidemark_wire::shard::{GetStandings, Standing};
+use tokio::time::Instant;
+
+use super::{RULES_IN_DOUBT, soon};
+use crate::{audit::DeleteList, error::unavailable, ingest::Unsaved, services::Services, view::Wanted};
+
+/// Fewer tests than this take less time than handing them to another thread.
+const INLINE_TESTS: usize = 64;
+/// Longer than the index may lag before its puts are throttled.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
+
+fn row(put: &Put) -> Row<'_> {
+    let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
+    Row { key: put.key, version: put.version(), fields }
+}
+
+/// The batch's own watermark, less its writer's lead.
+fn watermark_of(submission: &Submission) -> Option<Timestamp> {
+    let lead_ms = submission.leads.iter().map(|(_, lead_ms)| *lead_ms).max().unwrap_or(0);
+    submission.watermarks.iter().map(|(_, time)| time.minus_millis(lead_ms)).min()
+}
+
+/// The verdict on each matching put, by its place in the batch. The batch's other puts and deletes count as saved.
+fn judge(
+    orders: &Orders,
+    batch: &Submission,
+    matches: impl Iterator<Item = (usize, Standing)>,
+    replay: Replay,
+) -> BTreeMap<usize, Verdict> {
+    let mut winners = BTreeMap::new();
+    for (place, put) in batch.puts.iter().enumerate() {
+        let winner = winners.entry(put.key).or_insert((put.version(), place));
+        *winner = (put.version(), place).max(*winner);
+    }
+    let mut deleted = BTreeMap::new();
+    for delete in &batch.deletes {
+        let highest = deleted.entry(delete.key).or_insert(delete.revision);
+        *highest = delete.revision.max(*highest);
+    }
+    let verdicts = matches.map(|(place, standing)| {
+        let put = &batch.puts[place];
+        let (winner, winners_place) = winners[&put.key];
+        let held =
+            standing.held.keyword.map(|revision| PutVersion { revision, stamp: standing.stamps.keyword });
+        let deleted = deleted.get(&put.key).map_or(standing.sealed, |&own| standing.sealed.max(own));
+        let filing = Filing {
+            seals: Seals { deleted, veils: &standing.veils },
+            held: held.max((winners_place != place).then_some(winner)),
+            is_unsealed: standing.held.keyword > Some(deleted) && !standing.is_veiled,
+        };
+        (place, orders.judge(&row(put), Source::Writer { filing, replay }))
+    });
+    verdicts.collect()
+}
+
+impl Services {
+    pub async fn save_screened(
+        &self,
+        batch: Submission,
+        listed: DeleteList,
+    ) -> Result<CommitStamp, ApiError> {
+        let deadline = soon();
+        let batch = Arc::new(batch);
+        let mut standing = self.log.last_standing_orders();
+        loop {
+            let save = async {
+                let mut listed = listed.clone();
+                let screened = self.screen(standing, &batch, &mut listed).await?;
+                self.ingest.save(Index::Keyword, screened, listed).await
+            };
+            match save.await {
+                Err(Unsaved::RulesChanged) if Instant::now() < deadline => {
+                    standing = self.standing_orders().await?
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    async fn screen(
+        &self,
+        standing: Arc<StandingOrders>,
+        batch: &Arc<Submission>,
+        listed: &mut DeleteList,
+    ) -> Result<Submission, Unsaved> {
+        let mut screened = Submission { screened: Some(standing.version), ..Submission::clone(batch) };
+        let verdicts = self.verdicts(standing, batch).await?;
+        let mut places = 0..;
+        screened
+            .puts
+            .retain(|_| places.next().and_then(|place| verdicts.get(&place)).is_none_or(|it| it.admits));
+        for (place, verdict) in verdicts {
+            self.add_verdict(&batch.puts[place].id, verdict, &mut screened, listed);
+        }
+        Ok(screened)
+    }
+
+    /// Adds a verdict's delete and veils to a submission, and to its entry in the audit log.
+    pub(super) fn add_verdict(
+        &self,
+        id: &str,
+        verdict: Verdict,
+        to: &mut Submission,
+        listed: &mut DeleteList,
+    ) {
+        if let Some(delete) = verdict.delete {
+            listed.push(id, delete.revision);
+            to.deletes.push(delete);
+        }
+        for veil in verdict.veils {
+            listed.push_veil(self.cluster, Some(id), &veil);
+            to.veils.push(veil);
+        }
+    }
+
+    async fn verdicts(
+        &self,
+        known: Arc<StandingOrders>,
+        batch: &Arc<Submission>,
+    ) -> Result<BTreeMap<usize, Verdict>, Unsaved> {
+        let version = known.version;
+        let tests = batch.puts.len() * known.iter().len();
+        let find = move |batch: &Submission| {
+            let is_match = |&place: &usize| !known.matching(row(&batch.puts[place]).fields).is_empty();
+            Vec::from_iter((0..batch.puts.len()).filter(is_match))
+        };
+        let places = if tests == 0 { Vec::new() } else { self.run_tests(tests, batch, find).await };
+        if places.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let standings = self.standings(places.iter().map(|&place| batch.puts[place].key).collect()).await?;
+        // The audit log is replayed after a loss, so it should name no seal by a rule that has been lifted. The same rules
+        // may also have been made again, or imported.
+        let standing = self.standing_orders().await?;
+        if standing.version != version {
+            return Err(Unsaved::RulesChanged);
+        }
+        let doubted_at = self.rules_doubted_at();
+        let replay = self.replay(watermark_of(batch));
+        let decide = move |batch: &Submission| {
+            if let Some(doubted_at) = doubted_at {
+                places
+                    .iter()
+                    .try_for_each(|&place| refuse_if_doubted(&standing, &batch.puts[place], doubted_at))?;
+            }
+            let orders = Orders { standing, ..Orders::default() };
+            Ok(judge(&orders, batch, places.into_iter().zip(standings), replay))
+        };
+        self.run_tests(tests, batch, decide).await
+    }
+
+    /// As of the last barrier, which a look-up has just passed.
+    fn replay(&self, watermark: Option<Timestamp>) -> Replay {
+        let Some(seen) = self.views.barriers.seen() else { return Replay::No };
+        // The source time says nothing of a writer that sends no watermarks.
+        let is_silent = watermark.is_none() && seen.keyword_source_time.is_some();
+        match seen.terms.refilled_since {
+            _ if seen.terms.closure.is_some() || self.writers_are_behind(watermark) => Replay::Yes,
+            Some(since) if is_silent && seen.terms.is_refill_unconfirmed => Replay::Unannounced(since),
+            _ => Replay::No,
+        }
+    }
+
+    async fn run_tests<T: Send + 'static>(
+        &self,
+        tests: usize,
+        batch: &Arc<Submission>,
+        work: impl FnOnce(&Submission) -> T + Send + 'static,
+    ) -> T {
+        if tests <= INLINE_TESTS {
+            return work(batch);
+        }
+        let batch = batch.clone();
+        self.ingest.env.run(self.ingest.lane_for_puts(Index::Keyword), move || work(&batch)).await
+    }
+
+    /// Covers all that the keyword index has acknowledged, and every index's deletes.
+    async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ApiError> {
+        let keys = &keys;
+        let look_up = async {
+            let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
+            wanted.session.keyword = self.views.acknowledged().await?.keyword;
+            let standings = self.views.pinned(&wanted, |pin| async move {
+                let view = pin.view().await?;
+                pin.ask_by_key(keys.iter().copied(), |keys| GetStandings { view, keys }).await
+            });
+            standings.await
+        };
+        look_up.await.map_err(|error| {
+            unavailable(format!(
+                "a put matches a seal rule, and its filing could not be looked up: {}. Nothing was saved; send \
+                 the batch again, and its deletes alone at once",
+                error.message
+            ))
+        })
+    }
+}
+
+fn refuse_if_doubted(standing: &StandingOrders, put: &Put, doubted_at: Timestamp) -> Result<(), ApiError> {
+    let orders = standing.matching(row(put).fields);
+    match orders.first().filter(|_| orders.iter().all(|it| it.order.created < doubted_at)) {
+        None => Ok(()),
+        Some(first) => Err(unavailable(format!(
+            "a put matches rule {}, but {RULES_IN_DOUBT}. Nothing was saved; send the batch again, and its deletes \
+             alone at once",
+            first.order.rule()
+        ))),
+    }
+}

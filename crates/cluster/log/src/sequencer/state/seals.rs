@@ -1,0 +1,50 @@
+//! The sequencer's side of seals by filter. Only the keyword index has any orders.
+
+use tidemark_core::{Index, record::Record};
+use tidemark_seals::{Moment, OrderBook, Refused};
+use tidemark_wire::log::{Rejection, Write};
+
+use super::State;
+
+impl State {
+    pub fn seal_orders(&self) -> &OrderBook {
+        &self.seal_orders
+    }
+
+    /// A write lands only under the orders that it was tested against. Deletes by id need no test.
+    pub(super) fn check_screening(&self, write: &Write) -> Result<(), Rejection> {
+        let is_current = match write.screening.version {
+            Some(version) => version == self.seal_orders.version(),
+            None => write.batch.is_none() || self.seal_orders.standing().len() == 0,
+        };
+        if is_current { Ok(()) } else { Err(Rejection::RulesChanged) }
+    }
+
+    /// `record` is that of the commit which is being made.
+    pub(super) fn moment(&self, record: &Record) -> Moment {
+        Moment {
+            commit: self.numbering().outer(Index::Keyword, record.stamp.commit),
+            time: record.stamp.time,
+            edition: record.previous_hash.max(1),
+        }
+    }
+
+    pub(super) fn change_orders(
+        &mut self,
+        record: &Record,
+        change: impl FnOnce(&mut OrderBook, Moment) -> Result<(), Refused>,
+    ) -> Result<(), Rejection> {
+        let foreign = |book: &OrderBook| book.standing().filter(|order| !order.is_own).count();
+        let foreign_before = foreign(&self.seal_orders);
+        let now = self.moment(record);
+        let outcome = change(&mut self.seal_orders, now);
+        if foreign(&self.seal_orders) > foreign_before {
+            self.provenance.door.refilled_since = Some(now.time);
+        }
+        outcome.map_err(|refused| match refused {
+            Refused::NoSuchRule => Rejection::NotFound,
+            Refused::TooManyStanding { limit, bytes } => Rejection::TooManyRules { limit, bytes },
+            Refused::TooManyEnded { bytes } => Rejection::TooManyPastSeals { bytes },
+        })
+    }
+}
