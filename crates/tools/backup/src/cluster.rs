@@ -5,10 +5,11 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, View};
+use tidemark_core::{Closure, Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, View};
 use tidemark_env::Env;
-use tidemark_log::{LogClient, LogError, Screen};
+use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_rpc::{CallError, LinkError, Rpc};
+use tidemark_seals::Orders;
 use tidemark_wire::{
     Address, Refusal,
     log::{Rejection, SequencerStatus},
@@ -131,9 +132,29 @@ impl Cluster {
         Ok(self.barrier.pass_now(deadline).await.map_err(Failure::passing)?.stamps)
     }
 
-    /// Whether analysts are kept out, because the cluster may lack seals.
-    pub async fn is_closed(&self) -> Result<bool> {
-        Ok(self.passed().await?.terms.closure.is_some())
+    /// Why analysts are kept out, if they are.
+    pub async fn closure(&self) -> Result<Option<Closure>> {
+        Ok(self.passed().await?.terms.closure)
+    }
+
+    pub async fn may_lack_seals(&self) -> Result<bool> {
+        Ok(self.passed().await?.terms.may_lack_seals())
+    }
+
+    pub(crate) fn has_gateway(&self) -> bool {
+        self.map.borrow().with_role(Role::Gateway).any(|node| node.state != NodeState::Down)
+    }
+
+    pub(crate) async fn submit(&self, index: Index, submission: Submission) -> Result<CommitStamp> {
+        self.retry("write to the log", async |_| Ok(self.try_submit(index, submission.clone()).await?)).await
+    }
+
+    pub(crate) async fn try_submit(
+        &self,
+        index: Index,
+        submission: Submission,
+    ) -> Result<CommitStamp, LogError> {
+        self.window.carry(async |deadline| self.log.submit(index, submission, deadline).await).await
     }
 
     /// All that a barrier reports.
@@ -142,8 +163,8 @@ impl Cluster {
         self.retry("reach the log's voters", pass).await
     }
 
-    pub(crate) async fn seal_rules(&self) -> Result<Arc<Screen>> {
-        let ask = async |deadline| self.log.seal_rules(deadline).await.map_err(Failure::passing);
+    pub(crate) async fn seal_orders(&self) -> Result<Orders> {
+        let ask = async |deadline| self.log.seal_orders(deadline).await.map_err(Failure::passing);
         self.retry("read the seal rules", ask).await
     }
 

@@ -8,18 +8,19 @@ use std::collections::BTreeSet;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, Numbering, PerIndex, PutStamp, Timestamp,
+    Commit, CommitStamp, Commits, Index, Numbering, PerIndex, PutStamp, Timestamp, Veil,
     record::{Delete, Put, UnstampedPut},
     stored::or_default,
 };
-use tidemark_wire::{log::Awaited, map::Settings, receipts::ReceiptKey, seals::RuleId};
+use tidemark_seals::RuleId;
+use tidemark_wire::{log::Awaited, map::Settings, receipts::ReceiptKey};
 
 use crate::{
     Archive,
     error::{Error, Result},
-    rules::RulesFile,
+    orders::OrdersFile,
 };
 
 pub const MANIFEST: &str = "manifest";
@@ -43,15 +44,15 @@ pub struct Manifest {
     pub(crate) ancestors: BTreeSet<u128>,
 }
 
-/// Every delete up to some commits: the tombstones at the manifest's, and what a follower has added.
+/// Every delete, veil and seal order up to some commits: those at the manifest's, and what a follower has added.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seals {
     pub through: PerIndex<CommitStamp>,
     pub(crate) deletes: Vec<Series>,
     /// Too few to be worth a file yet.
     pub(crate) recent: PerIndex<Vec<Delete>>,
-    /// Absent if the cluster has never had a rule.
-    pub(crate) rules: Option<RulesFile>,
+    /// Absent if the cluster has never had an order.
+    pub(crate) orders: Option<OrdersFile>,
     /// Up to format 4, what the cluster's clients saw added to its commit numbers.
     pub(crate) commit_offset: u64,
     /// They open the cluster's receipts, also those made after the backup.
@@ -76,6 +77,14 @@ pub struct Seals {
     /// The commits in `through`, as clients saw them. Format 4 ends before this field.
     #[serde(deserialize_with = "or_default")]
     pub(crate) outer_through: Option<Commits>,
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) veils: Vec<Series>,
+    /// Too few to be worth a file yet.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) recent_veils: Vec<Veil>,
+    /// The cluster's rules awaited an admin's word when they were last read.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) were_rules_in_doubt: bool,
 }
 
 #[derive(Deserialize)]
@@ -92,7 +101,7 @@ impl From<SealsOfFormat1> for Seals {
     }
 }
 
-/// Numbered files of one index's puts, or of its deletes.
+/// Numbered files of one index's puts, deletes or veils.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
     pub index: Index,
@@ -117,10 +126,10 @@ impl Series {
         Ok(())
     }
 
-    /// Ends a series of deletes before its first missing file, and says whether there was one.
-    pub async fn cut_at_missing(&mut self, archive: &Archive) -> Result<bool> {
+    /// Ends the series before its first missing file, and says whether there was one.
+    pub async fn cut_at_missing<T: DeserializeOwned>(&mut self, archive: &Archive) -> Result<bool> {
         let names = Vec::from_iter((0..self.files).map(|file| self.name(file)));
-        let reads = stream::iter(&names).map(|name| archive.read::<Vec<Delete>>(name));
+        let reads = stream::iter(&names).map(|name| archive.read::<Vec<T>>(name));
         let (mut reads, mut files, mut rows) = (reads.buffered(FILES_AT_ONCE), 0, 0);
         while let Some(read) = reads.next().await {
             if let Err(Error::Missing(_)) = read {
@@ -149,11 +158,11 @@ impl Seals {
 
     /// Differs once a follower has added anything.
     pub fn contents(&self) -> impl PartialEq + use<> {
-        (self.count(), self.rules.clone())
+        (self.count(), self.veil_count(), self.orders.clone())
     }
 
     pub fn rule_count(&self) -> u64 {
-        self.rules.as_ref().map_or(0, |file| file.rules)
+        self.orders.as_ref().map_or(0, |file| file.rules)
     }
 
     /// The commits that they reach, as the cluster's clients saw them.
@@ -162,8 +171,12 @@ impl Seals {
     }
 
     /// For the commits of a file of format 4 or earlier.
-    pub fn as_clients_saw(&self, stamps: &PerIndex<CommitStamp>) -> Commits {
+    fn as_clients_saw(&self, stamps: &PerIndex<CommitStamp>) -> Commits {
         stamps.map(|stamp| Commit(stamp.commit.0 + self.commit_offset))
+    }
+
+    pub fn veil_count(&self) -> u64 {
+        self.veils.iter().map(|series| series.rows).sum::<u64>() + self.recent_veils.len() as u64
     }
 
     pub fn count(&self) -> u64 {
@@ -200,7 +213,8 @@ impl Backup {
             progress.inc(rows as u64);
             Ok(())
         };
-        self.rules().await?;
+        self.orders().await?;
+        self.veils().try_for_each(|veils| count(veils.len())).await?;
         self.deletes().try_for_each(|(_, deletes)| count(deletes.len())).await?;
         self.puts().try_for_each(|(_, puts)| count(puts.len())).await
     }
@@ -227,13 +241,32 @@ impl Backup {
     pub(crate) fn begin(&self, pass: &'static str, progress: &ProgressBar) {
         progress.reset();
         progress.set_message(pass);
-        progress.set_length(self.manifest.documents().values().sum::<u64>() + self.seals.count());
+        progress.set_length(
+            self.manifest.documents().values().sum::<u64>() + self.seals.count() + self.seals.veil_count(),
+        );
     }
 
     pub(crate) fn deletes(&self) -> impl Stream<Item = Result<(Index, Vec<Delete>)>> {
         let recent = self.seals.recent.iter().map(|(index, deletes)| Ok((index, deletes.clone())));
         read_files(self.seals.deletes.iter(), async |name| self.archive.read(&name).await)
             .chain(stream::iter(recent))
+    }
+
+    pub(crate) fn veils(&self) -> impl Stream<Item = Result<Vec<Veil>>> {
+        let filed = read_files(self.seals.veils.iter(), async |name| self.archive.read(&name).await);
+        filed.map_ok(|(_, veils)| veils).chain(stream::iter([Ok(self.seals.recent_veils.clone())]))
+    }
+
+    /// Those that the cluster had at the manifest's commits.
+    pub(crate) fn first_veils(&self) -> impl Stream<Item = Result<Vec<Veil>>> {
+        let series =
+            self.seals.veils.iter().filter(|series| !series.prefix.starts_with(&self.later_folder()));
+        read_files(series, async |name| self.archive.read(&name).await).map_ok(|(_, veils)| veils)
+    }
+
+    /// Where followers put their files.
+    pub(crate) fn later_folder(&self) -> String {
+        format!("{}/later", self.manifest.id)
     }
 
     pub(crate) fn puts(&self) -> impl Stream<Item = Result<(Index, Vec<Put>)>> {

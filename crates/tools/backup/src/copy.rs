@@ -38,9 +38,10 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     archive.begin_backup(&id)?;
     // A writer may be removed between the commits to copy and any later look.
     let earlier_writers = cluster.writers().await?;
-    let (asked, was_closed) = (cluster.env.now(), cluster.is_closed().await?);
+    let (asked, was_closed) = (cluster.env.now(), cluster.may_lack_seals().await?);
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
-    let (Copied { at, puts, deletes }, mut age) = copier.run(async |at| cluster.age(at, asked).await).await?;
+    let (Copied { at, puts, deletes, veils }, mut age) =
+        copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
     age.await_also(cluster.writers().await?);
     let outer_at = Some(outer(&cluster.passed().await?.terms.numbering, &at));
@@ -60,6 +61,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
         seals: Seals {
             through: at,
             deletes,
+            veils,
             outer_through: outer_at,
             receipt_keys,
             writers: Some(age.awaited),
@@ -68,8 +70,8 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
             ..Seals::default()
         },
     };
-    backup.copy_rules(cluster).await?;
-    backup.seals.is_of_closed_cluster = was_closed || cluster.is_closed().await?;
+    backup.copy_orders(cluster).await?;
+    backup.seals.is_of_closed_cluster = was_closed || cluster.may_lack_seals().await?;
     backup.save_seals().await?;
     // Another run may have finished here meanwhile, and be followed. Not every store has conditional writes.
     check_unused(&backup.archive).await?;
@@ -85,7 +87,7 @@ pub(crate) struct Copier<'a> {
     pub cluster: &'a Cluster,
     pub archive: &'a Archive,
     pub folder: String,
-    /// Otherwise the tombstones alone.
+    /// Otherwise the deletes and veils alone.
     pub with_puts: bool,
     pub progress: &'a ProgressBar,
 }
@@ -94,6 +96,7 @@ pub(crate) struct Copied {
     pub at: PerIndex<CommitStamp>,
     pub puts: Vec<Series>,
     pub deletes: Vec<Series>,
+    pub veils: Vec<Series>,
 }
 
 impl Copier<'_> {
@@ -114,8 +117,9 @@ impl Copier<'_> {
             Err(error) = self.keep_holding(at, &hold) => Err(error),
         };
         self.release(hold.take()).await;
-        let (found, (puts, deletes)) = outcome?;
-        Ok((Copied { at, puts, deletes }, found))
+        let (found, (puts, deletes, mut veils)): (_, (_, _, Vec<Series>)) = outcome?;
+        veils.retain(|series| series.files > 0);
+        Ok((Copied { at, puts, deletes, veils }, found))
     }
 
     /// Holds `at`, or else the newest commits. Returns them with the hold's id.
@@ -144,20 +148,23 @@ impl Copier<'_> {
         let _ = self.cluster.log.release_hold(&hold, None, Instant::now() + RELEASE_TIME).await;
     }
 
-    /// Returns the puts and the deletes of one index in one partition.
+    /// Returns the puts, deletes and veils of one index in one partition.
     async fn copy(
         &self,
         partition: u16,
         index: Index,
         at: &PerIndex<CommitStamp>,
-    ) -> Result<(Series, Series)> {
+    ) -> Result<(Series, Series, Series)> {
         let series = |kind| Series::new(index, format!("{}/{index}/{partition}/{kind}", self.folder));
-        let (mut puts, mut deletes) = (series("puts"), series("deletes"));
+        let [mut puts, mut deletes, mut veils] = ["puts", "deletes", "veils"].map(series);
         let mut request = Inventory { index, at: at[index].commit, after: None, limit: INVENTORY_PAGE };
         loop {
             let page = self.cluster.ask(partition, at, request.clone()).await?;
             for chunk in page.iter().filter_map(Stocked::delete).collect::<Vec<_>>().chunks(MAX_BATCH_OPS) {
                 deletes.append(self.archive, chunk).await?;
+            }
+            for chunk in Vec::from_iter(page.iter().flat_map(|entry| &entry.veils)).chunks(MAX_BATCH_OPS) {
+                veils.append(self.archive, chunk).await?;
             }
             let held: Vec<_> =
                 page.iter().filter(|entry| self.with_puts && entry.is_held).map(|entry| entry.key).collect();
@@ -172,7 +179,7 @@ impl Copier<'_> {
             }
             match page.get(INVENTORY_PAGE as usize - 1) {
                 Some(last) => request.after = Some(last.key),
-                None => return Ok((puts, deletes)),
+                None => return Ok((puts, deletes, veils)),
             }
         }
     }

@@ -2,7 +2,6 @@
 
 use std::io;
 
-use tidemark_core::Revision;
 use tidemark_env::state_file::StateFileError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -53,12 +52,6 @@ pub enum Error {
          back to the backup, restore into a new cluster"
     )]
     AlreadyRestored,
-    #[error(
-        "the restore is unfinished: the two clusters differ in revision {revision} of {id:?}, and a seal by filter \
-         matches what the new one has. That may be a sealed version, or a writer's correction. Put the right one into \
-         both keyword indexes, or into the new one under a higher revision, and run the restore again"
-    )]
-    TwoContents { id: String, revision: Revision },
     #[error("the cluster holds part of backup {0}; finish that restore, or use a new cluster")]
     OtherRestore(String),
     #[error(

@@ -2,15 +2,16 @@
 //!
 //! The seals file says which commits it reaches, with their hashes, and the follower goes on from exactly
 //! there. If the log no longer has those records, or has others in their place, the follower copies all the
-//! shards' tombstones again. Those are kept for ever, so no absence can leave a gap, and the log need not wait
+//! shards' deletes and veils again. Those are kept for ever, so no absence can leave a gap, and the log need not wait
 //! for a follower that has died.
 
 use std::{cell::RefCell, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
+use serde::Serialize;
 use tidemark_core::{
-    Commit, CommitStamp, Index, PerIndex,
+    Commit, CommitStamp, Index, PerIndex, Veil,
     limits::MAX_BATCH_OPS,
     record::{Delete, Record},
 };
@@ -19,7 +20,7 @@ use tidemark_wire::{Refusal, log::Rejection};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::{
-    Backup, Cluster,
+    Archive, Backup, Cluster,
     cluster::Failure,
     contents::{Series, outer},
     copy::{Copied, Copier},
@@ -29,34 +30,64 @@ use crate::{
 /// Each round writes the seals file once. S3 is slow to replace one object more often than this.
 const ROUND: Duration = Duration::from_secs(1);
 
-/// An index's deletes move from the seals file to a file of their own at about 80 kB.
+/// This many of an index's deletes, about 80 kB, move from the seals file to a file of their own. So do as many veils.
 const MAX_RECENT: usize = 4096;
 
 /// Between two reads of the log beside a copy. Each brings up to 20,000 deletes.
 const TAIL_PAUSE: Duration = Duration::from_millis(100);
 
-/// An index's deletes since the commit that is being copied.
+/// An index's deletes and veils since the commit that is being copied.
 struct Tail {
     through: CommitStamp,
     deletes: Vec<Delete>,
+    veils: Vec<Veil>,
 }
 
 pub struct Follower<'a> {
     cluster: &'a Cluster,
     backup: Backup,
-    /// Where in the seals each index's series of this run is. No other run appends to it.
-    own_series: PerIndex<Option<usize>>,
+    own_deletes: PerIndex<OwnSeries>,
+    own_veils: OwnSeries,
+}
+
+/// The place of this run's series among the backup's, once it has one. No other run appends to it.
+#[derive(Default)]
+struct OwnSeries(Option<usize>);
+
+impl OwnSeries {
+    /// Moves `recent` to files if there are enough. `new` is the series to begin, if this run has none.
+    async fn file<T: Serialize>(
+        &mut self,
+        archive: &Archive,
+        all: &mut Vec<Series>,
+        new: Series,
+        recent: &mut Vec<T>,
+    ) -> Result<()> {
+        if recent.len() < MAX_RECENT {
+            return Ok(());
+        }
+        let place = *self.0.get_or_insert_with(|| {
+            all.push(new);
+            all.len() - 1
+        });
+        for chunk in recent.chunks(MAX_BATCH_OPS) {
+            all[place].append(archive, chunk).await?;
+        }
+        recent.clear();
+        Ok(())
+    }
 }
 
 impl<'a> Follower<'a> {
-    /// Returns once the backup has every delete and seal rule that was acknowledged before the call.
+    /// Returns once the backup has every delete, veil and seal order that was acknowledged before the call.
     pub async fn start(cluster: &'a Cluster, mut backup: Backup) -> Result<Self> {
         if backup.manifest.cluster != cluster.id {
             return Err(Error::OtherCluster);
         }
         // A backup of format 1 has none.
         backup.seals.receipt_keys = cluster.receipt_keys(&[]).await?;
-        let mut follower = Self { cluster, backup, own_series: PerIndex::default() };
+        let mut follower =
+            Self { cluster, backup, own_deletes: PerIndex::default(), own_veils: OwnSeries::default() };
         follower.mend().await?;
         follower.catch_up().await?;
         Ok(follower)
@@ -82,25 +113,29 @@ impl<'a> Follower<'a> {
 
     /// Copies again what the backup lacks of earlier followers' files.
     async fn mend(&mut self) -> Result<()> {
-        let lacks_rules = matches!(self.backup.rules().await, Err(Error::Missing(_)));
-        let (later, mut lacks_deletes) = (self.later_folder(), false);
+        let lacks_orders = matches!(self.backup.orders().await, Err(Error::Missing(_)));
+        let later = self.backup.later_folder();
+        let mut lacks_files = false;
         let Backup { archive, seals, .. } = &mut self.backup;
         for series in seals.deletes.iter_mut().filter(|series| series.prefix.starts_with(&later)) {
-            lacks_deletes |= series.cut_at_missing(archive).await?;
+            lacks_files |= series.cut_at_missing::<Delete>(archive).await?;
+        }
+        for series in seals.veils.iter_mut().filter(|series| series.prefix.starts_with(&later)) {
+            lacks_files |= series.cut_at_missing::<Veil>(archive).await?;
         }
         // Every file is missing while the volume is away.
         Backup::manifest(archive).await?.ok_or_else(|| Error::Away(archive.to_string()))?;
-        if lacks_rules {
-            seals.rules = None;
+        if lacks_orders {
+            seals.orders = None;
         }
-        if lacks_deletes {
+        if lacks_files {
             self.copy_tombstones().await?;
         }
         Ok(())
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        let (asked, was_closed) = (self.cluster.env.now(), self.cluster.is_closed().await?);
+        let (asked, was_closed) = (self.cluster.env.now(), self.cluster.may_lack_seals().await?);
         let newest = self.cluster.newest().await?;
         for (index, stamp) in newest.iter() {
             if !self.read_log(index, stamp.commit).await? {
@@ -108,17 +143,17 @@ impl<'a> Follower<'a> {
                 break;
             }
         }
-        self.backup.copy_rules(self.cluster).await?;
+        self.backup.copy_orders(self.cluster).await?;
         self.backup.await_later_writers(self.cluster).await?;
         let numbering = &self.cluster.passed().await?.terms.numbering;
         self.backup.seals.outer_through = Some(outer(numbering, &self.backup.seals.through));
         self.backup.seals.asked = Some(asked);
-        self.backup.seals.is_of_closed_cluster = was_closed || self.cluster.is_closed().await?;
+        self.backup.seals.is_of_closed_cluster = was_closed || self.cluster.may_lack_seals().await?;
         self.backup.save_seals().await?;
         try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
     }
 
-    /// Adds the deletes up to `newest` at least. Returns false if the log does not go on from the backup.
+    /// Adds the deletes and veils up to `newest` at least. Returns false if the log does not go on from the backup.
     async fn read_log(&mut self, index: Index, newest: Commit) -> Result<bool> {
         // A forced recovery has taken the log back, or else this barrier was lower than the last.
         if newest < self.backup.seals.through[index].commit {
@@ -130,11 +165,10 @@ impl<'a> Follower<'a> {
             };
             for record in records {
                 self.backup.seals.recent[index].extend(&record.deletes);
+                self.backup.seals.recent_veils.extend_from_slice(&record.veils);
                 self.backup.seals.through[index] = record.stamp;
             }
-            if self.backup.seals.recent[index].len() >= MAX_RECENT {
-                self.file_recent(index).await?;
-            }
+            self.file_recent(index).await?;
             if self.backup.seals.through[index].commit >= newest {
                 return Ok(true);
             }
@@ -170,17 +204,15 @@ impl<'a> Follower<'a> {
     }
 
     async fn file_recent(&mut self, index: Index) -> Result<()> {
-        let prefix = format!("{}/{index}/deletes", self.new_folder());
+        let folder = self.new_folder();
+        let new = |index, kind| Series::new(index, format!("{folder}/{index}/{kind}"));
         let Backup { archive, seals, .. } = &mut self.backup;
-        let place = *self.own_series[index].get_or_insert_with(|| {
-            seals.deletes.push(Series::new(index, prefix));
-            seals.deletes.len() - 1
-        });
-        for chunk in seals.recent[index].chunks(MAX_BATCH_OPS) {
-            seals.deletes[place].append(archive, chunk).await?;
-        }
-        seals.recent[index].clear();
-        Ok(())
+        self.own_deletes[index]
+            .file(archive, &mut seals.deletes, new(index, "deletes"), &mut seals.recent[index])
+            .await?;
+        self.own_veils
+            .file(archive, &mut seals.veils, new(Index::Keyword, "veils"), &mut seals.recent_veils)
+            .await
     }
 
     /// What the backup already has stays, because a forced recovery may have lost some of it.
@@ -193,23 +225,23 @@ impl<'a> Follower<'a> {
         let tails = PerIndex::<RefCell<Option<Tail>>>::default();
         let begin_tails = async |at: &PerIndex<CommitStamp>| {
             at.iter().for_each(|(index, &through)| {
-                _ = tails[index].replace(Some(Tail { through, deletes: Vec::new() }))
+                _ = tails[index].replace(Some(Tail { through, deletes: Vec::new(), veils: Vec::new() }))
             });
             Ok(())
         };
         let read_tails = try_join_all(Index::ALL.map(|index| self.read_tail(index, &tails[index])));
-        let (Copied { deletes, .. }, ()) = tokio::select! {
+        let (Copied { deletes, veils, .. }, ()) = tokio::select! {
             copied = copier.run(begin_tails) => copied?,
             Err(error) = read_tails => return Err(error),
         };
         self.backup.seals.deletes.extend(deletes.into_iter().filter(|series| series.files > 0));
+        self.backup.seals.veils.extend(veils);
         for index in Index::ALL {
-            let Tail { through, deletes } = tails[index].take().expect("the copy began it");
+            let Tail { through, deletes, veils } = tails[index].take().expect("the copy began it");
             self.backup.seals.recent[index].extend(deletes);
+            self.backup.seals.recent_veils.extend(veils);
             self.backup.seals.through[index] = through;
-            if self.backup.seals.recent[index].len() >= MAX_RECENT {
-                self.file_recent(index).await?;
-            }
+            self.file_recent(index).await?;
         }
         Ok(())
     }
@@ -224,17 +256,14 @@ impl<'a> Follower<'a> {
             let tail = tail.as_mut().expect("it has begun");
             for record in records {
                 tail.deletes.extend(&record.deletes);
+                tail.veils.extend_from_slice(&record.veils);
                 tail.through = record.stamp;
             }
         }
     }
 
-    fn later_folder(&self) -> String {
-        format!("{}/later", self.backup.manifest.id)
-    }
-
     fn new_folder(&self) -> String {
-        format!("{}/{}", self.later_folder(), self.cluster.unique_name())
+        format!("{}/{}", self.backup.later_folder(), self.cluster.unique_name())
     }
 
     /// Tells the log what is saved, which is how a follower that has stopped is noticed.

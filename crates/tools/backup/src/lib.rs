@@ -1,7 +1,7 @@
 //! Backs a cluster up to a folder or an S3-compatible store, and restores it.
 //!
 //! A backup is what each index holds and has deleted at one commit, as puts and deletes that suit any number
-//! of partitions. A follower then adds the deletes and seal rules that come later, so that a restore revives no sealed
+//! of partitions. A follower then adds the deletes, veils and seal orders that come later, so that a restore revives no sealed
 //! filing. `docs/backup.md` has the commands and the files.
 
 mod age;
@@ -9,14 +9,14 @@ mod archive;
 mod cluster;
 mod contents;
 mod copy;
-mod covered;
 mod error;
 mod folder;
 mod follow;
 mod offsets;
+mod orders;
 mod restore;
-mod rules;
 mod s3;
+mod sealing;
 mod window;
 
 pub use archive::Archive;

@@ -1,18 +1,16 @@
 //! Filling an empty cluster from a backup, through its log.
 //!
-//! Every delete and seal rule is saved before the first put is sent, so nothing sealed is visible at any moment. Only the
-//! rules that are new to a second run wait for its end, as those do that come while it runs. A restored put replaces
-//! nothing of its own revision or above, so it is harmless to send everything again, and writers may work meanwhile.
+//! Every delete, veil and seal order is saved before the first put is sent. A restored put keeps its stamp, which is lower
+//! than any that the new cluster gives. So it is harmless to send everything again, and writers may work meanwhile.
 //!
 //! Each index's sequencer knows of the restore while it runs. That tells a second run that the documents it finds are
 //! its own, and keeps the cluster closed to analysts.
 
-use std::collections::BTreeMap;
-
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, DocKey, Index, Model, PerIndex, Revision, record::Put};
+use tidemark_core::{Commit, Index, Model, PerIndex, record::Put};
 use tidemark_log::Submission;
+use tidemark_seals::EndedOrder;
 use tidemark_wire::{
     log::StandIn,
     map::Settings,
@@ -23,9 +21,9 @@ use crate::{
     Backup, Cluster, Follower, Seals,
     cluster::Failure,
     contents::FILES_AT_ONCE,
-    covered::{Copies, Cover},
     error::{Error, Result},
     offsets,
+    sealing::Sealing,
 };
 
 /// A backup, and a cluster that has been found fit to take it.
@@ -66,25 +64,26 @@ impl<'a> Restore<'a> {
         }
 
         self.backup.begin("restoring", progress);
-        self.send_deletes(self.backup, progress).await?;
-        self.backup.lift_rules_of(self.backup, self.cluster).await?;
-        // Taking back an earlier run's puts copies from the old cluster, which is left until its last seals are known.
-        let may_copy = self.old_cluster.is_some() && self.cluster.has_filings().await?;
-        let copies = &mut Copies::new(may_copy);
-        let are_rules_due =
-            may_copy || !self.backup.restore_rules(self.cluster, self.old_cluster, copies).await?;
-        let seals = self.backup.seals_by_filter(|rule| rule.swept).await?;
-        let cover = &Cover { seals, cluster: self.cluster, old_cluster: self.old_cluster };
-        let retired = &cover.retire_unused(self.backup).await?;
-        let put = |(index, puts)| self.put(index, puts, cover, retired, progress);
+        let sealing = &Sealing::new(self.cluster, self.old_cluster, self.backup).await?;
+        if !self.is_empty().await? {
+            sealing.judge_again(self.backup).await?;
+        }
+        sealing.unite(self.backup, progress).await?;
+        let put = |(index, puts)| self.put(index, puts, sealing, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
-        let seals = self.send_last_seals(are_rules_due, copies).await?;
+        let followed = self.unite_last_seals(sealing).await?;
         // The old cluster may have been recovered by force meanwhile.
-        let is_closed_since = seals.is_of_closed_cluster && !self.seals_missing;
+        let is_closed_since = followed.seals.is_of_closed_cluster && !self.seals_missing;
         if is_closed_since {
             self.close().await?;
         }
-        self.inherit_receipt_keys(&seals, self.seals_missing || is_closed_since).await?;
+        let are_seals_missing = self.seals_missing || is_closed_since;
+        if are_seals_missing || followed.orders().await?.ended.iter().any(EndedOrder::may_cover_replays) {
+            let await_writers = async |deadline| Ok(self.cluster.log.await_writers(deadline).await?);
+            self.cluster.retry("close the cluster", await_writers).await?;
+        }
+        self.inherit_receipt_keys(&followed.seals, are_seals_missing).await?;
+        sealing.await_sweeps().await?;
         self.cluster.current_progress().await?;
 
         // Only these marks let a second run in, so they go when no work is left.
@@ -96,7 +95,7 @@ impl<'a> Restore<'a> {
             self.cluster.retry("end the restore", remove).await?;
         }
         self.cluster.current_progress().await?;
-        Ok(seals)
+        Ok(followed.seals)
     }
 
     async fn close(&self) -> Result<()> {
@@ -104,25 +103,18 @@ impl<'a> Restore<'a> {
         self.cluster.retry("close the cluster", close).await.map(drop)
     }
 
-    /// Adds what the old cluster has sealed during the restore, and returns all the seals. They are read again after
-    /// any filing has been copied, since the copy is newer than they are.
-    async fn send_last_seals(&self, mut are_rules_due: bool, copies: &mut Copies) -> Result<Seals> {
-        let Some(old_cluster) = self.old_cluster else { return Ok(self.backup.seals.clone()) };
-        let mut sent = self.backup.clone();
-        loop {
-            let follower = Follower::start(old_cluster, sent.clone()).await;
-            let backup = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
-            if backup.seals.contents() != sent.seals.contents() {
-                self.send_deletes(&backup, &ProgressBar::hidden()).await?;
-                // What is copied from the old cluster next must not meet a rule that it has lifted.
-                backup.lift_rules_of(&sent, self.cluster).await?;
-                are_rules_due = true;
-            }
-            if !are_rules_due || backup.restore_rules(self.cluster, self.old_cluster, copies).await? {
-                return Ok(backup.seals);
-            }
-            sent = backup;
+    /// Adds what the old cluster has sealed during the restore, and returns the backup with all of it.
+    async fn unite_last_seals(&self, sealing: &Sealing<'_>) -> Result<Backup> {
+        let Some(old_cluster) = self.old_cluster else { return Ok(self.backup.clone()) };
+        let follower = Follower::start(old_cluster, self.backup.clone()).await;
+        let followed = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
+        if followed.seals.orders != self.backup.seals.orders {
+            sealing.judge_again(&followed).await?;
         }
+        if followed.seals.contents() != self.backup.seals.contents() {
+            sealing.unite(&followed, &ProgressBar::hidden()).await?;
+        }
+        Ok(followed)
     }
 
     /// From here on the old cluster's receipts open, so its seals must be in place.
@@ -142,18 +134,13 @@ impl<'a> Restore<'a> {
     async fn offsets(&self) -> Result<PerIndex<u64>> {
         let now = self.cluster.newest().await?.keyword.time.max(self.cluster.env.now());
         let Backup { manifest, seals, .. } = self.backup;
-        let old_newest = seals.as_clients_saw(&seals.through).values().copied().max().unwrap_or_default();
+        let old_newest = seals.commits().values().copied().max().unwrap_or_default();
         Ok(offsets::choose(now, manifest.at.keyword.time, old_newest, || self.cluster.env.random()))
     }
 
-    async fn send_deletes(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
-        let send = |(index, deletes): (Index, Vec<_>)| async move {
-            let rows = deletes.len() as u64;
-            self.cluster.submit(index, Submission { deletes, ..Submission::default() }).await?;
-            progress.inc(rows);
-            Ok(())
-        };
-        backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await
+    async fn is_empty(&self) -> Result<bool> {
+        let partitions = self.cluster.current_progress().await?;
+        Ok(partitions.iter().flat_map(|it| it.documents.values()).all(|&count| count == 0))
     }
 
     /// Deletes are no obstacle: an operator may add the seals that the backup lacks before restoring it.
@@ -168,9 +155,7 @@ impl<'a> Restore<'a> {
                 }
             }
         }
-        let partitions = self.cluster.current_progress().await?;
-        let is_empty = partitions.iter().flat_map(|it| it.documents.values()).all(|&count| count == 0);
-        if is_empty || is_rerun {
+        if self.is_empty().await? || is_rerun {
             return Ok(());
         }
         // A restore's last step puts its backup's key next to the cluster's own.
@@ -186,22 +171,20 @@ impl<'a> Restore<'a> {
     async fn put(
         &self,
         index: Index,
-        mut puts: Vec<Put>,
-        cover: &Cover<'_>,
-        retired: &BTreeMap<DocKey, Revision>,
+        puts: Vec<Put>,
+        sealing: &Sealing<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
         let mut partitions: Vec<_> =
             puts.iter().map(|put| put.key.partition(self.cluster.settings.partitions)).collect();
         partitions.dedup();
         let rows = puts.len() as u64;
-        puts.retain(|put| retired.get(&put.key) < Some(&put.revision));
-        if index == Index::Keyword {
-            cover.keep_out(&mut puts).await?;
-        }
         let mut commit = Commit::ZERO;
         for submission in submissions(index, puts) {
-            commit = self.cluster.submit(index, submission).await?;
+            commit = match index {
+                Index::Keyword => sealing.submit_judged(submission).await?.commit,
+                Index::Dense | Index::Token => self.cluster.submit(index, submission).await?.commit,
+            };
         }
         let obstacle = |progress: &Progress| match progress.room {
             Room::DeletesOnly => Some("its disk is nearly full"),

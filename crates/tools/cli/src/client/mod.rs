@@ -1,5 +1,6 @@
 //! Commands that use a cluster through its HTTP API.
 
+mod audit_log;
 pub mod check;
 pub mod erase;
 mod filter;
@@ -10,6 +11,7 @@ pub mod output;
 pub mod receipt;
 pub mod seal;
 mod seal_file;
+mod seal_transfer;
 pub mod seals;
 pub mod search;
 pub mod staleness;

@@ -14,20 +14,40 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tidemark_client::api::{Seal, SearchFilter, json_problem};
 use tidemark_core::Timestamp;
+use tidemark_seals::{ExportedFact, Fact};
 
-/// Version 1 has no past seals, and version 2 no times of rules.
-const VERSION: u32 = 3;
+/// Version 1 has no past seals, version 2 no times of rules, and version 3 no veils or ids of orders.
+const VERSION: u32 = 4;
 
 /// One line.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Entry {
     TidemarkSeals(u32),
+    /// Only versions 1 and 2 have it.
     Rule(SearchFilter),
-    DatedRule { filter: SearchFilter, created: Timestamp },
+    /// Only version 3 has it.
+    DatedRule {
+        filter: SearchFilter,
+        created: Timestamp,
+    },
     Seal(Seal),
+    /// A standing order. This and the next two are words of [`ExportedFact`].
+    Order(String),
+    /// An ended order.
     PastSeal(String),
+    Veil(String),
     End(Totals),
+}
+
+impl Entry {
+    pub fn of_fact(word: String) -> Result<Self> {
+        Ok(match word.parse::<ExportedFact>().context("a seal can't be read; run a newer Tidemark")?.fact {
+            Fact::Standing(_) => Self::Order(word),
+            Fact::Ended(_) => Self::PastSeal(word),
+            Fact::Veil(_) => Self::Veil(word),
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,16 +56,19 @@ pub struct Totals {
     pub rules: u64,
     #[serde(default)]
     pub past_seals: u64,
+    #[serde(default)]
+    pub veils: u64,
     /// A CRC-32 of those entries as they are written, without their line ends.
     checksum: u32,
 }
 
 impl Totals {
     /// Returns the entry as JSON.
-    fn add(&mut self, entry: &Entry) -> String {
+    pub fn add(&mut self, entry: &Entry) -> String {
         let json = serde_json::to_string(entry).expect("an entry is plain data");
         match entry {
-            Entry::Rule(_) | Entry::DatedRule { .. } => self.rules += 1,
+            Entry::Rule(_) | Entry::DatedRule { .. } | Entry::Order(_) => self.rules += 1,
+            Entry::Veil(_) => self.veils += 1,
             Entry::Seal(_) => self.seals += 1,
             Entry::PastSeal(_) => self.past_seals += 1,
             Entry::TidemarkSeals(_) | Entry::End(_) => return json,
@@ -106,19 +129,19 @@ fn entries(file: File, path: &Path) -> impl Iterator<Item = Result<Entry>> {
 
 /// Reads the whole file, and fails unless it is as it was written. It may be a pipe, or change, so it is read once,
 /// and the entries come from a copy that has no name.
-pub fn read(path: &Path) -> Result<(Totals, impl Iterator<Item = Result<Entry>>)> {
+pub fn read(path: &Path) -> Result<impl Iterator<Item = Result<Entry>>> {
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut copy = BufWriter::new(tempfile::tempfile().with_context(no_copy)?);
-    let totals = check(file, path, &mut copy)?;
+    check(file, path, &mut copy)?;
     copy.rewind().with_context(no_copy)?;
-    Ok((totals, entries(copy.into_inner()?, path)))
+    Ok(entries(copy.into_inner()?, path))
 }
 
 fn no_copy() -> String {
     format!("cannot keep a copy of the seals in {}; set TMPDIR to another folder", env::temp_dir().display())
 }
 
-fn check(file: File, path: &Path, copy: &mut impl Write) -> Result<Totals> {
+fn check(file: File, path: &Path, copy: &mut impl Write) -> Result<()> {
     let (mut entries, mut found, name) = (entries(file, path), Totals::default(), path.display());
     match entries.next().transpose()? {
         Some(Entry::TidemarkSeals(1..=VERSION)) => {}
@@ -129,7 +152,7 @@ fn check(file: File, path: &Path, copy: &mut impl Write) -> Result<Totals> {
         if let Entry::End(written) = entry {
             ensure!(written == found, "{name} was changed or damaged after it was exported");
             ensure!(entries.next().is_none(), "{name} goes on after its end; import joined files one by one");
-            return Ok(found);
+            return Ok(());
         }
         writeln!(copy, "{}", found.add(&entry)).with_context(no_copy)?;
     }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use tidemark_backup::{Archive, Backup, Cluster, Error, Follower, Restore};
-use tidemark_core::Timestamp;
+use tidemark_core::{Closure, Timestamp};
 use tidemark_wire::Address;
 
 use super::link::{CallerArgs, LinkArgs, address};
@@ -20,8 +20,8 @@ use crate::client::{
 /// As the other commands' `--timeout` is by default.
 const VERIFY_PATIENCE: Duration = Duration::from_secs(300);
 /// A seal that was lost may be logged with any time, and one that survived can be repeated without harm.
-pub(super) const WHOLE_AUDIT_LOG: &str =
-    "If you go by the audit log, repeat all its seals, however old, since a gateway's clock may be wrong.";
+pub(super) const WHOLE_AUDIT_LOG: &str = "`tidemark seals import --audit-log LOG…` repeats the seals in the gateways' logs. Give it all of them, \
+     however old, since a gateway's clock may be wrong.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,7 +35,7 @@ pub enum Command {
         #[command(flatten)]
         caller: CallerArgs,
     },
-    /// Add deletes and seal rules to a backup as they happen, until interrupted. It resumes without a gap
+    /// Add seals to a backup as they happen, until interrupted. It resumes without a gap
     Follow {
         #[command(flatten)]
         place: Place,
@@ -137,12 +137,12 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let restore = match Restore::prepare(&cluster, &backup, &progress).await {
         Err(error @ Error::AlreadyRestored) => bail!(
             "{error}.\nIf that command was cut short, this may be left to do. {}",
-            next_steps(&backup, &sealing_after_earlier_run(&backup), cluster.is_closed().await?, true)
+            next_steps(&backup, &sealing_after_earlier_run(&backup), cluster.closure().await?, true)
         ),
         restore => restore?,
     };
     let seals_missing = match &old_cluster {
-        Some(old_cluster) => args.accept_missing_seals || old_cluster.is_closed().await?,
+        Some(old_cluster) => args.accept_missing_seals || old_cluster.may_lack_seals().await?,
         None => true,
     };
     let restore = restore.with_seals_missing(seals_missing).with_seals_from(old_cluster.as_ref());
@@ -154,8 +154,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             .into(),
         false => format!("Any filing that was sealed after {} must be sealed again.", seals.reach()),
     };
-    let is_closed = cluster.is_closed().await?;
-    print(format_args!("Restored. {}", next_steps(&backup, &sealing, is_closed, seals_missing)))
+    let closure = cluster.closure().await?;
+    print(format_args!("Restored. {}", next_steps(&backup, &sealing, closure, seals_missing)))
 }
 
 /// The backup may have been followed since that run, so its seals don't say how far those reached that were restored.
@@ -174,17 +174,21 @@ fn sealing_after_earlier_run(backup: &Backup) -> String {
 }
 
 /// What a restore leaves to the operator.
-fn next_steps(backup: &Backup, sealing: &str, is_closed: bool, may_lack_seals: bool) -> String {
-    let opening = match is_closed {
-        true => " The cluster is closed to searches until you have done that and run `tidemark open`.",
-        false => "",
+fn next_steps(backup: &Backup, sealing: &str, closure: Option<Closure>, may_lack_seals: bool) -> String {
+    let opening = match closure {
+        Some(Closure::CatchingUp(_)) => {
+            " The cluster is closed to searches until its keyword writers' watermarks are current, because their history \
+             may have revisions that a past seal by filter covered. If they send none, run `tidemark open` once they \
+             have caught up."
+        }
+        Some(_) => " The cluster is closed to searches until you have done that and run `tidemark open`.",
+        None => "",
     };
     let repeating = if may_lack_seals { format!(" {WHOLE_AUDIT_LOG}") } else { String::new() };
     format!(
         "{sealing}{opening}{repeating}\nHave the writers deliver again from {}, or from earlier if they send no \
          watermarks and were behind then. Searches count as no fresher than that until they have done so and sent \
-         watermarks, or you run `tidemark staleness accept-backup`. Run that once all have caught up, so that the seal \
-         rules seal for ever again.",
+         watermarks, or you run `tidemark staleness accept-backup`.",
         puts_reach(backup)
     )
 }
@@ -241,7 +245,7 @@ fn contents(backup: &Backup) -> String {
     let Backup { manifest, seals, .. } = backup;
     let documents = manifest.documents();
     format!(
-        "Backup {} is of commits {}, at {}. It has {} keyword, {} dense and {} token documents, {} and {}.",
+        "Backup {} is of commits {}, at {}. It has {} keyword, {} dense and {} token documents, {}, {} and {}.",
         manifest.id,
         backup.commits(),
         manifest.at.keyword.time,
@@ -249,6 +253,7 @@ fn contents(backup: &Backup) -> String {
         documents.dense,
         documents.token,
         count(seals.count(), "delete"),
+        count(seals.veil_count(), "veil"),
         count(seals.rule_count(), "seal rule")
     )
 }

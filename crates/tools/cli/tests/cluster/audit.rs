@@ -1,6 +1,6 @@
 //! What the audit log records, whatever becomes of the gateway.
 
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{fs, path::PathBuf};
 
 use serde_json::json;
 use tidemark_wire::map::Settings;
@@ -118,13 +118,8 @@ async fn set_clock_back(cluster: &mut Cluster) -> Child {
 
 /// Steps 2 and 4 of the runbook "Opening a closed cluster".
 async fn repeat_all(log: &str, desk: &Desk, cluster: &Cluster) {
-    let subjects = |action| log.lines().filter_map(move |line| Some(line.split_once(action)?.1));
-    let entries = subjects("about to delete subject=").flat_map(str::split_whitespace);
-    for (id, revision) in BTreeSet::from_iter(entries.filter_map(|entry| entry.split_once('@'))) {
-        desk.run(cluster, &format!("seal {} --through {revision}", id.trim_matches('"'))).await.unwrap();
-    }
-    let texts = Vec::from_iter(subjects(" part 1/1 ").filter_map(|rest| rest.split_whitespace().next()));
-    cluster.post("/v1/seals", json!({"seals": [], "past_seals": texts})).await.unwrap();
+    std::fs::write(desk.path().join("gateways.log"), log).unwrap();
+    desk.run(cluster, "seals import --audit-log gateways.log").await.unwrap();
 }
 
 #[tokio::test]

@@ -1,13 +1,11 @@
 //! A filing that had left a docket before its seal stays public, though it kept its revision or its vectors.
 
-use std::process::Stdio;
-
 use serde_json::json;
 use tidemark_wire::map::Settings;
 
-use super::{Place, known_issues::restore, refusals::RESTORE, settled};
+use super::{Place, refusals::RESTORE, settled, two_clusters::restore};
 use crate::{
-    analyst::{Desk, assert_says},
+    analyst::Desk,
     harness::*,
     seals::{in_docket, shown},
 };
@@ -43,7 +41,7 @@ async fn a_restore_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
     for index in ["dense", "token"] {
         let vectors = moved.read(index, json!({"ids": names(0..3), "session": settled(&moved).await})).await;
         let kept = [0, 1, 2].map(|rank| vectors["documents"][rank]["revision"] == 1);
-        assert_eq!(kept, [true, true, false], "no index uses the third, so its vectors go too");
+        assert_eq!(kept, [true; 3], "a correction may use the vectors again");
     }
     for target in [moved, rescued] {
         assert_eq!(shown(&target).await, names([]));
@@ -88,7 +86,7 @@ async fn a_revision_that_a_restore_left_out_is_not_shown_if_a_writer_delivers_it
 async fn a_lost_rule_that_is_made_again_just_after_the_replay_seals_no_correction() {
     let (source, target) = tokio::join!(
         Cluster::start_with(BRIEF, |_| {}),
-        Cluster::start_with(Settings { retention_ms: 5000, ..BRIEF }, |_| {})
+        Cluster::start_with(Settings { retention_ms: 600_000, ..BRIEF }, |_| {})
     );
     let folder = tempfile::tempdir().unwrap();
     let place = Place::folder(folder.path());
@@ -103,10 +101,10 @@ async fn a_lost_rule_that_is_made_again_just_after_the_replay_seals_no_correctio
 }
 
 /// An open cluster, restored from a backup that has the three filings and a fourth in the old docket.
-async fn restored_before_the_corrections(retention_ms: u64) -> Cluster {
+async fn restored_before_the_corrections() -> Cluster {
     let (source, target) = tokio::join!(
         Cluster::start_with(BRIEF, |_| {}),
-        Cluster::start_with(Settings { retention_ms, ..BRIEF }, |_| {})
+        Cluster::start_with(Settings { retention_ms: 600_000, ..BRIEF }, |_| {})
     );
     let folder = tempfile::tempdir().unwrap();
     let place = Place::folder(folder.path());
@@ -120,69 +118,37 @@ async fn restored_before_the_corrections(retention_ms: u64) -> Cluster {
 #[tokio::test]
 async fn a_seal_by_filter_just_after_the_replay_seals_no_correction() {
     let seal = async |extent| {
-        let (cluster, desk) = (restored_before_the_corrections(5000).await, Desk::new());
+        let (cluster, desk) = (restored_before_the_corrections().await, Desk::new());
         let before =
             json!({"at": commits(&cluster.search(json!({"session": settled(&cluster).await})).await)});
         correct(&cluster).await;
         desk.run(&cluster, "staleness accept-backup").await.unwrap();
         desk.run(&cluster, &format!("seal --where docket=old {extent}")).await.unwrap();
-        assert_eq!(cluster.try_search(before).await.unwrap_err().status, 410, "{extent}");
+        assert_eq!(ids(&cluster.search(before).await), names([]), "{extent}");
         assert_eq!(shown(&cluster).await, names(0..3), "{extent}");
     };
     tokio::join!(seal("--forever"), seal("--through 1"));
 }
 
 #[tokio::test]
-async fn a_seal_that_waits_for_a_corrected_revision_seals_it_if_a_hold_keeps_it() {
+async fn a_seal_hides_a_draft_that_a_hold_keeps_and_leaves_its_correction() {
     let seal = async |extent| {
-        let cluster = restored_before_the_corrections(5000).await;
+        let cluster = restored_before_the_corrections().await;
         let hold = json!({"ttl_seconds": 600, "session": settled(&cluster).await});
         let held = json!({"at": cluster.post("/v1/holds", hold).await.unwrap()["at"]});
         correct(&cluster).await;
         Desk::new().run(&cluster, &format!("seal --where docket=old {extent}")).await.unwrap();
         assert_eq!(ids(&cluster.search(held).await), names([]), "{extent}");
+        assert_eq!(shown(&cluster).await, names(0..3), "{extent}");
     };
     tokio::join!(seal("--forever"), seal("--through 1"));
-}
-
-#[tokio::test]
-async fn a_seal_that_waits_for_a_corrected_revision_seals_the_other_matches_first() {
-    let seal = async |extent| {
-        let (cluster, desk) = (restored_before_the_corrections(600_000).await, Desk::new());
-        let before =
-            json!({"at": commits(&cluster.search(json!({"session": settled(&cluster).await})).await)});
-        correct(&cluster).await;
-        let line = format!("seal --where docket=old {extent}");
-        let plan = desk.run(&cluster, &format!("{line} --dry-run")).await.unwrap();
-        assert_says(&plan, &["2 filings matched only before a recent correction"]);
-
-        let mut waiting = desk.command(&cluster, &line).stderr(Stdio::null()).spawn().unwrap();
-        let are_sealed = async || (ids(&cluster.search(before.clone()).await) == names(0..2)).then_some(());
-        eventually("the other matches are sealed", are_sealed).await;
-        assert_eq!((waiting.try_wait().unwrap(), shown(&cluster).await), (None, names(0..3)), "{extent}");
-    };
-    tokio::join!(seal("--forever"), seal("--through 1"));
-}
-
-#[tokio::test]
-async fn a_seal_that_waits_for_a_corrected_revision_goes_no_further_than_that() {
-    let (cluster, desk) = (restored_before_the_corrections(600_000).await, Desk::new());
-    cluster.load_into(&["keyword"], &[in_docket(1, 2, "open")]).await;
-    let come_back = async {
-        let are_sealed = async || (shown(&cluster).await == names([1])).then_some(());
-        eventually("the other matches are sealed", are_sealed).await;
-        cluster.load(&[in_docket(1, 3, "old")]).await;
-    };
-    let (report, ()) = tokio::join!(desk.json(&cluster, "seal --where docket=old --through 5"), come_back);
-    assert_eq!(report["documents"][1]["through"], 1);
-    assert_eq!(shown(&cluster).await, names([1]));
 }
 
 #[tokio::test]
 async fn an_import_just_after_the_replay_seals_no_correction() {
     let (source, target) = tokio::join!(
         Cluster::start_with(BRIEF, |_| {}),
-        Cluster::start_with(Settings { retention_ms: 5000, ..BRIEF }, |_| {})
+        Cluster::start_with(Settings { retention_ms: 600_000, ..BRIEF }, |_| {})
     );
     let desk = Desk::new();
     desk.run(&source, "seal --where docket=old --forever").await.unwrap();
@@ -190,19 +156,8 @@ async fn an_import_just_after_the_replay_seals_no_correction() {
     target.load(&in_old_docket()).await;
     target.load(&[in_docket(3, 1, "old")]).await;
     correct(&target).await;
-    desk.run(&target, "seals import seals.jsonl --caught-up").await.unwrap();
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
     assert_eq!(shown(&target).await, names(0..3));
-}
-
-#[tokio::test]
-async fn an_import_that_waits_for_a_replaced_revision_seals_the_other_matches_first() {
-    let cluster = Cluster::start_with(Settings { retention_ms: 600_000, ..BRIEF }, |_| {}).await;
-    cluster.load(&[in_docket(0, 1, "old"), in_docket(1, 1, "old")]).await;
-    cluster.load(&[in_docket(0, 2, "open")]).await;
-    let rule = json!({"filter": {"docket": "old"}, "sweep": "matching", "imported": true});
-    assert_eq!(cluster.post("/v1/seal-rules", rule.clone()).await.unwrap()["rule"]["swept"], false);
-    assert_eq!(shown(&cluster).await, names([0]));
-    assert_eq!(cluster.post("/v1/seal-rules", rule).await.unwrap_err().status, 503);
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 
-use super::{Place, known_issues::restore, past_seals::seal_and_lift, refusals::RESTORE};
+use super::{Place, past_seals::seal_and_lift, refusals::RESTORE, two_clusters::restore};
 use crate::{analyst::Desk, harness::*, seals::in_docket};
 
 const BRIEF: Settings = Settings { partitions: 1, replicas: 1, retention_ms: 1000, ..SETTINGS };

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::process::Child;
 
-use super::{bucket::Bucket, corrections, refusals::refused, replays::force_recovery, settled};
+use super::{bucket::Bucket, corrections, replays::force_recovery, settled};
 use crate::{
     analyst::Desk,
     harness::*,
@@ -83,11 +83,6 @@ impl Move {
         Desk::new().run(&self.source, &format!("seal --where docket=second {extent}")).await.unwrap();
     }
 
-    async fn assert_shows_the_first_three_as_open(&self) {
-        let in_docket = json!({"filter": {"docket": "open"}, "session": settled(&self.target).await});
-        assert_eq!(ids(&self.target.search(in_docket).await), names(0..3));
-    }
-
     /// Makes a rule on the old cluster and lifts it, which leaves a past seal.
     async fn seal_and_lift(&self, docket: &str) {
         let desk = Desk::new();
@@ -104,17 +99,13 @@ impl Move {
         [filing["text"].clone(), filing["fields"]["docket"].clone()]
     }
 
-    /// Runs a restore that stops at the first filing.
-    async fn assert_cannot_choose(&self, revision: u64) {
-        self.bucket.open_gate();
-        let words = format!("restore --seals-from={}", self.source.local.layout.seeds());
-        let outcome = self.bucket.place.run(&words, Some(&self.target)).await;
-        refused(outcome, &format!("differ in revision {revision} of {:?}", names([0])[0]));
-    }
-
     async fn finish(&self, mut restore: Child) {
         self.bucket.open_gate();
         assert!(restore.wait().await.unwrap().success());
+        let refusal = self.target.try_search(json!({})).await.err();
+        if refusal.is_some_and(|refusal| refusal.error["message"].to_string().contains("caught up")) {
+            crate::closure::open(&self.target).await;
+        }
     }
 }
 
@@ -206,7 +197,7 @@ async fn a_seal_that_the_old_cluster_takes_meanwhile_hides_no_correction() {
 }
 
 #[tokio::test]
-async fn a_correction_that_the_restore_copies_meets_no_rule_that_was_lifted_meanwhile() {
+async fn a_correction_meets_no_rule_that_was_lifted_meanwhile() {
     let (job, desk) = (Move::prepare().await, Desk::new());
     let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
     let restore = job.restore_until("dense/0/puts-000000").await;
@@ -214,63 +205,9 @@ async fn a_correction_that_the_restore_copies_meets_no_rule_that_was_lifted_mean
     job.refile(2, "later").await;
     desk.run(&job.source, "seal --where docket=old --forever").await.unwrap();
     job.finish(restore).await;
+    assert_eq!(shown(&job.target).await, names(1..3));
+    job.target.load_into(&["keyword"], &[in_docket(0, 2, "later")]).await;
     assert_eq!(shown(&job.target).await, names(0..3));
-}
-
-#[tokio::test]
-async fn what_a_second_run_copies_meets_no_rule_that_was_lifted_while_it_checked_the_backup() {
-    let (job, desk) = (Move::prepare().await, Desk::new());
-    let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
-    job.restore_a_covered_put().await.kill().await.unwrap();
-    job.bucket.close_gate(Method::GET, "token/0/puts-000000", 0);
-    let restore = job.restore();
-    job.bucket.wait_at_gate().await;
-    desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
-    job.refile(3, "later").await;
-    job.finish(restore).await;
-    assert_eq!(shown(&job.target).await, names(0..3));
-}
-
-#[tokio::test]
-async fn a_copy_meets_no_rule_that_was_lifted_after_the_last_seals_were_read() {
-    let (job, desk) = (Move::prepare().await, Desk::new());
-    let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
-    let restore = job.restore_a_covered_put().await;
-    job.bucket.close_gate(Method::GET, "keyword/0/puts-000000", 0);
-    job.bucket.wait_at_gate().await;
-    desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
-    job.refile(3, "later").await;
-    job.finish(restore).await;
-    assert_eq!(shown(&job.target).await, names(0..3));
-}
-
-#[tokio::test]
-async fn a_second_run_keeps_no_copy_that_is_sealed_while_it_runs() {
-    let job = Move::prepare().await;
-    job.restore_a_covered_put().await.kill().await.unwrap();
-    let restore = job.restore_until("token/0/puts-000000").await;
-    job.seal_the_second_docket("--through 2").await;
-    job.finish(restore).await;
-    job.assert_shows_the_first_three_as_open().await;
-}
-
-#[tokio::test]
-async fn a_copy_that_is_sealed_before_the_restore_ends_is_replaced_in_its_turn() {
-    let case = async |(extent, is_killed)| {
-        let job = Move::prepare().await;
-        let mut restore = job.restore_a_covered_put().await;
-        // Each reading of the old cluster's seals begins there. The second comes after the copy.
-        job.bucket.close_gate(Method::GET, "/manifest", 1);
-        job.bucket.wait_at_gate().await;
-        job.seal_the_second_docket(extent).await;
-        if is_killed {
-            restore.kill().await.unwrap();
-            restore = job.restore();
-        }
-        job.finish(restore).await;
-        job.assert_shows_the_first_three_as_open().await;
-    };
-    tokio::join!(case(("--through 2", false)), case(("--forever", true)));
 }
 
 fn reworded(revision: u64, docket: &str) -> [Filing; 1] {
@@ -288,7 +225,6 @@ async fn a_writers_correction_that_a_past_seal_matches_is_not_replaced() {
         job.target.load(&reworded(revision, "old")).await;
         if is_killed {
             restore.kill().await.unwrap();
-            job.assert_cannot_choose(revision).await;
             job.source.load(&reworded(revision, "old")).await;
             restore = job.restore();
         }
@@ -296,74 +232,6 @@ async fn a_writers_correction_that_a_past_seal_matches_is_not_replaced() {
         assert_eq!(job.first_filing().await, ["immunity reworded", "old"]);
     };
     tokio::join!(case((2, false)), case((2, true)), case((1, true)));
-}
-
-/// The writer aims at the filing that is being copied, and hits the moment between the look and the copy in most runs.
-#[tokio::test]
-async fn a_writer_that_comes_just_before_a_copy_does_not_stop_the_restore() {
-    let all_in = |docket| Vec::from_iter((0..120).map(|rank| in_docket(rank, 1, docket)));
-    let job = Move::of(&all_in("old")).await;
-    let mut restore = job.restore_until("dense/0/puts-000000").await;
-    job.commit_with_old_docket().await;
-    job.source.load(&all_in("second")).await;
-    job.refile(1, "second").await;
-    job.seal_and_lift("old").await;
-    job.bucket.open_gate();
-    let mut corrected = Vec::new();
-    while restore.try_wait().unwrap().is_none() {
-        let left = job.target.post("/v1/indexes/keyword/list", json!({"filter": {"docket": "old"}})).await;
-        tokio::time::sleep(std::time::Duration::from_millis(7 * (corrected.len() as u64 % 9))).await;
-        let Some(id) = left.ok().and_then(|left| left["documents"].get(1).map(|it| it["id"].clone())) else {
-            continue;
-        };
-        let put = json!({"op": "put", "id": id, "revision": 1, "text": "corrected"});
-        if job.target.try_write("keyword", json!({"ops": [put]})).await.is_ok() {
-            corrected.push(id);
-        }
-    }
-    assert!(restore.wait().await.unwrap().success());
-    let session = settled(&job.target).await;
-    for id in corrected {
-        let read = job.target.read("keyword", json!({"ids": [id], "session": session})).await;
-        assert_eq!(read["documents"][0]["text"], "corrected");
-    }
-}
-
-#[tokio::test]
-async fn a_copy_that_is_sealed_and_reworded_under_its_revision_is_replaced_or_stops_the_restore() {
-    let case = async |is_killed| {
-        let job = Move::prepare().await;
-        let mut restore = job.restore_a_covered_put().await;
-        job.bucket.close_gate(Method::GET, "/manifest", 1);
-        job.bucket.wait_at_gate().await;
-        job.refile(2, "open").await;
-        job.seal_and_lift("second").await;
-        job.source.load(&reworded(2, "second")).await;
-        if is_killed {
-            restore.kill().await.unwrap();
-            job.assert_cannot_choose(2).await;
-            job.target.load(&reworded(2, "second")).await;
-            restore = job.restore();
-        }
-        job.finish(restore).await;
-        assert_eq!(job.first_filing().await, ["immunity reworded", "second"]);
-    };
-    tokio::join!(case(false), case(true));
-}
-
-#[tokio::test]
-async fn a_restore_does_not_chase_a_filing_that_is_edited_after_its_rule_was_lifted() {
-    let job = Move::prepare().await;
-    let restore = job.restore_until("dense/0/puts-000000").await;
-    job.commit_with_old_docket().await;
-    job.refile(2, "second").await;
-    job.seal_and_lift("old").await;
-    job.source.load_into(&["keyword"], &[in_docket(0, 3, "old")]).await;
-    job.bucket.close_gate(Method::GET, "/manifest", 1);
-    job.bucket.wait_at_gate().await;
-    job.source.load(&reworded(4, "old")).await;
-    job.finish(restore).await;
-    assert_eq!(job.first_filing().await, ["immunity", "old"]);
 }
 
 #[tokio::test]
@@ -406,7 +274,8 @@ async fn an_import_after_the_restore_seals_no_revision_that_it_took_back() {
     desk.run(&job.source, "seals export seals.jsonl").await.unwrap();
     desk.run(&job.target, "seals import seals.jsonl").await.unwrap();
     desk.run(&job.target, "seal --where docket=old --forever").await.unwrap();
-    assert_eq!(shown(&job.target).await, names(0..2));
+    corrections::correct(&job.target).await;
+    assert_eq!(shown(&job.target).await, names(0..3));
 
     job.target.load(&[in_docket(0, 2, "moved")]).await;
     let sealed = desk.json(&job.target, "seal --where docket=open --through 1").await;
@@ -438,7 +307,6 @@ async fn a_rule_that_the_old_cluster_takes_meanwhile_spares_what_writers_have_re
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restored cluster shows the revision that the imported seal covers")]
 async fn a_seal_by_filter_that_the_old_cluster_imports_meanwhile_binds_the_restored_revisions() {
     let ((job, first), desk) =
         (tokio::join!(Move::prepare(), Cluster::start_with(SMALL, |_| {})), Desk::new());
@@ -457,21 +325,23 @@ async fn a_seal_by_filter_that_the_old_cluster_imports_meanwhile_binds_the_resto
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restored cluster shows the sealed copy")]
-async fn a_second_run_finds_a_copy_whose_rule_was_lifted_before_its_sweep() {
-    let job = Move::prepare().await;
-    let mut restore = job.restore_until("dense/0/puts-000000").await;
-    job.commit_with_old_docket().await;
-    job.refile(2, "second").await;
-    let unswept = json!({"filter": {"docket": "old"}, "sweep": "none"});
-    let rule = job.source.post("/v1/seal-rules", unswept).await.unwrap()["rule"].take();
-    assert_eq!(rule["swept"], false);
-    job.bucket.close_gate(Method::GET, "/manifest", 1);
-    job.bucket.wait_at_gate().await;
-    restore.kill().await.unwrap();
-    Desk::new().run(&job.source, &format!("seals lift {}", rule["id"].as_str().unwrap())).await.unwrap();
-    job.seal_the_second_docket("--through 2").await;
-    job.bucket.open_gate();
-    job.finish(job.restore()).await;
-    assert_ne!(job.first_filing().await[1], "second", "the restored cluster shows the sealed copy");
+async fn a_second_run_shows_nothing_that_was_sealed_since_the_first() {
+    let case = async |(extent, is_sealed_during_it): (&str, bool)| {
+        let job = Move::prepare().await;
+        job.restore_a_covered_put().await.kill().await.unwrap();
+        job.seal_and_lift("old").await;
+        if !is_sealed_during_it {
+            job.seal_the_second_docket(extent).await;
+        }
+        let restore = job.restore_until("token/0/puts-000000").await;
+        if is_sealed_during_it {
+            job.seal_the_second_docket(extent).await;
+        }
+        job.finish(restore).await;
+        assert_eq!(job.first_filing().await, [Value::Null, Value::Null]);
+        assert_eq!(shown(&job.target).await, names(1..3));
+        job.target.load_into(&["keyword"], &[in_docket(0, 3, "open")]).await;
+        assert_eq!(shown(&job.target).await, names(0..3));
+    };
+    tokio::join!(case(("--through 2", false)), case(("--through 2", true)), case(("--forever", true)));
 }

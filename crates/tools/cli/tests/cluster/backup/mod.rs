@@ -5,7 +5,6 @@ mod bucket;
 mod closed_output;
 mod corrections;
 mod histories;
-mod known_issues;
 mod meanwhile;
 mod outages;
 mod past_seals;
@@ -14,7 +13,9 @@ mod refusals;
 mod replays;
 mod s3;
 mod seals;
+mod two_clusters;
 mod two_restores;
+mod veils;
 
 use std::{
     cell::{Cell, RefCell},
@@ -64,9 +65,12 @@ impl Place {
         command
     }
 
+    /// It opens a restored cluster, as an operator does who has nothing to deliver or seal again.
     async fn run(&self, words: &str, cluster: Option<&Cluster>) -> Result<String, String> {
         let said = outcome(&mut self.command(words, cluster)).await?;
-        if let Some(closed) = cluster.filter(|_| words.contains("--accept-missing-seals")) {
+        let is_closed =
+            words.contains("--accept-missing-seals") || said.contains("until its keyword writers");
+        if let Some(closed) = cluster.filter(|_| is_closed) {
             crate::closure::open(closed).await;
         }
         Ok(said)

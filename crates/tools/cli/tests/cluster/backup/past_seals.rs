@@ -265,10 +265,8 @@ async fn a_seal_by_filter_that_is_repeated_from_the_audit_log_binds_backups() {
         .unwrap();
     recover_from_the_stranded_log(&mut source).await;
 
-    source.write("keyword", deletes([1], 1)).await;
-    let log = crate::seals::audit_log(&source);
-    let texts = Vec::from_iter(log.split(" part 1/1 ").skip(1).filter_map(|it| it.split_whitespace().next()));
-    source.post("/v1/seals", json!({"seals": [], "past_seals": texts})).await.unwrap();
+    std::fs::write(desk.path().join("log"), crate::seals::audit_log(&source)).unwrap();
+    desk.run(&source, "seals import --audit-log log").await.unwrap();
     crate::closure::open(&source).await;
     let target = restore(&place, &source).await;
     assert_eq!(shown(&target).await, names([2]));

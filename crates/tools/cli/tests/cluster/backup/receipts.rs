@@ -1,14 +1,15 @@
 //! Nothing that was sealed comes out of a receipt, on its own cluster or a restored one.
 
 use serde_json::{Value, json};
+use tidemark_seals::{ExportedFact, Fact};
 use tidemark_wire::map::Settings;
 
 use super::{
     Place,
-    known_issues::{SMALL, restore},
     refusals::RESTORE,
     replays::force_recovery,
     settled,
+    two_clusters::{SMALL, restore},
 };
 use crate::{analyst::Desk, harness::*, seals::in_docket};
 
@@ -78,7 +79,7 @@ async fn a_lift_of_a_restored_rule_binds_only_the_old_receipts_from_before_it_wa
     let between_two_rules = cite_and_move_out(&source, 1, "twice").await;
     seal("twice").await;
     desk.run(&source, "seals export file").await.unwrap();
-    desk.run(&target, "seals import file --caught-up").await.unwrap();
+    desk.run(&target, "seals import file").await.unwrap();
     for rule in [&once, &twice] {
         tokio::join!(lift(&source, rule), lift(&target, rule));
     }
@@ -102,7 +103,8 @@ async fn an_audited_seal_has_the_commit_that_clients_see_and_binds_no_later_rece
     target.post("/v1/receipts/withhold", json!({"filter": {"docket": "a"}, "through": 1})).await.unwrap();
     let log = crate::seals::audit_log(&target);
     let text = log.split_once(" part 1/1 ").unwrap().1.split_whitespace().next().unwrap();
-    assert!(text.split_once('.').unwrap().1.parse::<u64>().unwrap() > before);
+    let fact = text.parse::<ExportedFact>().unwrap().fact;
+    assert!(matches!(&fact, Fact::Ended(order) if order.binds_before.0 > before), "{fact:?}");
 
     source.post("/v1/seals", json!({"seals": [], "past_seals": [text]})).await.unwrap();
     let later = cite_and_move_out(&source, 0, "a").await;

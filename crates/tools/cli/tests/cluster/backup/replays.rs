@@ -1,4 +1,5 @@
-//! While writers deliver again, a rule seals only what matches. Afterwards it seals for ever, as before.
+//! While writers deliver again, a rule seals only what matches. It seals for ever only if it was made in this cluster,
+//! and they have caught up.
 
 use serde_json::json;
 use tidemark_core::Timestamp;
@@ -69,27 +70,26 @@ async fn one_writers_watermarks_do_not_end_the_replay_under_an_imported_rule() {
     deliver_history(&cluster, 0).await;
     send_watermark(&cluster, "keyword", "fleet").await;
     deliver_history(&cluster, 1).await;
-    assert_says(&desk.run(&cluster, "seals rules").await.unwrap(), &["--caught-up"]);
-    desk.run(&cluster, "seals import seals.jsonl --caught-up").await.unwrap();
+    desk.run(&cluster, SEAL).await.unwrap();
     send_watermark(&cluster, "keyword", "fleet").await;
     deliver_history(&cluster, 2).await;
     assert_eq!(shown(&cluster).await, names([0, 1]));
 }
 
 #[tokio::test]
-async fn a_rule_that_is_imported_after_a_restore_seals_for_ever_once_the_writers_have_caught_up() {
+async fn a_rule_that_is_imported_after_a_restore_seals_for_ever_once_it_is_made_here() {
     let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
     let place = Place::folder(folder.path());
     let source = Cluster::start_with(SMALL, |_| {}).await;
     place.run("backup create", Some(&source)).await.unwrap();
-    let target = super::known_issues::restore(&place, &source).await;
+    let target = super::two_clusters::restore(&place, &source).await;
     desk.run(&source, SEAL).await.unwrap();
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
     deliver_history(&target, 0).await;
     desk.run(&target, "staleness accept-backup").await.unwrap();
     deliver_history(&target, 1).await;
-    desk.run(&target, "seals import seals.jsonl --caught-up").await.unwrap();
+    desk.run(&target, SEAL).await.unwrap();
     deliver_history(&target, 2).await;
     assert_eq!(shown(&target).await, names([0, 1]));
 }
@@ -218,7 +218,7 @@ async fn a_restored_cluster_awaits_a_writer_that_began_after_the_backup() {
     place.run("backup create", Some(&source)).await.unwrap();
     send_watermark(&source, "keyword", "late").await;
 
-    let target = super::known_issues::restore(&place, &source).await;
+    let target = super::two_clusters::restore(&place, &source).await;
     for (writer, is_awaiting) in [("early", true), ("late", false)] {
         send_watermark(&target, "keyword", writer).await;
         let status = target.get("/v1/status").await.unwrap();
@@ -235,7 +235,7 @@ async fn a_batchs_own_watermark_shows_that_it_is_a_replay() {
     let place = Place::folder(folder.path());
     place.run("backup create", Some(&source)).await.unwrap();
     Desk::new().run(&source, SEAL).await.unwrap();
-    let target = super::known_issues::restore(&place, &source).await;
+    let target = super::two_clusters::restore(&place, &source).await;
     send_watermark(&target, "keyword", "live").await;
     let ops = [in_docket(0, 1, "sealed").put("keyword")];
     let replay = json!({"ops": ops, "writer": "unknown", "complete_through": "2020-01-01T00:00:00Z"});
@@ -251,7 +251,7 @@ async fn a_watermark_from_a_fast_clock_does_not_end_a_replay() {
     let before_rule = source.write("keyword", json!([])).await["commit_time"].take();
     place.run("backup create", Some(&source)).await.unwrap();
     Desk::new().run(&source, SEAL).await.unwrap();
-    let target = super::known_issues::restore(&place, &source).await;
+    let target = super::two_clusters::restore(&place, &source).await;
     target.load(&[in_docket(0, 1, "early")]).await;
     let lead_ms = 300_000;
     let ahead = serde_json::from_value::<Timestamp>(before_rule).unwrap().plus_millis(lead_ms);
@@ -269,23 +269,12 @@ async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that
     let (place, desk) = (Place::folder(folder.path()), Desk::new());
     place.run("backup create", Some(&source)).await.unwrap();
     desk.run(&source, SEAL).await.unwrap();
-    desk.run(&source, "seals export seals.jsonl").await.unwrap();
-
-    for word in ["staleness accept-backup", "seals import seals.jsonl --caught-up"] {
-        let target = super::known_issues::restore(&place, &source).await;
-        send_watermark(&target, "keyword", "live").await;
-        deliver_history(&target, 0).await;
-        let now = target.write("keyword", json!([])).await["commit_time"].take();
-        let ops = [in_docket(1, 1, "sealed").put("keyword")];
-        target
-            .try_write("keyword", json!({"ops": ops, "writer": "live", "complete_through": now}))
-            .await
-            .unwrap();
-        deliver_history(&target, 1).await;
-        desk.run(&target, word).await.unwrap();
-        deliver_history(&target, 2).await;
-        assert_eq!(shown(&target).await, names([0]), "{word}");
-    }
+    let target = super::two_clusters::restore(&place, &source).await;
+    send_watermark(&target, "keyword", "live").await;
+    deliver_history(&target, 0).await;
+    desk.run(&target, SEAL).await.unwrap();
+    deliver_history(&target, 1).await;
+    assert_eq!(shown(&target).await, names([0]));
 }
 
 #[tokio::test]

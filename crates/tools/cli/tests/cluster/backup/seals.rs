@@ -148,6 +148,7 @@ async fn writers_that_deliver_again_do_not_make_a_rule_seal_a_filing_which_had_l
     assert_eq!(shown(&target).await, names([0]));
 
     desk.run(&target, "staleness accept-backup").await.unwrap();
+    desk.run(&target, "seal --where docket=sealed --forever").await.unwrap();
     target.load(&[in_docket(1, 1, "sealed")]).await;
     target.load(&[in_docket(1, 2, "open")]).await;
     assert_eq!(shown(&target).await, names([0]));

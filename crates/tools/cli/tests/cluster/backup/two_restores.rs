@@ -5,9 +5,8 @@ use std::time::Duration;
 use serde_json::json;
 
 use super::{
-    Place,
-    known_issues::{SMALL, restore},
-    settled,
+    Place, settled,
+    two_clusters::{SMALL, restore},
 };
 use crate::harness::*;
 

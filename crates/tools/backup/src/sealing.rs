@@ -1,0 +1,231 @@
+//! Giving a restored cluster its backup's seals, and testing the backup's keyword rows against the seal orders.
+//!
+//! A row in the backup may match an order that came later, and still have no delete or veil: the old cluster had replaced
+//! it by the time of the sweep. [`Orders::judge`] says what becomes of such a row. Nothing is ever deleted for it, so a
+//! correction that keeps its revision or its vectors is shown once the writers deliver it.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use tidemark_core::{CommitStamp, DocKey, Index, Seals, Veil, View, record::Put};
+use tidemark_log::{LogError, Submission};
+use tidemark_seals::{Kinship, OldCluster, Orders, Row, Source, Verdict};
+use tidemark_wire::{
+    log::Rejection,
+    shard::{Content, GetStandings, Held, Read, ShardCall, Standing},
+};
+
+use crate::{Backup, Cluster, cluster::Failure, contents::FILES_AT_ONCE, error::Result, orders::SavedOrders};
+
+/// The rows of one file that the old cluster is asked about at once.
+const ROWS_AT_ONCE: usize = 16;
+
+pub(crate) struct Sealing<'a> {
+    cluster: &'a Cluster,
+    old_cluster: Option<&'a Cluster>,
+    /// The backup's keyword commit, as clients saw it.
+    at: CommitStamp,
+    /// The veils that the old cluster had at that commit.
+    first_veils: BTreeMap<DocKey, Vec<Veil>>,
+}
+
+impl<'a> Sealing<'a> {
+    pub async fn new(
+        cluster: &'a Cluster,
+        old_cluster: Option<&'a Cluster>,
+        backup: &Backup,
+    ) -> Result<Self> {
+        let mut first_veils = BTreeMap::<_, Vec<_>>::new();
+        for veil in backup.first_veils().try_concat().await? {
+            first_veils.entry(veil.key).or_default().push(veil);
+        }
+        let at = CommitStamp { commit: backup.commits().keyword, ..backup.manifest.at.keyword };
+        Ok(Self { cluster, old_cluster, at, first_veils })
+    }
+
+    /// Adds the backup's deletes, veils, orders and ends to the cluster. Doing so again changes nothing.
+    pub async fn unite(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
+        let send_deletes = async |(index, deletes): (Index, Vec<_>)| {
+            progress.inc(deletes.len() as u64);
+            self.cluster.submit(index, Submission { deletes, ..Submission::default() }).await.map(drop)
+        };
+        backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send_deletes).await?;
+        let send_veils = async |veils: Vec<_>| {
+            progress.inc(veils.len() as u64);
+            self.send_veils(self.exported(veils).await?).await
+        };
+        backup.veils().try_for_each_concurrent(FILES_AT_ONCE, send_veils).await?;
+        let SavedOrders { standing, ended } = backup.orders().await?;
+        let unite = async |deadline| {
+            Ok(self
+                .cluster
+                .log
+                .unite_orders(standing.clone(), ended.clone(), Kinship::Restored, deadline)
+                .await?)
+        };
+        self.cluster.retry("restore the seal rules", unite).await.map(drop)
+    }
+
+    /// Only an old cluster that has lost nothing can tell whether a filing has been corrected. Without one the veils stay as
+    /// they are, and the new cluster is closed until its writers have caught up.
+    async fn exported(&self, veils: Vec<Veil>) -> Result<Vec<Veil>> {
+        let Some(old_cluster) = self.old_cluster else { return Ok(veils) };
+        let standings = old_cluster.standings(veils.iter().map(|veil| veil.key)).await?;
+        if old_cluster.closure().await?.is_some() {
+            return Ok(veils);
+        }
+        let export = |veil: Veil| {
+            let standing = &standings[&veil.key];
+            let is_corrected = standing.held.keyword > Some(standing.sealed) && !standing.is_veiled;
+            if is_corrected { veil } else { veil.widened() }
+        };
+        Ok(veils.into_iter().map(export).collect())
+    }
+
+    async fn send_veils(&self, veils: Vec<Veil>) -> Result<()> {
+        if !veils.is_empty() {
+            self.cluster.submit(Index::Keyword, Submission { veils, ..Submission::default() }).await?;
+        }
+        Ok(())
+    }
+
+    /// Saves the keyword puts that the cluster's orders admit, and veils for the others.
+    pub async fn submit_judged(&self, submission: Submission) -> Result<CommitStamp> {
+        loop {
+            let orders = self.cluster.seal_orders().await?;
+            let mut judged = Submission { screened: Some(orders.standing.version), ..submission.clone() };
+            let verdicts = self.judge(&orders, &judged.puts).await?;
+            judged.puts.retain(|put| verdicts.get(&put.key).is_none_or(|verdict| verdict.admits));
+            judged.veils = verdicts.into_values().flat_map(|verdict| verdict.veils).collect();
+            let submit = async |_| match self.cluster.try_submit(Index::Keyword, judged.clone()).await {
+                Err(LogError::Rejected(Rejection::RulesChanged)) => Ok(None),
+                saved => Ok(Some(saved?)),
+            };
+            if let Some(stamp) = self.cluster.retry("write to the log", submit).await? {
+                return Ok(stamp);
+            }
+        }
+    }
+
+    /// Veils the rows that were restored before the backup had its present orders. This comes before [`Self::unite`], since
+    /// the new cluster's own sweep would take such a row for a filing's latest, and hide its earlier revisions from receipts.
+    pub async fn judge_again(&self, backup: &Backup) -> Result<()> {
+        let SavedOrders { standing, ended } = backup.orders().await?;
+        if standing.is_empty() && ended.is_empty() {
+            return Ok(());
+        }
+        let orders = Orders::restored(standing, ended);
+        let veil = async |puts: Vec<Put>| {
+            let verdicts = self.judge(&orders, &puts).await?;
+            self.send_veils(verdicts.into_values().flat_map(|verdict| verdict.veils).collect()).await
+        };
+        backup.keyword_puts().try_for_each_concurrent(FILES_AT_ONCE, veil).await
+    }
+
+    /// The verdicts on those puts that an order covers.
+    async fn judge(&self, orders: &Orders, puts: &[Put]) -> Result<BTreeMap<DocKey, Verdict>> {
+        let judge =
+            |put: &Put, old_cluster| orders.judge(&row(put), Source::Backup { at: self.at, old_cluster });
+        let mut covered =
+            Vec::from_iter(puts.iter().filter(|put| !judge(put, OldCluster::HasReplaced).veils.is_empty()));
+        let standings = &self.cluster.standings(covered.iter().map(|put| put.key)).await?;
+        // A row that was sealed already is restored as it is, since it counts in the statistics behind others' scores.
+        covered.retain(|put| {
+            let veils = self.first_veils.get(&put.key).map_or(&[][..], Vec::as_slice);
+            !Seals { deleted: standings[&put.key].sealed, veils }.covers(put.version(), || fields(put))
+        });
+        let verdict = async |put: &Put| {
+            let Some(old_cluster) = self.old_cluster else {
+                return Ok((put.key, judge(put, OldCluster::Unknown)));
+            };
+            let theirs = old_cluster.keyword_row(put.key).await?;
+            let mut verdict = judge(put, fate(put, &theirs));
+            // A veil can't tell the row from a public rewording with the same fields. Leaving it out is then enough.
+            if has_same_fields(put, &theirs) && !is_same(put, &self.cluster.keyword_row(put.key).await?) {
+                verdict.veils.clear();
+            }
+            Ok((put.key, verdict))
+        };
+        stream::iter(covered).map(verdict).buffer_unordered(ROWS_AT_ONCE).try_collect().await
+    }
+
+    /// Waits while gateways sweep for the restored orders, which finds what writers have put during the restore.
+    pub async fn await_sweeps(&self) -> Result<()> {
+        let mut unswept = usize::MAX;
+        while unswept > 0 {
+            let progress = async |deadline| {
+                let orders = self.cluster.log.seal_orders(deadline).await.map_err(Failure::passing)?;
+                match orders.standing.iter().filter(|order| !order.is_swept).count() {
+                    _ if !self.cluster.has_gateway() => Ok(0),
+                    left if left != unswept => Ok(left),
+                    _ => Err(Failure::passing("no gateway has finished one; see `tidemark status`")),
+                }
+            };
+            unswept = self.cluster.retry("wait for the sweeps of the seal rules", progress).await?;
+        }
+        Ok(())
+    }
+}
+
+fn fields(put: &Put) -> &str {
+    tidemark_keyword::fields_of(&put.content).unwrap_or_default()
+}
+
+fn row(put: &Put) -> Row<'_> {
+    Row { key: put.key, version: put.version(), fields: fields(put) }
+}
+
+/// What the old cluster, which holds `theirs`, has made of a backup's put.
+fn fate(put: &Put, theirs: &Held) -> OldCluster {
+    if is_same(put, theirs) {
+        OldCluster::Shows
+    } else if theirs.revision >= Some(put.revision) {
+        OldCluster::HasReplaced
+    } else {
+        OldCluster::Unknown
+    }
+}
+
+/// It goes by contents, since a row of an older backup has no stamp, and one that is delivered again has a new one.
+fn is_same(put: &Put, held: &Held) -> bool {
+    let Some(Content::Keyword { text, .. }) = &held.content else { return false };
+    has_same_fields(put, held) && tidemark_keyword::text_of(&put.content).is_ok_and(|own| own == *text)
+}
+
+fn has_same_fields(put: &Put, held: &Held) -> bool {
+    let Some(Content::Keyword { fields: theirs, .. }) = &held.content else { return false };
+    held.revision == Some(put.revision) && theirs == fields(put)
+}
+
+impl Cluster {
+    async fn standings(&self, keys: impl Iterator<Item = DocKey>) -> Result<BTreeMap<DocKey, Standing>> {
+        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+        for key in keys {
+            by_partition.entry(key.partition(self.settings.partitions)).or_default().push(key);
+        }
+        let mut all = BTreeMap::new();
+        for keys in by_partition.into_values() {
+            let standings = self.ask_about(keys[0], |view| GetStandings { view, keys: keys.clone() }).await?;
+            all.extend(keys.into_iter().zip(standings));
+        }
+        Ok(all)
+    }
+
+    /// What the keyword index holds of a filing. It has no content if it is sealed.
+    async fn keyword_row(&self, key: DocKey) -> Result<Held> {
+        let read = |view: View| Read {
+            index: Index::Keyword,
+            at: view.at.keyword,
+            seals: Some(view.seals),
+            keys: vec![key],
+        };
+        Ok(self.ask_about(key, read).await?.documents.pop().expect("a read answers for each key"))
+    }
+
+    /// Asks a filing's partition, once it has all that has been acknowledged.
+    async fn ask_about<C: ShardCall>(&self, key: DocKey, call: impl Fn(View) -> C) -> Result<C::Reply> {
+        let least = self.newest().await?.map(|stamp| stamp.commit);
+        self.ask_newest(key.partition(self.settings.partitions), least, call).await
+    }
+}

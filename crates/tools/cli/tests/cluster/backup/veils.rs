@@ -1,0 +1,91 @@
+//! Veils and stamps reach another cluster by every route: a backup, its follower, a seals file and an audit log.
+
+use serde_json::json;
+
+use super::{
+    Place,
+    refusals::RESTORE,
+    two_clusters::{SMALL, restore},
+};
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+    seals::{audit_log, in_docket, shown},
+};
+
+async fn start() -> Cluster {
+    Cluster::start_with(SMALL, |_| {}).await
+}
+
+/// These public filings enter a sealed docket under the same revision, which only a veil records.
+async fn veil(cluster: &Cluster, ranks: impl Iterator<Item = usize>) {
+    let rule = json!({"filter": {"docket": "sealed"}, "imported": true});
+    cluster.post("/v1/seal-rules", rule).await.unwrap();
+    cluster.load_into(&["keyword"], &Vec::from_iter(ranks.map(|rank| in_docket(rank, 1, "sealed")))).await;
+}
+
+#[tokio::test]
+async fn a_filing_that_was_veiled_after_the_backup_is_hidden_whichever_way_its_veil_travels() {
+    let (source, followed, from_log) = tokio::join!(start(), start(), start());
+    let desk = Desk::new();
+    let place = Place::folder(&desk.path().join("backup"));
+    source.load(&[0, 1, 2, 3].map(|rank| in_docket(rank, 1, "open"))).await;
+    veil(&source, 0..1).await;
+    assert_says(&place.run("backup create", Some(&source)).await.unwrap(), &["1 veil "]);
+    let from_file = restore(&place, &source).await;
+    place.run(RESTORE, Some(&from_log)).await.unwrap();
+    let scored = async |cluster: &Cluster| {
+        let search = json!({"text": "immunity", "session": cluster.load(&[]).await});
+        cluster.post("/v1/search", search).await.unwrap()["hits"].take()
+    };
+    assert_eq!(scored(&from_file).await, scored(&source).await);
+
+    // They are more than a follower keeps in its seals file.
+    veil(&source, (1..3).chain(4..5000)).await;
+    let correction = [in_docket(2, 1, "corrected")];
+    source.load_into(&["keyword"], &correction).await;
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    assert_says(&place.run(RESTORE, Some(&followed)).await.unwrap(), &["999 veils"]);
+    desk.run(&source, "seals export file").await.unwrap();
+    desk.run(&from_file, "seals import file").await.unwrap();
+    std::fs::write(desk.path().join("log"), audit_log(&source)).unwrap();
+    desk.run(&from_log, "seals import --audit-log log").await.unwrap();
+
+    for (route, cluster) in [("follower", followed), ("file", from_file), ("log", from_log)] {
+        assert_eq!(shown(&cluster).await, names([3]), "{route}");
+        cluster.load_into(&["keyword"], &correction).await;
+        assert_eq!(shown(&cluster).await, names(2..4), "{route}");
+    }
+}
+
+#[tokio::test]
+async fn an_unrelated_clusters_veil_spares_a_correction_whatever_the_two_clusters_commit_numbers() {
+    let (source, target) = tokio::join!(start(), start());
+    let desk = Desk::new();
+    let filings = [in_docket(0, 1, "corrected"), in_docket(1, 1, "open")];
+    target.load(&filings).await;
+    let last_stamp = target.write("keyword", json!([])).await["commit"].as_u64();
+    while source.write("keyword", json!([])).await["commit"].as_u64() <= last_stamp {}
+    source.load(&filings).await;
+    veil(&source, 0..2).await;
+    source.load(&filings[..1]).await;
+
+    desk.run(&source, "seals export file").await.unwrap();
+    desk.run(&target, "seals import file").await.unwrap();
+    assert_eq!((shown(&source).await, shown(&target).await), (names([0]), names([0])));
+}
+
+#[tokio::test]
+async fn a_draft_that_was_stamped_before_the_backup_undoes_no_restored_correction() {
+    let source = start().await;
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    let stamp = source.write("keyword", json!([])).await["commit"].take();
+    source.load(&[in_docket(0, 1, "corrected")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+
+    let target = restore(&place, &source).await;
+    let late = json!({"ops": [in_docket(0, 1, "draft").put("keyword")], "stamp": stamp});
+    let session = target.try_write("keyword", late).await.unwrap()["session"].take();
+    assert_eq!(target.search(json!({"session": session})).await["hits"][0]["fields"]["docket"], "corrected");
+}
