@@ -55,6 +55,7 @@ def main():
     c.must("POST", "/v1/receipts/withhold", {"filter": {"docket": "D"}, "through": 2**53 - 1})
     assert not cited(c, receipt)
     run("restore", c.folder + "/b", "--join", new.join, "--seals-from", c.join)
+    run("open", *url(new))
     print("the restore shows", shown(new), "and the receipt there", cited(new, receipt))
     return int("edited" in shown(new))
 

@@ -97,6 +97,7 @@ def main():
     c.load([dict(docs[2], revision=2)])
     new = Cluster()
     run("restore", c.folder + "/b", "--join", new.join, "--seals-from", c.logs[2].address)
+    run("open", *url(new))
     print("the cluster shows", shown(c), "and the restored one", after := shown(new))
     return int("public" not in after)
 
