@@ -14,6 +14,9 @@ use tokio::time::Instant;
 
 use crate::{Client, Error, deliver::Pauses};
 
+/// At least two minutes, and so longer than any request is waited for. It keeps a request of a load that was stopped from
+/// adding its filings much later.
+const LAND_WITHIN: u64 = 6400;
 /// An attempt that fails after this long is put down to the link.
 const SLOW_FAILURE: Duration = Duration::from_secs(5);
 /// On a slow link, parts go one at a time, starting at this size.
@@ -76,6 +79,7 @@ impl Loader {
         write.stamp = Some(session.0[index]);
         // With the session, the load stops if the cluster has lost its earlier parts.
         write.session = Some(session);
+        write.land_within = Some(LAND_WITHIN);
         // All parts have one stamp, so the ops of one id keep their order only within a part.
         write.ops.sort_by(|one, other| one.id.cmp(&other.id));
         let mut rest = VecDeque::from(std::mem::take(&mut write.ops));
@@ -207,6 +211,10 @@ impl Loader {
             }
             if !error.is_transient() || !pauses.wait(&error).await {
                 return Err(error);
+            }
+            if error.outcome_unknown() {
+                // The index may be past the part's last commit. The stamp stays as it is.
+                write.session = Some(self.next_commit(index).await?);
             }
         }
     }

@@ -148,14 +148,14 @@ async fn batches_share_an_empty_write_only_if_it_is_sent_after_they_began() {
 }
 
 #[tokio::test]
-async fn a_load_makes_one_empty_write_and_waits_for_no_unanswered_attempt() {
+async fn a_load_makes_an_empty_write_only_at_first_and_after_a_failure() {
     let (url, seen) = gateway(&[None, Some(ErrorCode::Unavailable)]).await;
     let loader = crate::Loader::new(Client::for_url(&url).unwrap(), Duration::from_secs(60));
     for _ in 0..2 {
         loader.load(Index::Keyword, vec![Op::put_text("a", Revision(1), "text", None)].into()).await.unwrap();
     }
     let stamps = Vec::from_iter(seen.lock().iter().map(|request| request.2["stamp"].as_u64()));
-    assert_eq!(stamps, [None, Some(7), Some(7), Some(7)]);
+    assert_eq!(stamps, [None, Some(7), None, Some(7), Some(7)]);
 }
 
 #[tokio::test]
