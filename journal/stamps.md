@@ -43,17 +43,20 @@ The upper bound never makes a correction lose, and the lower never lets a draft 
 | Always the lower bound | A correction loses to a draft that another gateway acknowledged 10 ms earlier |
 | Always the upper bound | A draft that waited through a pause or a cut wins |
 | 503 whenever they are far apart | A busy gateway refuses a burst of new filings, which can undo nothing |
-| **The upper if they are close. Otherwise the lower, unless the shards show other content put meanwhile** | It was chosen. Only a held-up batch pays, with one look-up of its own ids |
+| **The upper if they are close. Otherwise the lower, unless the shards show other content put meanwhile** | It was chosen. Only a held-up batch pays, with look-ups of its own ids |
 
-Three additions came from working through cases:
+Four additions were needed:
 
 - **Steps between commits.** The first sketch had two stamps for each commit. While an index has no leader, a draft and its correction then tie, and the draft may land first. A stamp now has 11 more bits, for the time since its commit.
 - **Claims.** A draft and its correction can wait in the same gateway, and both pass the look-up before either is saved. The second now gets 503.
 - **Being out of touch.** When all voters are away, one gateway may have heard of one commit more than another. Lower bounds then say nothing of the order, so such a batch gets 503.
+  The first rule looked only at how long the gateway had been out of touch when the batch came. The simulation refuted it in its second round: a correction came 100 ms into an outage of 3 s, got 200, and lost. The whole gap now counts.
+- **A second look.** An outage of 400 ms lost the correction in the same way. Its draft was still on its way from the other gateway during the look-up. Refusing after so short a gap would refuse every batch over a slow link,
+  so the gateway looks again once the batch is saved, and answers 503 if it has lost to a put that may be earlier.
 
-The look-up waits for the shards to apply the newest commit, so under lag a held-up batch is answered later than in 0.3.0.
+The look-ups wait for the shards to apply the newest commit, so under lag a held-up batch is answered later than in 0.3.0.
 Two things that 0.3.0's leader could order are no longer ordered, both only for a draft that its writer has abandoned and that has no stamp. One is a correction that follows it by 20 to 50 ms.
-The other takes two faults: the correction lies unread in one gateway from a moment that can't be told from the draft's arrival at another, and the draft is then held up until the correction has been looked up.
+The other takes two faults: the correction is held up in one gateway from a moment that can't be told from the draft's arrival at another, and the draft is then held up until the correction has been answered.
 
 ## What no design can do
 Take a writer that sends no stamp, and two runs.

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{DocKey, Index, PutStamp, Revision, record::Put};
+use tidemark_core::{Commit, DocKey, Index, PutStamp, Revision, record::Put};
 use tidemark_wire::shard::{ExportPuts, GetStandings};
 
 use super::queue::SUBMIT_TIMEOUT;
@@ -38,9 +38,9 @@ pub struct Claim<'a> {
 
 impl Claims {
     /// Gives nothing if another batch has claimed one of the revisions for other content.
-    pub fn claim(&self, index: Index, puts: &[&Put]) -> Option<Claim<'_>> {
+    pub fn claim(&self, index: Index, puts: &[Put]) -> Option<Claim<'_>> {
         let mut claims = self.0.lock();
-        let has_rival = |put: &&Put| {
+        let has_rival = |put: &Put| {
             claims
                 .get(&(put.key, put.revision))
                 .is_some_and(|(content, _)| !is_same_content(index, content, &put.content))
@@ -69,12 +69,41 @@ impl Drop for Claim<'_> {
     }
 }
 
-/// Whether other content has been saved at one of these revisions since the time that `stamp` stands for.
+/// The writes that may be a batch's rivals.
+#[derive(Clone, Copy)]
+pub enum Suspects {
+    /// Before the batch is saved: all that have been saved since the time of its stamp.
+    Since(PutStamp),
+    /// After it is saved with `stamp` in commit `saved`: those that beat it, unless a stamp above `high` shows that they were
+    /// sent later.
+    Beating { stamp: PutStamp, saved: Commit, high: PutStamp },
+}
+
+impl Suspects {
+    fn include_put(self, held: PutStamp, born: Commit) -> bool {
+        match self {
+            Self::Since(stamp) => born > stamp.commit(),
+            Self::Beating { stamp, saved, high } => {
+                (stamp..=high).contains(&held) && (held, born) != (stamp, saved)
+            }
+        }
+    }
+
+    /// A put that matches a seal leaves only a veil, which hides the lower stamps of its revision.
+    fn include_veil(self, veil: PutStamp) -> bool {
+        match self {
+            Self::Since(stamp) => stamp < veil && veil < PutStamp::MAX,
+            Self::Beating { stamp, high, .. } => stamp < veil && veil <= high,
+        }
+    }
+}
+
+/// Whether one of the suspects has other content at one of these revisions, as of every write that has been acknowledged.
 pub async fn is_rival_saved(
     views: &Views,
     index: Index,
-    puts: &[&Put],
-    stamp: PutStamp,
+    puts: &[Put],
+    suspects: Suspects,
 ) -> Result<bool, ApiError> {
     let seen = &views.pass_within(SUBMIT_TIMEOUT).await?;
     let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
@@ -84,10 +113,16 @@ pub async fn is_rival_saved(
         let standings =
             pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
         let mut put_meanwhile = Vec::new();
-        for (&put, now) in puts.iter().zip(standings) {
-            if now.held[index] == Some(put.revision)
-                && seen.terms.numbering.outer(index, now.born[index]) > stamp.commit()
-            {
+        for (put, now) in puts.iter().zip(standings) {
+            let mut veils = now
+                .veils
+                .iter()
+                .filter(|veil| index == Index::Keyword && veil.version.revision == put.revision);
+            if veils.any(|veil| suspects.include_veil(veil.version.stamp)) {
+                return Ok(true);
+            }
+            let born = seen.terms.numbering.outer(index, now.born[index]);
+            if now.held[index] == Some(put.revision) && suspects.include_put(now.stamps[index], born) {
                 put_meanwhile.push(put);
             }
         }

@@ -6,6 +6,7 @@
 //! Usually the bounds are close, and the batch takes the higher. But a batch may have been held up, say in a socket while
 //! the gateway was paused. The higher stamp could then undo a correction, and the lower could make a correction lose. So
 //! the gateway looks for [`rivals`]. If there is one, the batch gets 503. If there is none, it takes the lower stamp.
+//! The gateway looks again once the batch is saved, since a rival may have been on its way from another gateway.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,7 +19,7 @@ use super::{
     arrival::{Head, Moment},
     pulse::Pulse,
     queue::SUBMIT_TIMEOUT,
-    rivals::{self, Claim, Claims},
+    rivals::{self, Claim, Claims, Suspects},
     sightings::{Bounds, Sightings},
 };
 use crate::{error::unavailable, view::Views};
@@ -115,13 +116,13 @@ impl Stamper {
         Ok(PutStamp::at(commit))
     }
 
-    /// The stamp of a batch whose writer names none. The caller keeps the claim until the batch is saved.
+    /// The stamp of a batch whose writer names none. If it was held up, the caller must confirm it once it is saved.
     pub async fn by_arrival(
         &self,
         index: Index,
         upload: Upload,
         puts: &[Put],
-    ) -> Result<(PutStamp, Option<Claim<'_>>), ApiError> {
+    ) -> Result<(PutStamp, Option<HeldUp<'_>>), ApiError> {
         let Bounds { low, high, are_close } =
             self.bounds(index, self.pulse.allow_for_pause(upload.head)).await?;
         if are_close && upload.ended.since(upload.head.read) < SLOW_UPLOAD {
@@ -130,19 +131,25 @@ impl Stamper {
         let stamp = low.ok_or_else(|| held_up("this gateway was out of touch with the log when it came"))?;
         let stamp = stamp.max(PutStamp::after(upload.known)).min(high);
 
-        let puts = Vec::from_iter(winners(puts).into_iter().map(|place| &puts[place]));
+        let puts = Vec::from_iter(winners(puts).into_iter().map(|place| puts[place].clone()));
         let claim = self.claims[index].claim(index, &puts);
         let claim =
             claim.ok_or_else(|| held_up("another batch is putting other content at the same revision"))?;
-        let has_rival = rivals::is_rival_saved(&self.views, index, &puts, stamp).await.map_err(|error| {
-            let refusal = held_up(&format!("its ids could not be looked up ({})", error.message));
-            // Clients wait out a lag or an overload where they are, and take any other failure to another gateway.
-            if error.code.http_status() == 429 { ApiError::new(error.code, refusal.message) } else { refusal }
-        })?;
+        let has_rival = rivals::is_rival_saved(&self.views, index, &puts, Suspects::Since(stamp))
+            .await
+            .map_err(|error| {
+                let refusal = held_up(&format!("its ids could not be looked up ({})", error.message));
+                // Clients wait out a lag or an overload where they are, and take any other failure to another gateway.
+                if error.code.http_status() == 429 {
+                    ApiError::new(error.code, refusal.message)
+                } else {
+                    refusal
+                }
+            })?;
         if has_rival {
             return Err(held_up("other content was put at the same revision meanwhile"));
         }
-        Ok((stamp, Some(claim)))
+        Ok((stamp, Some(HeldUp { views: &self.views, index, puts, stamp, high, _claim: claim })))
     }
 
     async fn bounds(&self, index: Index, head: Head) -> Result<Bounds, ApiError> {
@@ -152,6 +159,32 @@ impl Stamper {
             }
             self.pass_barrier().await?;
         }
+    }
+}
+
+/// A batch that was held up, and is being saved with a stamp that may be too low.
+pub struct HeldUp<'a> {
+    views: &'a Views,
+    index: Index,
+    puts: Vec<Put>,
+    stamp: PutStamp,
+    high: PutStamp,
+    _claim: Claim<'a>,
+}
+
+impl HeldUp<'_> {
+    /// Fails if the batch, now `saved` in that commit, has lost to a put that may have been sent before it.
+    pub async fn confirm(self, saved: Commit) -> Result<(), ApiError> {
+        let suspects = Suspects::Beating { stamp: self.stamp, saved, high: self.high };
+        let cause = match rivals::is_rival_saved(self.views, self.index, &self.puts, suspects).await {
+            Ok(false) => return Ok(()),
+            Ok(true) => "other content was put at the same revision meanwhile".into(),
+            Err(error) => format!("its ids could not be looked up ({})", error.message),
+        };
+        Err(unavailable(format!(
+            "the batch has no `stamp` and was held up on its way, and {cause}. It was saved, but may have lost to an \
+             earlier put. Send it again if it is still wanted"
+        )))
     }
 }
 

@@ -81,7 +81,7 @@ impl Gateway {
         let (session, last_commit) = landing::resolve(views, index, landing).await?;
         submission.last_commit = last_commit;
 
-        let (put_stamp, claim) = match stamp {
+        let (put_stamp, held_up) = match stamp {
             _ if submission.puts.is_empty() => (PutStamp::ZERO, None),
             Some(commit) => (ingest.stamper.given(index, commit).await?, None),
             None => {
@@ -105,10 +105,13 @@ impl Gateway {
         } else {
             ingest.save(index, submission, deletes).await.map_err(ApiError::from)
         };
-        drop(claim);
         let stamp = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
-        ingest.stamper.note_acknowledged(index, views.numbering().outer(index, stamp.commit));
+        let commit = views.numbering().outer(index, stamp.commit);
+        ingest.stamper.note_acknowledged(index, commit);
         self.counters().count_saved(index, counts);
+        if let Some(held_up) = held_up {
+            held_up.confirm(commit).await?;
+        }
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
             Some(puts) => Some(superseded(views, index, stamp, puts).await.map_err(|error| {

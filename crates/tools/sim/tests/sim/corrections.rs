@@ -31,7 +31,7 @@ async fn text_of(client: &Client, id: &str) -> Option<String> {
 /// Begins a fault at each step of a draft's way through the first gateway. Its writer gives up after 100 ms, and sends a
 /// correction through the second. `fault` also gets the round's number. The network heals `lasts` later.
 async fn correct_during(lasts: Duration, fault: impl Fn(&Cluster, &Client, usize)) {
-    let (cluster, first) = loaded(Shape { partitions: 1, ..Shape::default() }).await;
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let second = cluster.clients().remove(1);
     for round in 0..48 {
         let id = format!("corrected-{round}");
@@ -57,7 +57,10 @@ async fn correct_during(lasts: Duration, fault: impl Fn(&Cluster, &Client, usize
         };
         tokio::join!(correct, heal);
         let outcome = late.await.unwrap();
-        sleep(seconds(5)).await;
+        if outcome.is_err() {
+            // It may land yet.
+            sleep(seconds(1)).await;
+        }
         assert_eq!(text_of(&second, &id).await.as_deref(), Some("corrected"), "round {round}: {outcome:?}");
     }
 }
@@ -83,13 +86,15 @@ async fn a_draft_that_waits_for_all_the_voters_undoes_no_correction() {
     let cut_off_log = |cluster: &Cluster, _: &Client, _| {
         cluster.with_role(Role::Log).iter().for_each(|voter| cluster.bed.network.isolate(voter))
     };
-    correct_during(seconds(3), cut_off_log).await;
+    for lasts in [Duration::from_millis(400), seconds(3)] {
+        correct_during(lasts, cut_off_log).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_correction_just_after_its_acknowledged_draft_is_taken_though_a_voter_dies() {
     for voter in 0..3 {
-        let (cluster, first) = loaded(Shape { partitions: 1, ..Shape::default() }).await;
+        let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
         let second = cluster.clients().remove(1);
         first.write(INDEX, put("a", "draft")).await.unwrap();
         cluster.kill(&cluster.with_role(Role::Log)[voter]);
@@ -100,7 +105,7 @@ async fn a_correction_just_after_its_acknowledged_draft_is_taken_though_a_voter_
 
 #[tokio::test(start_paused = true)]
 async fn stamps_keep_their_order_when_a_restart_skips_commit_numbers() {
-    let (cluster, client) = loaded(Shape { partitions: 1, ..Shape::default() }).await;
+    let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let draft = stamped(&client, put("a", "draft")).await;
     client.write(INDEX, draft.clone()).await.unwrap();
     let correction = stamped(&client, put("a", "corrected")).await;
