@@ -1,5 +1,7 @@
 # Seal rules, and seals across a restore
 
+Veils and orders have since [replaced](seals-as-facts.md) the deletes that this design made of every match.
+
 ## The problem
 
 A court seals a docket, not a list of ids. `seal --where` listed what the keyword index held and deleted that. Small inputs showed

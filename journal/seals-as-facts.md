@@ -42,7 +42,7 @@ revisions from receipts, which 0.3.0 had fixed.
 number replaced two special cases: a lift that is repeated after a forced recovery, and the lift of a restored rule while the old cluster still gives receipts.
 
 **A receipt's hit is cleared by a later match only if no sweep passed over the cited row.** In the model, a filing that left the docket before a seal and returned
-after it would have shown its old revision again.
+after it would have shown its old revision again. Our first version still cleared hits under `/v1/receipts/withhold`, and an existing test caught it showing a redacted revision.
 
 **A `--through` order tests puts while it stands.** Otherwise a put could land between the sweep's listing and the order's end, and be shown by searches but withheld from receipts.
 

@@ -325,6 +325,38 @@ class Calls:
     def end_hold(self, id: str) -> Call[None]:
         yield from self.send("DELETE", f"/v1/holds/{path_part(id)}")
 
+    def seal(self, filter: Mapping[str, Any], *, through: int | Literal["forever"]) -> Call[list[Json]]:
+        """Seals what `filter` matches, and returns once none of it can be shown. It cannot be undone.
+
+        "forever" also leaves a rule, which seals later matches. The result has the `id` and `revision` of
+        each filing that this call was told of. A filing whose revision is above `through` is still shown.
+        """
+        order: Json = {"filter": filter} | (
+            {"forever": True} if through == "forever" else {"through": through}
+        )
+        answer = yield from self._change("keyword", "POST", "/v1/seal-orders", order)
+        documents: list[Json] = []
+        while answer["cursor"] is not None:
+            body = encode(order | {"cursor": answer["cursor"]})
+            answer = yield from self.send("POST", "/v1/seal-orders", body)
+            documents += answer["documents"]
+        doubts = encode({"filter": filter, "past_revisions": True, "in_doubt": True})
+        in_doubt = (yield from self.send("POST", "/v1/indexes/keyword/list", doubts))["documents"]
+        if in_doubt:
+            raise TidemarkError(
+                "the matches are sealed, but these filings have a value that can be read in two ways, "
+                f"and are still shown. Delete those that are meant: {[filing['id'] for filing in in_doubt]}"
+            )
+        return documents
+
+    def seal_rules(self) -> Call[list[Json]]:
+        """Each rule's `id`, `filter`, `created` and `swept`, oldest first."""
+        return list((yield from self.send("GET", "/v1/seal-rules"))["rules"])
+
+    def lift_seal_rule(self, id: str) -> Call[None]:
+        """Stops a rule from sealing later filings. What it has sealed stays sealed."""
+        yield from self._change("keyword", "DELETE", f"/v1/seal-rules/{path_part(id)}")
+
     def holds_to_erase(self) -> Call[list[Hold]]:
         """The holds that `erase` would end, because they keep sealed content."""
         return [Hold.from_json(hold) for hold in (yield from self.send("GET", "/v1/erasures/holds"))["holds"]]

@@ -3,7 +3,7 @@
 use std::ops::Not;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, PerIndex, Revision, Timestamp, sealing::Others};
+use tidemark_core::{Commit, PerIndex, Revision, Timestamp};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{ByIndex, Fields, SearchFilter, Session, Stage, Stages};
@@ -141,15 +141,4 @@ pub struct ListedDocument {
     /// The writers are delivering again, and may yet bring a later put.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub may_be_replaced: bool,
-    /// It was just replaced, perhaps by writers that deliver again, and sealing it would hide its correction. List it again
-    /// once the retention has passed.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    pub expiring: bool,
-}
-
-impl ListedDocument {
-    /// A revision that is listed is above every delete, and is the newest unless it was replaced or may be.
-    pub fn others(&self) -> Others {
-        if self.replaced || self.may_be_replaced { Others::MayBeLater } else { Others::UpTo(Revision(0)) }
-    }
 }

@@ -13,7 +13,6 @@ mod put_stamp;
 mod read_terms;
 pub mod record;
 mod rounding;
-pub mod sealing;
 pub mod spelling;
 pub mod stored;
 mod time;

@@ -196,7 +196,7 @@ impl OrderBook {
             match &mut order.end {
                 End::Swept(commit) => raise(commit),
                 End::Earlier(past) => past.reach.commit.iter_mut().for_each(raise),
-                End::Withdrawn | End::Unswept => {}
+                End::Withdrawn | End::Unswept | End::Recorded => {}
             }
             self.ended_edition = edition;
         }
@@ -268,7 +268,7 @@ impl OrderBook {
             return Ok(());
         }
         let end = match (theirs.end, kinship) {
-            (End::Withdrawn, _) => End::Withdrawn,
+            (end @ (End::Withdrawn | End::Recorded), _) => end,
             (End::Unswept, _) | (_, Kinship::Stranger) => End::Unswept,
             (End::Swept(commit), _) => End::Swept(commit.min(now.commit)),
             (End::Earlier(past), Kinship::Restored) => End::Earlier(past),

@@ -154,4 +154,7 @@ pub enum End {
     Unswept,
     /// It is a past seal of 0.3.0 or earlier.
     Earlier(PastEnd),
+    /// An admin recorded it while matches were shown, as for a seal that was lost. Unlike an imported order, it may lack
+    /// its deletes, so a later revision that matches may be the redaction of a cited one.
+    Recorded,
 }

@@ -66,9 +66,9 @@ impl Losses {
     /// Adds a loss in a cluster that has inherited the key. That cluster's times say nothing of the receipts: its clock is
     /// another, and its writers may have been behind. It is only known to have had what the key's backup had.
     ///
-    /// Earlier versions noted no backup, and leave nothing better to go by than `kept_through`.
-    pub fn add_as_inherited(&mut self, kept_through: PerIndex<Timestamp>) {
-        self.add(Loss::of_restore(self.backup().unwrap_or(kept_through)));
+    /// Versions before 0.3.0 noted no backup. Then nothing is known to be kept, so a hit needs exactly its cited revision.
+    pub fn add_as_inherited(&mut self) {
+        self.add(Loss::of_restore(self.backup().unwrap_or_default()));
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -124,15 +124,16 @@ impl Call for CompleteRing {
 mod tests {
     use super::*;
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "two clusters' clocks are compared")]
-    fn a_loss_vouches_for_no_receipt_of_a_slower_clock_whose_key_an_earlier_version_restored() {
-        let minute = |number: u64| Timestamp::default().plus_millis(number * 60_000);
-        // Given in minute 25, after the last commit that was kept, by a clock that is ten minutes behind.
-        let (receipt, kept_through) = (minute(15), minute(20));
+    fn a_loss_vouches_for_an_inherited_receipt_only_as_far_as_its_keys_backup_is_known() {
         let mut losses = Losses::default();
-        losses.add_as_inherited(PerIndex::from_fn(|_| kept_through));
-        assert!(losses.kept_through(Index::Keyword, 0) < Some(receipt), "two clusters' clocks are compared");
+        losses.add_as_inherited();
+        assert_eq!(losses.kept_through(Index::Keyword, 0), Some(Timestamp(0)));
+
+        let mut losses = Losses::default();
+        losses.note_backup(PerIndex::from_fn(|_| Timestamp(500)));
+        assert_eq!(losses.kept_through(Index::Keyword, 0), None);
+        losses.add_as_inherited();
+        assert_eq!(losses.kept_through(Index::Keyword, 0), Some(Timestamp(500)));
     }
 }

@@ -168,7 +168,7 @@ pub async fn force_recovery(
     if let Some(loss) = recovery.loss {
         let mut keys = receipt_keys(env, rpc, survivors, Vec::new(), deadline).await?;
         keys[0].losses.add(loss);
-        keys[1..].iter_mut().for_each(|key| key.losses.add_as_inherited(loss.kept_through));
+        keys[1..].iter_mut().for_each(|key| key.losses.add_as_inherited());
         receipt_keys(env, rpc, survivors, keys, deadline).await?;
     }
     recovery.finish(deadline).await?;

@@ -125,7 +125,7 @@ impl<'a> Restore<'a> {
             own.losses.note_backup(backed_up);
         }
         if are_seals_missing {
-            keys.iter_mut().for_each(|key| key.losses.add_as_inherited(backed_up));
+            keys.iter_mut().for_each(|key| key.losses.add_as_inherited());
         }
         self.cluster.receipt_keys(&keys).await.map(drop)
     }

@@ -162,7 +162,7 @@ impl Cluster {
             filter: Arc::new(HashedFilter::of(&filter(docket))),
             through: Extent::Forever.through(),
             binds_before: Commit::NEVER,
-            end: End::Unswept,
+            end: End::Recorded,
         }];
         self.change(OrderChange::Unite { standing: Vec::new(), ended, kinship: Kinship::Related });
     }

@@ -38,13 +38,7 @@ pub struct Page {
 
 pub fn described(listed: Listed, writers_are_behind: bool) -> ListedDocument {
     let Listed { id, revision, replaced, .. } = listed;
-    ListedDocument {
-        id,
-        revision,
-        replaced,
-        may_be_replaced: writers_are_behind && !replaced,
-        expiring: false,
-    }
+    ListedDocument { id, revision, replaced, may_be_replaced: writers_are_behind && !replaced }
 }
 
 impl Gateway {

@@ -266,7 +266,7 @@ impl Gateway {
             None => {
                 let id = OrderId { rule, nonce: self.env().random_id() as u64 };
                 let binds_before = services.views.numbering().outer(Index::Keyword, now.commit);
-                let end = if is_swept { End::Swept(binds_before) } else { End::Unswept };
+                let end = if is_swept { End::Swept(binds_before) } else { End::Recorded };
                 (EndedOrder { id, filter, through, binds_before, end }, Kinship::Related)
             }
         };

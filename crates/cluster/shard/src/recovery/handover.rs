@@ -33,7 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const UNSAVED_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Hands over the deletes and veils that a replica has noted ahead of applying, which closing its store would forget.
-pub(super) async fn unsaved_deletes(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
+pub(super) async fn unsaved_seals(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
     let handover = Handover::new(shard, replica, WithoutPeer::Wait);
     let send = async {
         for index in Index::ALL {

@@ -222,7 +222,7 @@ async fn keep_last_copies(shard: &Shard, replica: &Replica, ended: Ended) -> Res
     match ended {
         Ended::Recovered | Ended::Diverged(..) => {
             rejoin::save(shard, replica).await?;
-            handover::unsaved_deletes(shard, replica).await?;
+            handover::unsaved_seals(shard, replica).await?;
         }
         Ended::Superseded => handover::all_that_peers_lack(shard, replica, WithoutPeer::Rejoin).await?,
         // No record shows a loss to a replica which the log has left behind.
@@ -231,7 +231,7 @@ async fn keep_last_copies(shard: &Shard, replica: &Replica, ended: Ended) -> Res
         }
         Ended::Reassigned if follow::check_kept(shard, replica).await? => {
             rejoin::save(shard, replica).await?;
-            handover::unsaved_deletes(shard, replica).await?;
+            handover::unsaved_seals(shard, replica).await?;
             handover::all_that_peers_lack(shard, replica, WithoutPeer::Rejoin).await?
         }
         _ => {}

@@ -259,9 +259,7 @@ impl Report {
         self.documents.retain(|document| !ids.contains(&document.id));
         if let Some(held) = self.held(client, None).await {
             let as_sealed = |(document, held): (Document, HeldDocument)| match held.deleted_revision {
-                Some(through) if Some(through) >= document.revision.min(Some(document.through)) => {
-                    Some(Document { through, ..document })
-                }
+                Some(through) if through >= document.through => Some(Document { through, ..document }),
                 _ => document.is_veiled.then_some(document),
             };
             self.documents =

@@ -196,7 +196,7 @@ async fn seals_and_rules_move_to_a_cluster_of_another_shape() {
     for (damaged, cause) in [
         (without_last_line, "cut short"),
         (whole[..whole.len() - 5].into(), "line 10009"),
-        (whole.replacen("26-77", "26-78", 1), "changed or damaged"),
+        (whole.replacen(r#""revision":1}"#, r#""revision":2}"#, 1), "changed or damaged"),
         (String::new(), "does not begin"),
     ] {
         fs::write(&file, damaged).unwrap();

@@ -1,0 +1,48 @@
+import pytest
+from conftest import running_cluster
+
+from tidemark import ApiError, Client, Put, TidemarkError
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    options = ["--partitions", "1", "--replicas", "1"]
+    with running_cluster(tmp_path_factory.mktemp("seals"), *options) as url, Client(url) as client:
+        yield client
+
+
+def put(client, id, **fields):
+    client.write("keyword", [Put(id, 1, text="x", fields=fields)], wait="searchable")
+
+
+def readable(client, *ids):
+    return [held.id for held in client.read("keyword", ids) if held.text is not None]
+
+
+def test_a_seal_through_a_revision_leaves_later_filings(client):
+    put(client, "a", docket="one")
+    assert client.seal({"docket": "one"}, through=1) == [{"id": "a", "revision": 1}]
+    put(client, "b", docket="one")
+    assert readable(client, "a", "b") == ["b"]
+
+
+def test_a_rule_seals_later_filings_until_it_is_lifted(client):
+    client.seal({"docket": "two"}, through="forever")
+    put(client, "c", docket="two")
+    [rule] = client.seal_rules()
+    client.lift_seal_rule(rule["id"])
+    put(client, "d", docket="two")
+    assert readable(client, "c", "d") == ["d"]
+
+
+def test_a_seal_names_the_filings_that_it_cannot_judge(client):
+    put(client, "e", filed="1950-04-02")
+    put(client, "f", filed="4/2/1950")
+    with pytest.raises(TidemarkError, match=r"still shown.*'f'"):
+        client.seal({"filed": {"gte": "1950-01-01", "lte": "1950-12-31"}}, through=1)
+    assert readable(client, "e", "f") == ["f"]
+
+
+def test_a_seal_without_an_extent_is_refused(client):
+    with pytest.raises(ApiError, match="either"):
+        client.seal({"docket": "three"}, through=None)
