@@ -2,6 +2,8 @@
 //!
 //! Every question goes to the search's own view, as a count of eligible filings. So the warnings are the same whether
 //! a filing was sealed or never existed, and they say nothing that a search with `facets` would not.
+//!
+//! A warning never repeats the value that was sought. That value may be a sealed filing's, and clients log warnings.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -94,7 +96,7 @@ impl Attempt<'_> {
         let unmatched = match &values[..] {
             [] => format!("No filing has a value of {} in that range.", quoted(field)),
             _ if conditions.len() > 1 => format!("No filing meets all the conditions on {}.", quoted(field)),
-            [value] => format!("No filing has the value {} in the field {}.", quoted(value), quoted(field)),
+            [_] => format!("No filing has that value in the field {}.", quoted(field)),
             _ => format!("No filing has any of those values in the field {}.", quoted(field)),
         };
 
