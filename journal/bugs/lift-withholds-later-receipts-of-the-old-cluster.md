@@ -25,7 +25,7 @@ Going by time again shows sealed content when the old clock is ahead, which is w
 
 ## Still open
 A seal by filter that is made on the new cluster binds the old one's later receipts too: `seal --where … --through`, or a rule that is made and lifted there.
-The test is `backup::known_issues::a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_receipts`.
+The test is `backup::two_clusters::a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_receipts`.
 
 The new cluster sees the same in two histories: the receipt came after the seal, or it came before and the old clock was ahead. It must withhold in the second, so it does in the first.
 Measuring the clocks' difference at the restore does not help, since either may be set later. Only a call to the old cluster at each seal would tell them apart.

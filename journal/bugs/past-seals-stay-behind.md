@@ -46,7 +46,7 @@ The same hole was left for a bare `withhold`, or a `--through` seal that is cut 
 
 ## Still open
 A record that the old cluster imports while a restore runs does not take back a put. That step deletes, and such a record is too weak a ground for it. Its test is in `backup::meanwhile`.
-Each of these has one in `backup::known_issues`:
+Each of these has one in `backup::two_clusters`:
 
 - An import can't search by a hashed filter, so it binds receipts only, and not a hold on the new cluster. Shards would have to test every kept revision's fields.
 - A covered revision that writers deliver to the new cluster is shown until its replacement arrives, and a receipt keeps it. A past seal does not say which filings

@@ -19,7 +19,7 @@ If only a standing rule covers such a revision, the restore leaves it out of all
 With `--seals-from` and any seal by filter, the keyword files are read once more, before the puts.
 
 ## Still open: a `--through` seal, a lifted rule, or a rule that comes during the restore
-The revision is still deleted then: `backup::known_issues::a_restore_under_a_past_seal_leaves_a_cited_revision_from_before_the_filing_matched`.
+The revision is still deleted then: `backup::two_clusters::a_restore_under_a_past_seal_leaves_a_cited_revision_from_before_the_filing_matched`.
 No rule stands behind the first two, so without the delete a writer that goes back before the backup would have the revision shown to searches.
 In the third it is stored already. Only a delete or a later put keeps it out of sight, and a withheld public hit is the lesser harm.
 

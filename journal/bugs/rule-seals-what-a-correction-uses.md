@@ -36,7 +36,7 @@ It is now always dropped: `a_late_copy_of_a_matching_revision_withholds_no_earli
 ## Still open: writers that deliver a history batch by batch
 An old put that comes before its replacement, in a batch of its own, still becomes a delete through its revision. That hides a correction
 which keeps the revision or the vectors, and withholds the filing's earlier revisions from receipts. So does a repeated draft of the revision that is held.
-The tests are in `backup::known_issues`.
+The tests are in `backup::two_clusters`.
 
 When that put arrives, the cluster has the same inputs as for a filing that has just entered a sealed docket, which must be hidden in every index.
 So the decision has to wait, and the filing has to be hidden meanwhile by something that can be taken back.

@@ -61,9 +61,10 @@ async fn a_seal_binds_backups_though_filings_of_its_docket_keep_arriving() {
     place.run("backup create", Some(&source)).await.unwrap();
     move_out(&source, &[0]).await;
 
-    let mut ranks = 3..;
-    let arrive = async || drop(source.load(&[in_docket(ranks.next().unwrap(), 1, "busy")]).await);
-    run_held_up(&source, "seal --where docket=busy --through 1", "POST /v1/receipts/withhold", arrive).await;
+    let arrive = async |rank| drop(source.load(&[in_docket(rank, 1, "busy")]).await);
+    let seal = "seal --where docket=busy --through 1";
+    run_held_up(&source, seal, "POST /v1/seal-orders", async || arrive(3).await).await;
+    arrive(4).await;
     assert_eq!(shown(&source).await, names([0, 2, 4]));
     let target = restore(&place, &source).await;
     assert_eq!(shown(&target).await, names([2]));
@@ -286,7 +287,10 @@ async fn a_rule_that_was_made_again_stays_in_the_backup_when_a_recovery_revives_
     recover_from_the_stranded_log(&mut source).await;
 
     let target = restore(&place, &source).await;
-    assert_eq!(desk.json(&target, "seals rules").await["rules"], json!([second]));
+    assert_eq!(
+        desk.json(&target, "seals rules").await["rules"],
+        json!([with(second, json!({"imported": true}))])
+    );
     desk.run(&source, "seals confirm").await.unwrap();
     place.run("backup follow --once", Some(&source)).await.unwrap();
     assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);

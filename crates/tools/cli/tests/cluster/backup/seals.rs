@@ -50,7 +50,8 @@ async fn backups_and_followers_carry_the_rules() {
     assert_eq!(desk.json(&source, "seal --where docket=after --forever").await["documents"], json!([]));
     desk.run(&source, &format!("seals lift {}", lifted.as_str().unwrap())).await.unwrap();
     place.run("backup follow --once", Some(&source)).await.unwrap();
-    let rules = desk.json(&source, "seals rules").await;
+    let mut rules = desk.json(&source, "seals rules").await;
+    rules["rules"].as_array_mut().unwrap().iter_mut().for_each(|rule| rule["imported"] = json!(true));
     drop(source);
 
     let target = Cluster::start().await;
