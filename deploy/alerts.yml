@@ -111,6 +111,11 @@ groups:
         for: 10m
         annotations:
           summary: Some data is short of a copy. Restart or replace the nodes that are down.
+      - alert: TidemarkLostBatches
+        expr: max by (index) (tidemark_lost_batches) > 0
+        for: 1m
+        annotations:
+          summary: No running log node has some of the {{ $labels.index }} index's puts. Run tidemark admin lost-batches.
       - alert: TidemarkBackupNotFollowing
         expr: max by (backup) (tidemark_backup_lag_commits) > 1000
         for: 1m

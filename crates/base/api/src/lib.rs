@@ -10,6 +10,7 @@ mod error;
 mod filter;
 mod holds;
 mod landing;
+mod lost_batches;
 mod models;
 mod parse;
 mod read;
@@ -29,6 +30,7 @@ pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};
 pub use landing::Landing;
+pub use lost_batches::{GiveUpRequest, GiveUpResponse, LostBatch, LostBatches};
 pub use models::MadeBy;
 pub use parse::{json_problem, parse_request, parse_write};
 pub use read::{

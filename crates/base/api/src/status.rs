@@ -60,6 +60,9 @@ pub struct IndexStatus {
     pub source_time: Option<Timestamp>,
     pub documents: u64,
     pub throttled: bool,
+    /// Batches of puts that a log node has sought on all the others in vain. The index can't be applied past them.
+    #[serde(default)]
+    pub lost_batches: u64,
     /// The address of the log node that orders this index's commits.
     pub leader: Option<String>,
     /// Those that send watermarks. The one furthest behind sets `source_time`.

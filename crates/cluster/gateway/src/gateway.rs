@@ -11,7 +11,10 @@ use tidemark_env::Env;
 use tidemark_map::MapClient;
 use tidemark_rpc::Rpc;
 
-use crate::{encoder::QueryEncoder, error::unavailable, metrics::Metrics, services::Services};
+use crate::{
+    encoder::QueryEncoder, error::unavailable, metrics::Metrics, routes::readiness::Trials,
+    services::Services,
+};
 
 /// Answers the API. Clones are cheap and share everything. Dropping a call's future stops its work.
 #[derive(Clone)]
@@ -28,13 +31,22 @@ struct Parts {
     services: OnceLock<Services>,
     encoder: OnceLock<Arc<dyn QueryEncoder>>,
     is_draining: AtomicBool,
+    trials: Trials,
 }
 
 impl Gateway {
     /// Starts following the cluster, until `env` stops. Calls are refused until the cluster exists.
     pub fn start(env: Env, rpc: Rpc, map: MapClient) -> Self {
         let (metrics, services, encoder, is_draining) = Default::default();
-        let parts = Arc::new(Parts { env, map: map.clone(), metrics, services, encoder, is_draining });
+        let parts = Arc::new(Parts {
+            env,
+            map: map.clone(),
+            metrics,
+            services,
+            encoder,
+            is_draining,
+            trials: Trials::default(),
+        });
         let gateway = Self { parts: parts.clone(), last_commit: None };
         gateway.parts.env.spawn(async move {
             match Services::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
@@ -71,6 +83,10 @@ impl Gateway {
 
     pub(crate) fn last_commit(&self) -> Option<(Index, Commit)> {
         self.last_commit
+    }
+
+    pub(crate) fn trials(&self) -> &Trials {
+        &self.parts.trials
     }
 
     pub(crate) fn env(&self) -> &Env {

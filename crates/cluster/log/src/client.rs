@@ -124,6 +124,7 @@ impl LogClient {
         for status in replies.iter().flatten() {
             total.disk_bytes += status.disk_bytes;
             total.untrimmed = total.untrimmed.max(status.untrimmed);
+            total.unfound = total.unfound.max(status.unfound);
             total.under_replicated += status.under_replicated;
         }
         let staying = nodes.iter().filter(|node| !node.draining).count();

@@ -167,6 +167,19 @@ impl Client {
         self.send(&Request::post("/v1/open", request)).await.map(drop)
     }
 
+    /// Lists the batches of puts that no running log node has.
+    pub async fn lost_batches(&self) -> Result<tidemark_api::LostBatches, Error> {
+        self.get("/v1/lost-batches").await
+    }
+
+    /// Has the indexes go on without these lost batches, which closes the cluster.
+    pub async fn give_up_batches(
+        &self,
+        request: &tidemark_api::GiveUpRequest,
+    ) -> Result<tidemark_api::GiveUpResponse, Error> {
+        self.call(&Request::post("/v1/lost-batches/give-up", request)).await
+    }
+
     /// After a forced recovery, says that the seal rules which stand are all meant to.
     pub async fn confirm_rules(&self, request: &tidemark_api::OpenRequest) -> Result<(), Error> {
         self.send(&Request::post("/v1/seal-rules/confirm", request)).await.map(drop)

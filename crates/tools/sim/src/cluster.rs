@@ -366,8 +366,8 @@ impl Cluster {
         }
         for client in self.clients() {
             let request = SearchRequest { text: Some("anything".into()), ..SearchRequest::default() };
-            let search =
-                client.call(|gateway| async move { gateway.ready().and(gateway.search(request).await) });
+            let search = client
+                .call(|gateway| async move { gateway.ready().await.and(gateway.search(request).await) });
             search.await.map_err(|failure| anyhow!("{} does not answer: {failure}", client.address))?;
         }
         Ok(())

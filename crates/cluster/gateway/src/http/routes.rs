@@ -26,7 +26,7 @@ use utoipa::{
 
 use super::{
     access::{Access, as_shown_to},
-    console, erasure, seals,
+    console, erasure, lost_batches, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
 };
 use crate::{
@@ -46,6 +46,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .merge(console::routes())
         .merge(seals::routes())
         .merge(erasure::routes())
+        .merge(lost_batches::routes())
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(async || json_text(SCHEMA.clone())))
@@ -79,6 +80,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, confirm_rules, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
+        lost_batches::lost_batches, lost_batches::give_up_batches,
         seals::seal, seals::finish_sweeps,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
         seals::export_seals, seals::import_seals
@@ -119,7 +121,7 @@ impl Service {
 /// Succeeds once searches can be answered.
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = 200, description = "Ready")))]
 async fn readyz(State(service): Shared) -> Answer {
-    service.gateway.ready()?;
+    service.gateway.ready().await?;
     done(&json!({ "ready": true }))
 }
 

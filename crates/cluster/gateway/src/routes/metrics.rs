@@ -2,7 +2,6 @@
 
 use std::{sync::atomic::AtomicU64, time::Duration};
 
-use futures::future::join;
 use prometheus_client::{
     metrics::{
         family::Family,
@@ -13,12 +12,8 @@ use prometheus_client::{
 use tidemark_api::{IndexStatus, NodeState, NodeStatus, Status};
 use tidemark_core::{Index, PerIndex};
 use tidemark_wire::log::{CopiesStatus, SequencerStatus};
-use tokio::time::Instant;
 
-use super::{
-    holds,
-    status::{PATIENCE, for_each_index, look},
-};
+use super::{holds, status::look};
 use crate::{gateway::Gateway, metrics::Labels, services::Services};
 
 /// All that the metrics say of the cluster.
@@ -41,8 +36,9 @@ impl Gateway {
             Ok(services) => Some(readings(services).await),
             Err(_) => None,
         };
+        let is_ready = self.ready().await.is_ok();
         self.counters().render(&self.env().process_usage(), |registry| {
-            let ready = ConstGauge::new(u64::from(self.ready().is_ok()));
+            let ready = ConstGauge::new(u64::from(is_ready));
             registry.register("ready", "Whether searches can be answered", ready);
             if let Some(readings) = &readings {
                 register_indexes(registry, readings);
@@ -53,10 +49,8 @@ impl Gateway {
 }
 
 async fn readings(services: &Services) -> Readings {
-    let Services { log, views, ingest, .. } = services;
-    let deadline = Instant::now() + PATIENCE;
-    let ((status, sequencers), copies) =
-        join(look(services), for_each_index(|index| log.copies(index, deadline))).await;
+    let Services { views, ingest, .. } = services;
+    let (status, sequencers, copies) = look(services).await;
     let wave = views.waves.latest();
     Readings {
         status,
@@ -120,6 +114,11 @@ fn register_indexes(registry: &mut Registry, readings: &Readings) {
             "under_replicated_batches",
             "Batches that are short of a copy",
             copies.map(|copies| Some(copies.under_replicated as f64)),
+        ),
+        (
+            "lost_batches",
+            "Batches that no log node can find",
+            copies.map(|copies| Some(copies.unfound as f64)),
         ),
         (
             "write_queue_bytes",

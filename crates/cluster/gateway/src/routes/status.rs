@@ -1,20 +1,20 @@
-//! Whether this gateway is ready, and the cluster's state.
+//! The cluster's state.
 //!
-//! These are needed most when parts are down, so each source gets a short time, and what is last known
+//! It is needed most when parts are down, so each source gets a short time, and what is last known
 //! stands in for one that does not answer.
 
 use std::time::Duration;
 
-use futures::future::{join_all, join3, join5};
+use futures::future::{join, join_all, join3, join5};
 use tidemark_api::{
     ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, Status, WriterStatus, ZoneShortfall,
 };
-use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex};
+use tidemark_core::{Commit, CommitStamp, Index, PerIndex};
 use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address,
-    log::{IsReady, SequencerStatus},
+    log::{CopiesStatus, IsReady, SequencerStatus},
     map::{self, ClusterMap, Member, Role, Vitals},
     replica::DiskFails,
     shard::Progress,
@@ -22,14 +22,11 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use crate::{encoder, error::unavailable, fanout::Survey, gateway::Gateway, services::Services};
+use crate::{fanout::Survey, gateway::Gateway, services::Services};
 
 pub(super) const PATIENCE: Duration = Duration::from_millis(400);
 /// A gateway whose last barrier is older is not ready.
-const BARRIER_AGE: Duration = Duration::from_secs(1);
-
-/// A search needs a replica that knows the newest seals. One that trails by this is not merely slow to report.
-const SEALS_LAG_MS: u64 = 3000;
+pub(super) const BARRIER_AGE: Duration = Duration::from_secs(1);
 
 pub(super) async fn for_each_index<T, F: Future<Output = T>>(ask: impl Fn(Index) -> F) -> PerIndex<T> {
     let (keyword, dense, token) = join3(ask(Index::Keyword), ask(Index::Dense), ask(Index::Token)).await;
@@ -37,57 +34,25 @@ pub(super) async fn for_each_index<T, F: Future<Output = T>>(ask: impl Fn(Index)
 }
 
 impl Gateway {
-    /// Succeeds if searches can be answered, and otherwise says why not.
-    pub fn ready(&self) -> Result<(), ApiError> {
-        if self.is_draining() {
-            return Err(unavailable("this gateway is stopping; use another"));
-        }
-        let Services { settings, views, .. } = self.services()?;
-        if settings.models.is_some() {
-            encoder::loaded(self.encoder())?;
-        }
-        views.barriers.check_history()?;
-        if views.barriers.seen().is_none_or(|seen| seen.started.elapsed() > BARRIER_AGE) {
-            return Err(views.barriers.no_barrier());
-        }
-        views.check_open()?;
-        if !views.barriers.knows_ages() {
-            return Err(unavailable("this gateway has not seen every index commit yet; see /v1/status"));
-        }
-        let survey = &views.waves.latest().survey;
-        if let Some(partition) = survey.dead_partition() {
-            return Err(unavailable(format!("partition {partition} has no ready replica; see /v1/status")));
-        }
-        let newest = views.barriers.seen().map(|seen| seen.newest).unwrap_or_default();
-        if let Some(partition) = survey.partition_without_seals(&newest, SEALS_LAG_MS) {
-            return Err(unavailable(format!(
-                "no replica of partition {partition} has the newest seals; check that they reach the log nodes"
-            )));
-        }
-        survey.check_overlap()?;
-        match survey.watermark.reaches(&Commits::from_fn(|_| Commit(1))) {
-            true => Ok(()),
-            false => Err(unavailable("the shards have not applied the first commits yet; try again")),
-        }
-    }
-
     pub async fn status(&self) -> Result<Status, ApiError> {
         let services @ Services { views, .. } = self.services()?;
         // So that, while the shards keep up, the counts reflect every write acknowledged before this call.
         if let Ok(seen) = views.pass_within(PATIENCE).await {
             views.readable(seen.commits(), Instant::now() + PATIENCE).await;
         }
-        let (status, _) = look(services).await;
+        let (status, ..) = look(services).await;
         Ok(views.numbering().outward(status))
     }
 }
 
-pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<SequencerStatus>>) {
+pub(super) async fn look(
+    services: &Services,
+) -> (Status, PerIndex<Option<SequencerStatus>>, PerIndex<CopiesStatus>) {
     let Services { cluster, settings, rpc, keeper, map, log, shards, views, .. } = services;
     let (map, deadline) = (map.borrow().clone(), Instant::now() + PATIENCE);
     let sequencers = for_each_index(|index| async move { log.status(index, deadline).await.ok() });
-    let (sequencers, drained, logs, vitals, ()) = join5(
-        sequencers,
+    let ((sequencers, copies), drained, logs, vitals, ()) = join5(
+        join(sequencers, for_each_index(|index| log.copies(index, deadline))),
         drained(log, rpc, &map, deadline),
         log_states(rpc, &map, deadline),
         keeper.all_vitals(deadline),
@@ -104,7 +69,7 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
             .sum(),
         resplit_lacks_room: survey.reports().any(|it| it.documents_to_resplit > 0 && it.room < Room::Holds),
         indexes: PerIndex::from_fn(|index| {
-            index_status(services, index, survey, saved[index], sequencers[index].as_ref())
+            index_status(services, index, survey, saved[index], sequencers[index].as_ref(), &copies[index])
         }),
         nodes: map
             .members
@@ -123,7 +88,7 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
         cluster: format!("{cluster:032x}"),
         closed: views.closed(),
     };
-    (status, sequencers)
+    (status, sequencers, copies)
 }
 
 /// What the log nodes say of themselves. The map can show one as ready for a second after it has restarted,
@@ -177,6 +142,7 @@ fn index_status(
     survey: &Survey,
     saved: CommitStamp,
     sequencer: Option<&SequencerStatus>,
+    copies: &CopiesStatus,
 ) -> IndexStatus {
     let reports = || survey.furthest(index).flatten();
     let partition_lag_ms: Vec<_> =
@@ -197,6 +163,7 @@ fn index_status(
         source_time: saved.source_time,
         documents: reports().map(|report| report.documents[index]).sum(),
         throttled: ingest.throttle(index).is_some(),
+        lost_batches: copies.unfound,
         leader: sequencer.map(|status| status.leader.to_string()).or_else(|| {
             let seen = views.barriers.seen().filter(|seen| seen.started.elapsed() <= BARRIER_AGE)?;
             seen.leaders[index].as_deref().map(String::from)

@@ -6,6 +6,7 @@ pub mod erase;
 mod filter;
 pub mod hold;
 pub mod import;
+pub mod lost_batches;
 pub mod open;
 pub mod output;
 pub mod receipt;

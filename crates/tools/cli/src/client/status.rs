@@ -75,10 +75,19 @@ fn describe(status: &Status) -> String {
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
+    parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_lost_batches(index, of)));
     parts.extend(describe_archive(status));
     parts.extend(describe_resplit(status));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));
     parts.join("\n\n")
+}
+
+fn describe_lost_batches(index: Index, status: &IndexStatus) -> Option<String> {
+    (status.lost_batches > 0).then(|| {
+        format!(
+            "No running log node has some of the {index} index's puts. Run `tidemark admin lost-batches`."
+        )
+    })
 }
 
 /// The writer that is furthest behind, if that is by enough to matter.

@@ -8,7 +8,7 @@ use super::{
     backup::WHOLE_AUDIT_LOG,
     link::{self, CallerArgs},
 };
-use crate::client::output::print;
+use crate::client::{lost_batches, output::print};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,6 +25,8 @@ pub enum Command {
         #[command(flatten)]
         caller: CallerArgs,
     },
+    /// List the batches of puts that no running log node has, or give them up so that their index can go on
+    LostBatches(lost_batches::Args),
     /// Let a majority of the voters go on without the others, after one of that majority has crashed or lost power
     ///
     /// Such a voter waits for the absent ones, because it can't tell its own disk from an older copy. This command says
@@ -70,6 +72,7 @@ pub async fn run(command: Command) -> Result<()> {
             tidemark_map::set_voter_count(&rpc, &caller.link.join, count, deadline).await?;
             print("Saved. `tidemark status` shows which log nodes vote.")
         }
+        Command::LostBatches(args) => lost_batches::run(args).await,
         Command::TrustDisks { caller } => {
             let (_env, rpc, deadline) = caller.connect()?;
             let waiting = Vec::from_iter(tidemark_map::trust_disks(&rpc, &caller.link.join, deadline).await?);

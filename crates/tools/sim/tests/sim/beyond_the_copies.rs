@@ -27,7 +27,7 @@ pub async fn force_recovery(cluster: &Arc<Cluster>, survivors: &[Address]) {
     open(&cluster.clients().remove(0)).await;
 }
 
-async fn open(client: &Client) {
+pub async fn open(client: &Client) {
     let open = async || {
         let status = client.call(|gateway| async move { gateway.status().await }).await.map_err(drop)?;
         let since = status.closed.and_then(|closed| closed.since).ok_or(())?;

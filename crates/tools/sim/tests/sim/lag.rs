@@ -13,7 +13,7 @@ fn small() -> Shape {
 }
 
 async fn is_ready(client: &Client) -> bool {
-    client.call(|gateway| async move { gateway.ready() }).await.is_ok()
+    client.call(|gateway| async move { gateway.ready().await }).await.is_ok()
 }
 
 #[test]

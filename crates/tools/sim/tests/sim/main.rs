@@ -14,6 +14,7 @@ mod full_disks;
 mod growth;
 mod lag;
 mod last_copies;
+mod lost_batches;
 mod old_disks;
 mod one_log;
 mod paused_gateway;

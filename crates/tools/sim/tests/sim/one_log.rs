@@ -198,7 +198,7 @@ async fn a_log_that_was_forced_out_of_sight_of_the_voters_acknowledges_nothing()
         assert!(leads(&cluster, &former).await);
         let others = cluster.all().into_iter().filter(|node| *node != former);
         others.for_each(|node| assert!(cluster.is_ready(&node), "{node} is not ready"));
-        client.call(|gateway| async move { gateway.ready() }).await.unwrap();
+        client.call(|gateway| async move { gateway.ready().await }).await.unwrap();
         client.search(filings::query(0)).await.unwrap();
         // It follows its own map by now, so the cluster can't be healthy with it.
         cluster.retire(&former);
