@@ -23,6 +23,13 @@ other state copy that one. A shard that waits for a batch now warns.
 ## Cost
 The recovery reads the untrimmed log once. Views from the first commit with a lost batch on are refused, even if every shard had applied it.
 
+## While the voters work
+The same stop could follow [the loss of a zone](zone-holds-both-copies.md), or of two disks among five. The recovery was then refused, and the only way out was to stop four sound voters.
+
+An admin can now list the batches that no running log node has, and give up exactly those. The gateway searches again first, so one that has turned up is kept. The index then resumes by the path above.
+Skipping the batch in place would be simpler, but a replica that had applied it would then differ from its peers at the same commit. Leaving the cluster open was dropped too: no delete is lost, but
+a lost put may have been a redaction, or the edit that took a filing into a sealed docket. The tests are `lost_batches` in the simulation.
+
 ## What failed
 Two designs were dropped before any code. Cutting the log at the first lost batch and repeating the later batches in one new commit would name a batch in
 two records, and trimming the first releases it. Comparing replicas by their stamps alone fails after a crash: one that has skipped a batch has the same

@@ -18,5 +18,9 @@ Shards report how far they know the deletes. A gateway is not ready while all it
 ## Cost
 Three more stamps in each of a shard's reports. For the first 3 s of such a cut, `/readyz` is still 200.
 
-## What failed
-Nothing else was tried.
+## A second time
+With wrong clocks and a shard's move on an overloaded machine, `/readyz` later succeeded for 14 s while searches got 503. That was never reproduced. Listing the causes had now failed twice, so
+`/readyz` also runs a trial: it pins commits, passes the barrier, has every partition serve the view, and judges its staleness, all with a search's own code. That closes the first 3 s of a cut too, which
+`a_gateway_is_not_ready_from_the_first_search_that_fails` tests.
+
+Callers share a trial for 50 ms, since the route needs no key. A trial that is refused for overload counts as a success, or a load balancer would drop every gateway at the peak.
