@@ -105,3 +105,28 @@ pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
     }
     disk.remove(FOLDER)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{DocKey, Revision};
+    use tidemark_env::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_put_in_a_parcel_of_the_first_format_is_stamped_by_its_lost_commit() {
+        const PUTS_VARIANT: u32 = 1;
+        let disk = MemoryDisk::default();
+        let put = UnstampedPut {
+            key: DocKey::of("a"),
+            id: "a".into(),
+            revision: Revision(2),
+            content: "text".into(),
+        };
+        let fields = (3u16, Index::Dense, CommitStamp::default(), PUTS_VARIANT, vec![(&put, Commit(40))]);
+        state_file::save(&disk, "handover/old", UNSTAMPED_VERSION, &fields).unwrap();
+        let parcel = Parcel::load(&disk, "old").unwrap().unwrap();
+        let expected = [put.stamped(PutStamp::before(Commit(40)))];
+        assert!(matches!(parcel.contents, Contents::Puts(puts) if puts == expected));
+    }
+}

@@ -306,6 +306,33 @@ async fn a_held_up_batch_that_matches_a_rule_seals_no_correction() {
 }
 
 #[tokio::test]
+async fn a_late_stamped_draft_that_matches_a_rule_seals_no_correction() {
+    let cluster = Cluster::start().await;
+    cluster.post("/v1/seal-rules", json!({"filter": {"docket": "wrong"}})).await.unwrap();
+    let put = |docket| json!([{"op": "put", "id": "a", "revision": 1, "text": docket, "fields": {"docket": docket}}]);
+    let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+    cluster.write("keyword", put("right")).await;
+    let late = cluster.try_write("keyword", json!({"ops": put("wrong"), "stamp": stamp})).await.unwrap();
+    let read = cluster.read("keyword", json!({"ids": ["a"], "session": late["session"]})).await;
+    assert_eq!(read["documents"][0]["text"], "right");
+}
+
+#[tokio::test]
+async fn a_held_up_batch_is_refused_if_a_veil_made_meanwhile_would_hide_it() {
+    let cluster = Cluster::start().await;
+    cluster.post("/v1/seal-rules", json!({"filter": {"docket": "wrong"}})).await.unwrap();
+    let put = |docket| json!([{"op": "put", "id": "a", "revision": 1, "text": docket, "fields": {"docket": docket}}]);
+    cluster.write("keyword", put("first")).await;
+    let answer = held_up(
+        &cluster,
+        &put("right"),
+        cluster.client.write(Index::Keyword, &parsed(&json!({"ops": put("wrong")}))),
+    )
+    .await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+}
+
+#[tokio::test]
 async fn a_draft_that_matches_a_rule_seals_no_correction_that_it_yields_to_or_that_was_edited_since() {
     let cluster = Cluster::start().await;
     cluster.post("/v1/seal-rules", json!({"filter": {"docket": "wrong"}})).await.unwrap();
