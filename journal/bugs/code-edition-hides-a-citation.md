@@ -1,6 +1,6 @@
 # The Code's edition hides a citation
 
-Open.
+Fixed by the [sixth rules for words](../text-from-pdf-files.md), as the second attempt below had it.
 
 ## Found by
 An independent test of the core.
@@ -23,4 +23,4 @@ Both were built, and run on the 47 citations. Neither was kept.
 The second is the right fix, with the next rules for words. It does not help a filing until that is put again.
 
 ## Test
-`a_citation_passes_over_the_codes_edition` in `open_bugs.rs` is expected to fail.
+The text crate's `printed.jsonl`, on the text and on the index.

@@ -67,3 +67,6 @@ The third and fourth rules cannot change, and keep that cost.
 `§ 10001` finds `Zip Code 10001`, and has a case in `open_bugs.rs`. No shape tells a section after `Code`: the opinions have the section `Ala. Code 15-9-81`, and the years
 `Miss. Code 1942` and `Judicial Code 1948`, which look like `Penal Code 1203`. They have no zip code's number. A list of names such as `Zip` would change the marks that are stored,
 and so need new rules for words. Excluding it in the query was tried, as `§ 10001 NOT "zip code 10001"`. That loses a filing with both the section and the address, and a missed section is worse.
+
+## Later
+The [sixth rules](../text-from-pdf-files.md) fixed `Zip Code 10001` and most footnotes that run on. Their cases are now in `printed.jsonl`.

@@ -43,3 +43,6 @@ which has the shape of `Penal Code 1203`. A query could have looked for `Code` i
 
 A bare section still misses its number after a code's name that no rule knows, as in `ORS 163.115`, or after a sign that was decoded wrongly. `open_bugs.rs` has the case.
 Finding any long number with two parts wherever it stands was tried on the opinions' 527 such sections. It added 119 matches, and 43 of the 47 that were read were pages or dockets, as in `206 U.S. 158, 178`.
+
+## Later
+The [sixth rules](../text-from-pdf-files.md) fixed `ORS 163.115` and its like. Their cases are now in `printed.jsonl`.

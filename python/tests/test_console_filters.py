@@ -178,6 +178,15 @@ def test_marks_show_each_term_that_matched_and_none_that_is_excluded(url, page, 
     expect(page.locator("article mark")).to_have_text(["habeas", "Exhausted"])
 
 
+def test_marks_pass_over_footnote_numbers_and_the_hyphens_of_pdf_readers(url, page):
+    text = f"On replevin.{FILLER} A bail\x02ment.{FILLER} In detinue1 it lay.{FILLER} Trover,2 too."
+    load(url, [{"id": "scan", "text": text, "fields": {}}])
+    search(page, 'replevin bailment detinue "trover too"')
+    titles(page).click()
+    marked = ["replevin", "bail\x02ment", "detinue", "Trover,2 too"]
+    expect(page.locator("article mark")).to_have_text(marked)
+
+
 def test_a_link_states_both_conditions_on_one_field(page, url):
     sent = '{"text": "laches", "receipt": true, "filter": {"filed": {"gte": 1803}, "filed": {"gte": 1801}}}'
     receipt = httpx.post(f"{url}/v1/search", content=sent).json()["receipt"]

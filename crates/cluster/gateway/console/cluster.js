@@ -67,7 +67,11 @@ function causeOfStaleness({ missing_since, source_time, commit_time }) {
   return cause;
 }
 
-function* troublesOf({ indexes, nodes, zone_shortfalls }, answer) {
+function* troublesOf({ indexes, nodes, zone_shortfalls, documents_to_resplit, resplit_lacks_room }, answer) {
+  if (documents_to_resplit) {
+    const state = resplit_lacks_room ? "wait for free disk to be" : "are being";
+    yield `Older filings ${state} split into words again: ${documents_to_resplit.toLocaleString("en")} left.`;
+  }
   for (const name of INDEXES) {
     const stage = answer?.stages[name];
     if (stage?.staleness_ms > STALE_MS) yield `The ${name} index is ${duration(stage.staleness_ms)} behind: ${causeOfStaleness(stage)}.`;

@@ -11,10 +11,12 @@ const UNMARKED = new Set(
 );
 const WORD = /[\p{L}\p{N}]+/gu;
 const IN_WORD = String.raw`[[\p{L}\p{N}]--[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}]]`;
-/** Between two letters there may be a hyphen at a line's end. */
-const BREAK = String.raw`(?:\u00ad\s*|-\r?\n\s*)?`;
-/** Between two words there may be a page mark. */
-const GAP = String.raw`[^\p{L}\p{N}]{1,20}(?:\*\d+[^\p{L}\p{N}]{1,20})?`;
+/** Between two letters there may be a hyphen at a line's end, or a sign that stands for one. */
+const BREAK = String.raw`(?:[\u00ad\u00ac\u0002\u001f\u200b\ufffe]\s*|-\r?\n\s*)?`;
+/** Between two words there may be a footnote's number and a page mark. */
+const GAP = String.raw`(?:(?<=\p{L}{2})\p{P}{0,3}\d{1,3})?[^\p{L}\p{N}]{1,20}(?:\*\d+[^\p{L}\p{N}]{1,20})?`;
+/** A footnote's number may touch the end of a word. */
+const BEFORE_CALL = String.raw`(?<=\p{L}{3})(?=\d{1,3}(?!${IN_WORD}))`;
 /** These bound the page's work on a very long filing. Of a pasted paragraph, the longest words are kept. */
 const MOST_TERMS = 24;
 const MOST_MARKS = 5000;
@@ -75,7 +77,7 @@ export function termsOf({ text, syntax }) {
     // Initials may be written with nothing between them.
     const gap = (word, place) => (place === 0 ? "" : word.length === 1 ? `(?:${GAP})?` : GAP);
     const letters = words.map((word, place) => gap(word, place) + [...word].join(BREAK)).join("");
-    const ending = /[!*]["“”)]*$/.test(item) ? `${IN_WORD}*` : `(?!${IN_WORD})`;
+    const ending = /[!*]["“”)]*$/.test(item) ? `${IN_WORD}*` : `(?:(?!${IN_WORD})|${BEFORE_CALL})`;
     return [`(?<!${IN_WORD})${letters}${ending}`];
   });
   const longest = [...new Set(patterns)].sort((a, b) => b.length - a.length).slice(0, MOST_TERMS);

@@ -88,6 +88,9 @@ fn replicas_resplit_the_same_rows_and_change_no_version_seal_gap_or_hold() {
                     let revision = random.random_range(1..4);
                     match random.random_range(0..6) {
                         0 => Op::Delete(document, 1),
+                        3 if index == Index::Keyword => {
+                            Op::Veil(veil(document, revision, PutStamp::ZERO, random.random_range(0..4)))
+                        }
                         1 | 2 => Op::Stamped(document, revision, PutStamp::ZERO, filing(random.random())),
                         _ => Op::Put(document, revision, filing(random.random())),
                     }
