@@ -43,7 +43,7 @@ fn part_of_all(slots: SlotRange) -> f64 {
 }
 
 /// How many scores a partition follows for the cluster's `best`.
-fn share_of(best: usize, slots: SlotRange) -> usize {
+pub(super) fn share_of(best: usize, slots: SlotRange) -> usize {
     ((best as f64 * part_of_all(slots)).ceil() as usize).max(LEAST_K)
 }
 
@@ -109,13 +109,11 @@ impl Leaders {
         }
     }
 
-    /// Whether a quarter of the partition's share has been sealed. Rows that tie with its last don't count, since which of
+    /// Whether a quarter of the best `count` rows have been sealed. Rows that tie with the last don't count, since which of
     /// them were added depends on their order.
-    pub fn are_much_sealed(&self) -> bool {
-        let last = self.score_at(self.k);
-        self.sealed
-            .as_ref()
-            .is_some_and(|sealed| sealed.iter().filter(|&&score| score > last).count() >= self.k.div_ceil(4))
+    pub fn are_much_sealed(&self, count: usize) -> bool {
+        let last = self.score_at(count);
+        self.sealed.iter().flatten().filter(|&&score| score > last).count() >= count.div_ceil(4)
     }
 
     /// Follows nothing, for a scan that has no decision to make.

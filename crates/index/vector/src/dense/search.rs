@@ -23,7 +23,7 @@ use tidemark_segment::{Collector, Scored, Stopped};
 use super::{
     DenseSegment, Hopeful, Matching,
     layer::Layer,
-    leaders::{Leaders, PROMISED_CANDIDATES, best_to_find, trusted_rows},
+    leaders::{Leaders, PROMISED_CANDIDATES, best_to_find, share_of, trusted_rows},
     rounds::Rounds,
     scan::{ALL_SCORES, Scan},
 };
@@ -146,7 +146,8 @@ impl DenseSearch<'_> {
         self.pass(rounds, if self.is_deep() { leaders } else { leaders.counting_sealed() }, ALL_SCORES)?;
         // An earlier codebook's search misses many rows below its share, and these seals bring those into the list. They also
         // free far more places than the neighbours that it missed can take.
-        if rounds.scan.leaders.are_much_sealed() {
+        let is_thinned = |wanted| rounds.scan.leaders.are_much_sealed(share_of(wanted, self.slots));
+        if is_thinned(best) && is_thinned(candidates) {
             rounds.scan.collector.start_over();
             return rounds.scan_all(ALL_SCORES);
         }

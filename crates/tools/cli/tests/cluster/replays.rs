@@ -57,20 +57,21 @@ fn corrections_file(archive: &Path) -> PathBuf {
 
 #[tokio::test]
 async fn holds_of_0_1_0_replay_bit_for_bit() {
-    replay_holds("2dc3b9e").await;
+    replay_holds("2dc3b9e", 45).await;
 }
 
 #[tokio::test]
 async fn holds_of_0_2_0_replay_bit_for_bit() {
-    replay_holds("a9b040c").await;
+    replay_holds("a9b040c", 12).await;
 }
 
 #[tokio::test]
 async fn holds_of_0_3_0_replay_bit_for_bit() {
-    replay_holds("34e5082").await;
+    replay_holds("34e5082", 0).await;
 }
 
-async fn replay_holds(release: &str) {
+/// Later seals have made exactly `thinned` of its searches [nearer to exact](assert_nearer_to_exact).
+async fn replay_holds(release: &str, thinned: usize) {
     let archive = archives().join(format!("{release}.tar.zst"));
     let (mut cluster, _turn) = unpack(&archive).await;
     let mut record = recorded(&mut cluster);
@@ -88,6 +89,7 @@ async fn replay_holds(release: &str) {
         if is_second {
             eventually("every filing is resplit", is_resplit).await;
         }
+        let mut made_exact = 0;
         for (path, body, expected) in &record {
             let mut answer = answer(&cluster, path, body).await;
             // The recorded counts lack the documents that `same_revision` left out.
@@ -98,10 +100,29 @@ async fn replay_holds(release: &str) {
                 );
                 answer["left_out"] = expected["left_out"].clone();
             }
+            if thinned > 0 && answer != *expected && body["vector"].is_array() && body["exact"] != true {
+                assert_nearer_to_exact(&cluster, body, &answer, expected).await;
+                made_exact += 1;
+                continue;
+            }
             assert_eq!(answer, *expected, "{path} {body}");
         }
+        assert_eq!(made_exact, thinned);
         cluster.local.stop().await;
     }
+}
+
+/// Under a codebook from before 0.3.0, a partition searches exactly once later seals have taken many of its candidates. The
+/// answer then lies between the recorded one and the exact one: it has all the hits that they share, and only hits of theirs.
+async fn assert_nearer_to_exact(cluster: &Cluster, body: &Value, found: &Value, recorded: &Value) {
+    let exact = answer(cluster, "/v1/search", &with(body.clone(), json!({"exact": true}))).await;
+    let [found, recorded, exact] = [found, recorded, &exact].map(|it| it["hits"].as_array().unwrap());
+    assert!(
+        found.len() == recorded.len() && found.is_sorted_by(|a, b| a[1].as_f64() >= b[1].as_f64()),
+        "{body}"
+    );
+    assert!(found.iter().all(|hit| recorded.contains(hit) || exact.contains(hit)), "{body}");
+    assert!(recorded.iter().all(|hit| found.contains(hit) || !exact.contains(hit)), "{body}");
 }
 
 #[tokio::test]
