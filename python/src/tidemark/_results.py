@@ -169,6 +169,8 @@ class Held:
     fields: Json | None
     vector: NDArray[np.float32] | None
     tokens: NDArray[np.float32] | None
+    veiled: bool = False
+    """Only a seal by filter keeps the content back. A public correction uses such vectors again."""
 
     @classmethod
     def from_json(cls, held: Json) -> "Held":
@@ -183,6 +185,7 @@ class Held:
             held.get("fields"),
             vector,
             tokens,
+            held.get("veiled", False),
         )
 
 
