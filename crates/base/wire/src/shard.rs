@@ -7,7 +7,10 @@ use std::{marker::PhantomData, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{Commit, Commits, DocKey, PerIndex, SlotRange, record::Put};
+use tidemark_core::{
+    Commit, Commits, DocKey, PerIndex, SlotRange,
+    record::{Delete, Put},
+};
 pub use tidemark_requests::*;
 use tidemark_vector::Generation;
 
@@ -126,6 +129,7 @@ calls! {
     411 Search: GatherHits => (Gathered, Vec<(DocKey, Fetched)>);
     412 Bulk: Count => Counted;
     413 Search: GetGaps => DocumentReply;
+    419 Bulk: LackedDeletes => Vec<Delete>;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
 }

@@ -26,6 +26,6 @@ pub use export::{ExportPuts, Inventory, Stocked};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
 pub use keyword::KeywordStage;
 pub use listing::{List, Listed};
-pub use missing::{Gap, GapsWanted, Missing, MissingDocument, OldestGaps};
+pub use missing::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, OldestGaps, WaiverNotice};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};

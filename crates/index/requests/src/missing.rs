@@ -1,5 +1,6 @@
 //! The documents that one index lacks.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{DocKey, Index, PerIndex, Timestamp, View, Waiver};
 
@@ -39,4 +40,35 @@ pub struct MissingDocument {
     pub key: DocKey,
     pub id: String,
     pub is_waived: bool,
+}
+
+/// A directive of version 3, which every index gets before a waiver is granted. A store joins the times of a much-edited
+/// document's revisions, and must then keep those up to `through` apart from the later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WaiverNotice {
+    pub lacking: Index,
+    pub through: Timestamp,
+}
+
+impl WaiverNotice {
+    /// Every directive begins with its version less one.
+    const LEAD: u32 = 2;
+
+    pub fn encode(self) -> Bytes {
+        postcard::to_stdvec(&(Self::LEAD, self)).expect("writing to memory cannot fail").into()
+    }
+
+    /// Nothing, if it is any other directive.
+    pub fn decode(directive: &[u8]) -> Option<Self> {
+        let (lead, notice): (u32, Self) = postcard::from_bytes(directive).ok()?;
+        (lead == Self::LEAD).then_some(notice)
+    }
+}
+
+/// Asks for the deletes that `index` has yet to get of the documents that it lacks. Another index has made each of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LackedDeletes {
+    pub view: View,
+    pub index: Index,
+    pub limit: u32,
 }

@@ -11,7 +11,7 @@ use tidemark_core::{
 
 use crate::{
     gaps::{Gaps, OpenGaps},
-    table::{Born, Contender, Document, Ordinal, Table},
+    table::{Born, Contender, Document, Joining, Ordinal, Table},
     tombstones::SavedTombstones,
 };
 
@@ -134,11 +134,11 @@ impl Documents {
         stamp: &CommitStamp,
         ordinal: Ordinal,
         put: Contender,
-        oldest_saved: &Commits,
+        joining: &Joining,
     ) -> Option<Born> {
         let mut document = self.table.lock(ordinal);
         let before = OpenGaps::of(&document);
-        let born = document.put(index, stamp, put, oldest_saved)?;
+        let born = document.put(index, stamp, put, joining)?;
         self.gaps.after_put(ordinal, &document, &before, index, &born);
         Some(born)
     }

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tidemark_api::{ApiError, WaiverRequest, WaiverResponse};
-use tidemark_core::{Index, Timestamp, Waiver};
-use tidemark_log::LogClient;
+use tidemark_core::{Commits, Index, Timestamp, Waiver, limits::MAX_BATCH_OPS};
+use tidemark_log::{LogClient, LogError, Submission};
+use tidemark_wire::{
+    log::Rejection,
+    shard::{LackedDeletes, WaiverNotice},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -12,7 +17,7 @@ use crate::{
     error::{check_at_most, from_log, unavailable},
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
-    view::Views,
+    view::{Views, Wanted},
 };
 
 /// The reason goes on one line of the audit log.
@@ -34,7 +39,9 @@ impl Gateway {
                 return Err(ApiError::invalid("a waiver needs a `reason`, for the audit log"));
             }
             check_at_most("`reason`", request.reason.len(), MAX_REASON_BYTES, "bytes")?;
-            let waiver = waiver_through(views, request.through).await?;
+            let mut waiver = waiver_through(views, request.through).await?;
+            announce(log, WaiverNotice { lacking: index, through: waiver.through }).await?;
+            waiver.granted_at = copy_deletes(log, views, index, waiver.granted_at).await?;
             set_waiver(log, index, Some(waiver)).await?;
             Ok(WaiverResponse { waived_through: waiver.through })
         };
@@ -49,6 +56,53 @@ impl Gateway {
 
 async fn set_waiver(log: &LogClient, index: Index, waiver: Option<Waiver>) -> Result<(), ApiError> {
     log.waive(index, waiver, Instant::now() + SUBMIT_TIMEOUT).await.map(drop).map_err(from_log)
+}
+
+async fn announce(log: &LogClient, notice: WaiverNotice) -> Result<(), ApiError> {
+    let deadline = Instant::now() + SUBMIT_TIMEOUT;
+    let submit = |index| async move {
+        loop {
+            let mut submission = Submission { directives: vec![notice.encode()], ..Submission::default() };
+            if index == Index::Keyword {
+                // The sequencer can't see that this batch has no puts to screen.
+                submission.screened =
+                    Some(log.seal_orders(deadline).await.map_err(LogError::NotSaved)?.standing.version);
+            }
+            match log.submit(index, submission, deadline).await {
+                Err(LogError::Rejected(Rejection::RulesChanged)) => {}
+                outcome => return outcome,
+            }
+        }
+    };
+    try_join_all(Index::ALL.map(submit)).await.map(drop).map_err(from_log)
+}
+
+/// Gives the index the other indexes' deletes of the documents that it lacks, and returns commits that include them.
+///
+/// A later seal ends a document's waiver if it takes a revision from this index, since that may be what made the document
+/// missing. After these deletes, the index has no sealed revision left for a seal to take.
+async fn copy_deletes(
+    log: &LogClient,
+    views: &Views,
+    index: Index,
+    mut session: Commits,
+) -> Result<Commits, ApiError> {
+    loop {
+        let wanted = Wanted { session, ..Wanted::within(SUBMIT_TIMEOUT) };
+        let found = views.pinned(&wanted, |pin| async move {
+            let call = LackedDeletes { view: pin.view().await?, index, limit: MAX_BATCH_OPS as u32 };
+            pin.ask_all(&call).await
+        });
+        let found = found.await?.concat();
+        if found.is_empty() {
+            return Ok(session);
+        }
+        for deletes in found.chunks(MAX_BATCH_OPS) {
+            let submission = Submission { deletes: deletes.to_vec(), ..Submission::default() };
+            let saved = log.submit(index, submission, Instant::now() + SUBMIT_TIMEOUT).await;
+            session[index] = saved.map_err(from_log)?.commit;
+        }
+    }
 }
 
 /// Waits until every index has committed after `through`, so that no later put can fall under the waiver.

@@ -8,7 +8,7 @@ use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
     Count, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps, GetStandings, HoldCosts,
-    Inventory, List, Missing, Prepare, Read, ReadError,
+    Inventory, LackedDeletes, List, Missing, Prepare, Read, ReadError,
 };
 
 use super::batches::{Job, Routes};
@@ -37,6 +37,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     );
     routes.add::<GetStandings>(Lookup, |call| call.view, |call, job| job.read(|store| store.standings(call)));
     routes.add::<Missing>(Search, |call| call.view, |call, job| job.read(|store| store.missing(call)));
+    routes.add::<LackedDeletes>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.lacked_deletes(call, job.stop)),
+    );
     routes.add::<List>(Search, |call| call.view, |call, job| job.read(|store| store.list(call, job.stop)));
     routes.add::<Count>(
         Search,

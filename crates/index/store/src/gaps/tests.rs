@@ -4,7 +4,10 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{CommitStamp, DocKey, MatchedValues, Veil, record::Delete};
 
 use super::*;
-use crate::{documents::Documents, table::Contender};
+use crate::{
+    documents::Documents,
+    table::{Contender, Joining},
+};
 
 const COMMITS: u64 = 5;
 const REVISIONS: u64 = 5;
@@ -64,7 +67,7 @@ fn random_history(random: &mut StdRng, with_veils: bool) -> (Documents, Ordinal)
                 // Whichever arrivals this joins, the gaps must follow.
                 let oldest = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
                 let put = Contender::sent_before(stamp.commit, revision(stamp.commit, random).0);
-                documents.put(index, stamp, ordinal, put, &oldest);
+                documents.put(index, stamp, ordinal, put, &Joining { oldest, ..Joining::default() });
                 judge(&documents, ordinal, None);
             }
         }

@@ -14,6 +14,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
+use bytes::Bytes;
 use tidemark_core::{
     Commit, Index, Veil,
     record::{Delete, Put, Record},
@@ -25,7 +26,7 @@ use crate::{
     documents::own_deletes,
     formats::IndexFormat,
     segment::{self, NewRow, Segment, Span},
-    table::{Contender, Ordinal, Version},
+    table::{Contender, Joining, Ordinal, Version},
     tombstones::{DeletedRevision, StoredTombstone},
 };
 
@@ -35,6 +36,7 @@ pub struct Step<'a> {
     pub puts: &'a [Put],
     /// This many of the first puts are held rows that the store puts again. They keep their versions.
     pub moved: usize,
+    pub directives: &'a [Bytes],
 }
 
 /// A put that won.
@@ -101,6 +103,7 @@ impl<F: IndexFormat> IndexStore<F> {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
             assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
             self.seal(record);
+            self.waiver_times.lock().follow(step.directives);
             self.decide_deletes(record, &mut outcome);
             outcome.veils.extend(self.new_veils(record));
             self.decide_puts(step, &mut outcome);
@@ -133,7 +136,7 @@ impl<F: IndexFormat> IndexStore<F> {
         });
     }
 
-    fn decide_puts(&self, &Step { record, puts, moved }: &Step<'_>, outcome: &mut Outcome) {
+    fn decide_puts(&self, &Step { record, puts, moved, .. }: &Step<'_>, outcome: &mut Outcome) {
         // Only a commit's winning put for each document can ever be seen. Among equal versions that is the row which
         // the index already holds, if it moves, and otherwise the latest put.
         let mut best = Vec::from_iter(puts.iter().enumerate());
@@ -142,10 +145,12 @@ impl<F: IndexFormat> IndexStore<F> {
         });
         best.dedup_by_key(|(_, put)| put.key);
 
-        let (key, oldest) = (|(_, put): &(usize, &Put)| put.key, *self.documents.oldest_saved.lock());
+        let key = |(_, put): &(usize, &Put)| put.key;
+        let oldest = *self.documents.oldest_saved.lock();
+        let joining = Joining { oldest, waivers: self.waiver_times.lock().all().collect() };
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
             let put = Contender { version: put.version(), is_move: place < moved };
-            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put, &oldest) else {
+            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put, &joining) else {
                 return;
             };
             outcome.winners.push(Winner { ordinal, version: born.version, put: place });

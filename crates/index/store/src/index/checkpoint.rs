@@ -102,7 +102,8 @@ impl<F: IndexFormat> IndexStore<F> {
         let assignments = snapshot.assignments.history.clone();
         let codebooks = snapshot.assignments.codebooks.keys().copied().collect();
         let (erased, empty) = (saved.manifest.erased, Manifest::empty(self.config.shape));
-        let manifest = Manifest { timeline, assignments, codebooks, erased, ..empty };
+        let waiver_times = self.waiver_times.lock().clone();
+        let manifest = Manifest { timeline, assignments, codebooks, erased, waiver_times, ..empty };
         self.write_manifest(manifest, &mut saved)?;
         let has_old_codebook = !snapshot.assignments.under_old_codebooks().is_empty();
         self.has_saved_old_codebook.store(has_old_codebook, Ordering::Release);

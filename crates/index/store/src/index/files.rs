@@ -12,12 +12,13 @@ use tidemark_env::{Disk, File, disk::folder_of};
 use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Assignment, Generation};
 
+use super::WaiverTimes;
 use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Timeline};
 
 pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
-/// a program which reads only version 1 would take for damaged.
-pub const VERSION: u32 = 2;
+/// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times.
+pub const VERSION: u32 = 3;
 
 /// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,10 +31,11 @@ pub struct Manifest {
     pub segments: Vec<u64>,
     pub assignments: Vec<(Commit, Assignment)>,
     pub codebooks: Vec<Generation>,
-    /// The cut of the last erasure that the files have been through. Older manifests end before this field, so it must
-    /// stay the last.
+    /// The cut of the last erasure that the files have been through. Older manifests end before this field or the next.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub erased: Commit,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    pub waiver_times: WaiverTimes,
 }
 
 impl Manifest {
@@ -46,6 +48,7 @@ impl Manifest {
             assignments: Vec::new(),
             codebooks: Vec::new(),
             erased: Commit::ZERO,
+            waiver_times: WaiverTimes::default(),
         }
     }
 

@@ -26,6 +26,7 @@ mod pruner;
 mod reopen;
 mod soundness;
 mod veils;
+mod waiver_times;
 
 use std::sync::{
     Arc,
@@ -41,13 +42,14 @@ pub use erase::Erasing;
 pub use files::{FOLDER, is_manifest};
 pub use open::{Shared, saved_commit, saved_erasure, saved_shape};
 use parking_lot::{Mutex, RwLock};
-use pruner::Pruner;
+pub use pruner::Pruner;
 pub use reopen::{Reopened, reopen};
 pub use soundness::checked;
 use tidemark_core::{Commit, CommitStamp, record::Record};
 use tidemark_env::Disk;
 use tidemark_requests::ReadError;
 use tidemark_segment::{Guard, GuardedFile};
+use waiver_times::WaiverTimes;
 
 use crate::{
     StoreConfig,
@@ -131,6 +133,8 @@ pub struct IndexStore<F> {
     /// while new rows are judged by [`veils`] and published. It is never held across other work.
     sealing: Mutex<Retention>,
     timeline: RwLock<Timeline>,
+    /// As of the last commit that was decided.
+    waiver_times: Mutex<WaiverTimes>,
 
     snapshot: ArcSwap<Snapshot<F>>,
     sealed: AtomicU64,

@@ -69,6 +69,7 @@ impl<F: IndexFormat> IndexStore<F> {
             writer: Mutex::new(pruner),
             sealing: Mutex::new(manifest.retention.clone()),
             timeline: RwLock::new(manifest.timeline.clone()),
+            waiver_times: Mutex::new(manifest.waiver_times.clone()),
             snapshot: ArcSwap::from_pointee(snapshot),
             sealed: AtomicU64::new(applied.commit.0),
             decided: AtomicU64::new(applied.commit.0),

@@ -6,8 +6,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_core::{Index, PerIndex, Timestamp, View, Waiver};
-use tidemark_requests::{Gap, GapsWanted, Missing, MissingDocument, OldestGaps, ReadError};
+use tidemark_core::{Index, PerIndex, Timestamp, View, Waiver, record::Delete};
+use tidemark_requests::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, OldestGaps, ReadError};
 
 use super::{Halt, Reader};
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
 
 /// Enough for a few gateways, each a commit or two apart, and for both of a search's rounds.
 const REMEMBERED_VIEWS: usize = 16;
+
+/// A few milliseconds of work.
+const GAPS_BETWEEN_CHECKS: u32 = 1 << 13;
 
 type Question = (View, GapsWanted);
 type Oldest = Arc<PerIndex<BTreeSet<(Timestamp, Ordinal)>>>;
@@ -119,6 +122,36 @@ impl Reader<'_> {
 }
 
 impl Store {
+    pub fn lacked_deletes(
+        &self,
+        request: &LackedDeletes,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<Delete>, ReadError> {
+        self.with_view(request.view, |reader| {
+            let View { seals, .. } = reader.view;
+            let mut deletes = BTreeMap::new();
+            let mut visited = 0_u32;
+            let mut is_stopped = false;
+            let wanted = reader.missing_from(request.index);
+            self.documents.gaps.visit_after_deletes(&wanted, Timestamp(i64::MAX), |_, ordinal| {
+                visited += 1;
+                is_stopped |= visited.is_multiple_of(GAPS_BETWEEN_CHECKS) && stop();
+                let document = self.documents.table.lock(ordinal);
+                let sealed = document.sealed(&seals);
+                if sealed > document.deleted(request.index, seals[request.index])
+                    && document.missing_since(request.index, &reader.view).is_some()
+                {
+                    deletes.insert(document.key, sealed);
+                }
+                (is_stopped || deletes.len() >= request.limit as usize).then_some(Timestamp(-1))
+            });
+            if is_stopped {
+                return Err(Halt::Stopped);
+            }
+            Ok(deletes.into_iter().map(|(key, revision)| Delete { key, revision }).collect())
+        })
+    }
+
     pub fn missing(&self, request: &Missing) -> Result<Vec<MissingDocument>, ReadError> {
         self.with_view(request.view, |reader| {
             let from = Timestamp(request.after.map_or(0, |after| after.0.0.max(0)));

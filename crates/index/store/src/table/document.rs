@@ -34,6 +34,15 @@ pub struct Contender {
     pub is_move: bool,
 }
 
+/// What decides which arrivals of a document's revisions can be joined.
+#[derive(Default)]
+pub struct Joining {
+    /// No view will ever be older than these commits.
+    pub oldest: Commits,
+    /// The times through which the latest waivers go.
+    pub waivers: Vec<Timestamp>,
+}
+
 /// The result of a put that won.
 pub struct Born {
     pub version: Version,
@@ -192,13 +201,13 @@ impl Document {
     }
 
     /// Applies a put, unless it is deleted or its version is no higher than the held one. The commit's deletes must have been
-    /// noted, and a commit may bring only one put. No view will ever be older than `oldest`.
+    /// noted, and a commit may bring only one put.
     pub fn put(
         &mut self,
         index: Index,
         stamp: &CommitStamp,
         Contender { version: put, is_move }: Contender,
-        oldest: &Commits,
+        Joining { oldest, waivers }: &Joining,
     ) -> Option<Born> {
         let deleted = self.deleted(index, stamp.commit);
         let replaced = self.held(index, stamp.commit).cloned();
@@ -219,7 +228,8 @@ impl Document {
             }
             Some(same) if same.revision() == put.revision => same.repeated(stamp.commit, put.stamp),
             Some(lower) => {
-                let cuts = Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed() };
+                let cuts =
+                    Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed(), waivers };
                 lower.edited(stamp, put, &cuts)
             }
         };

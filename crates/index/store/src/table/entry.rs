@@ -389,7 +389,10 @@ mod tests {
     use tidemark_core::{CommitStamp, Commits, PutStamp, PutVersion, Timestamp};
 
     use super::*;
-    use crate::{retention::Retention, table::Contender};
+    use crate::{
+        retention::Retention,
+        table::{Contender, Joining},
+    };
 
     fn keeping_from(floor: Commit) -> Retention {
         let mut retention = Retention::default();
@@ -401,8 +404,8 @@ mod tests {
         CommitStamp { commit: Commit(commit), time: Timestamp(time), ..CommitStamp::default() }
     }
 
-    fn put(entry: &Entry, index: Index, at: CommitStamp, revision: u64, oldest: &Commits) {
-        entry.lock().put(index, &at, Contender::sent_before(at.commit, revision), oldest);
+    fn put(entry: &Entry, index: Index, at: CommitStamp, revision: u64, joining: &Joining) {
+        entry.lock().put(index, &at, Contender::sent_before(at.commit, revision), joining);
     }
 
     #[test]
@@ -430,7 +433,7 @@ mod tests {
                         }
                     }
                     1 => drop(document.prune(index, &keeping_from(at.commit))),
-                    _ => drop(document.put(index, &at, put, &Commits::default())),
+                    _ => drop(document.put(index, &at, put, &Joining::default())),
                 };
                 change(&mut plain);
                 change(&mut entry.lock());
@@ -448,7 +451,7 @@ mod tests {
     fn a_deleted_document_comes_to_fit_its_line() {
         let entry = Entry::default();
         for index in Index::ALL {
-            put(&entry, index, stamp(90_000_000, 1_800_000_000_000), 40, &Commits::default());
+            put(&entry, index, stamp(90_000_000, 1_800_000_000_000), 40, &Joining::default());
             entry.lock().insert_tombstone(index, Commit(99_000_000), Revision(41));
             entry.lock().prune(index, &keeping_from(Commit(99_000_000)));
         }
@@ -457,10 +460,10 @@ mod tests {
 
     #[test]
     fn a_document_that_was_edited_months_after_its_arrival_fits_its_line() {
-        let (entry, oldest) = (Entry::default(), Commits::default());
+        let (entry, joining) = (Entry::default(), Joining::default());
         for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
-            put(&entry, index, stamp(10, 1_800_000_000_000 + lag_ms), 1, &oldest);
-            put(&entry, index, stamp(90_000_000, 1_810_000_000_000 + lag_ms), 40, &oldest);
+            put(&entry, index, stamp(10, 1_800_000_000_000 + lag_ms), 1, &joining);
+            put(&entry, index, stamp(90_000_000, 1_810_000_000_000 + lag_ms), 40, &joining);
             entry.lock().prune(index, &keeping_from(Commit(90_000_000)));
         }
         assert!(matches!(entry.0.lock().body, Body::Inline(_)));
@@ -470,13 +473,14 @@ mod tests {
     fn a_document_whose_edits_each_reached_every_index_fits_its_line() {
         let entry = Entry::default();
         for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
-            put(&entry, index, stamp(10, 1_800_000_000_000 + lag_ms), 1, &Commits::default());
+            put(&entry, index, stamp(10, 1_800_000_000_000 + lag_ms), 1, &Joining::default());
         }
         for (commit, revision) in [(30_000_000, 7), (60_000_000, 20), (90_000_000, 40)] {
             let oldest = Commits::from_fn(|_| Commit(commit - 1000));
+            let joining = Joining { oldest, ..Joining::default() };
             for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
                 let time = 1_801_000_000_000 + commit as i64 * 100 + lag_ms;
-                put(&entry, index, stamp(commit, time), revision, &oldest);
+                put(&entry, index, stamp(commit, time), revision, &joining);
             }
             for index in Index::ALL {
                 entry.lock().prune(index, &keeping_from(Commit(commit)));
@@ -492,7 +496,7 @@ mod tests {
         for (index, offset) in Index::ALL.into_iter().zip([1 << 36, 1 << 34, 1 << 37]) {
             let version = PutVersion { revision: Revision(1), stamp: PutStamp::at(Commit(offset)) };
             let at = stamp(90_000_000, 1_800_000_000_000 + 5_000 * index as i64);
-            entry.lock().put(index, &at, Contender { version, is_move: false }, &Commits::default());
+            entry.lock().put(index, &at, Contender { version, is_move: false }, &Joining::default());
         }
         assert!(matches!(entry.0.lock().body, Body::Inline(_)));
     }

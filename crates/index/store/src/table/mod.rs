@@ -21,7 +21,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering},
 };
 
-pub use document::{Born, Contender, Document, Tombstone};
+pub use document::{Born, Contender, Document, Joining, Tombstone};
 pub use entry::Sighting;
 use entry::{Entry, Locked};
 use key_map::KeyMap;

@@ -108,3 +108,45 @@ impl OrdinalSet {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{CommitStamp, DocKey};
+
+    use super::*;
+    use crate::{
+        index::Pruner,
+        retention::Retention,
+        table::{Contender, Joining, Table},
+    };
+
+    #[test]
+    fn a_redacted_document_is_a_suspect_only_for_the_views_that_can_see_its_sealed_text() {
+        let table = Table::default();
+        let ordinal = table.find_or_add(Document::new(DocKey::of("a")));
+        let put = |commit, revision| {
+            let stamp = CommitStamp { commit, ..CommitStamp::default() };
+            table.lock(ordinal).put(
+                Index::Keyword,
+                &stamp,
+                Contender::sent_before(commit, revision),
+                &Joining::default(),
+            );
+        };
+        put(Commit(1), 1);
+        table.lock(ordinal).insert_tombstone(Index::Keyword, Commit(5), Revision(1));
+        put(Commit(5), 2);
+        let is_suspect = || [3, 9].map(|commit| table.unusual.sealed_at(Commit(commit), 1) == [ordinal]);
+        assert_eq!(is_suspect(), [true, true]);
+
+        let mut pruner = Pruner::default();
+        pruner.note(Commit(5), ordinal);
+        let mut retention = Retention::default();
+        retention.floor = Commit(9);
+        for (held, expected) in [(vec![Commit(3)], [true, false]), (vec![], [false, false])] {
+            retention.held = held.into();
+            pruner.prune(&table, Index::Keyword, &retention, Commit(9));
+            assert_eq!(is_suspect(), expected);
+        }
+    }
+}

@@ -3,9 +3,11 @@
 //! A document is missing since its first unsealed revision reached another index. A seal may come at any later time and
 //! cut the revisions anywhere, so a version carries the *arrivals* of its whole unbroken run.
 //!
-//! Two neighbouring arrivals can be joined into one, with the higher revision and the earlier time. That can only make a
-//! document seem to have been missing for longer. It is done where no view can tell, which for most documents leaves
-//! only the first arrival and the version's own; and otherwise only to keep within [`MOST_ARRIVALS`].
+//! Two neighbouring arrivals can be joined into one, with the higher revision, the earlier time and the later time as a
+//! bound. That can only make a document seem to have been missing for longer. It is done where no view can tell, which for
+//! most documents leaves only the first arrival and the version's own; and otherwise only to keep within
+//! [`MOST_ARRIVALS`]. Arrivals on either side of a waiver's time are kept apart, so the run always shows the highest
+//! revision that the waiver covers.
 
 use smallvec::SmallVec;
 use tidemark_core::{Commit, CommitStamp, PutStamp, PutVersion, Revision, Timestamp};
@@ -16,24 +18,32 @@ use super::packed::{PackedCommit, PackedRevision, PackedTime};
 /// The latest arrivals keep their own times, so a seal among them is dated exactly.
 const EXACT_ARRIVALS: usize = if cfg!(test) { 1 } else { 32 };
 
-/// Only this many of the oldest can be joined ones. That holds in files of every version, though the earlier ones had no
-/// [`EXACT_ARRIVALS`] after them.
+/// Only this many of the oldest can be joined ones. That holds in files of every version.
 const JOINED_ARRIVALS: usize = if cfg!(test) { 2 } else { 32 };
 
 /// Each takes a few bytes in every later version. Unit tests get to the limit in histories that are short enough to try
 /// every view of.
 const MOST_ARRIVALS: usize = JOINED_ARRIVALS + EXACT_ARRIVALS;
 
-/// Set in the first revision of an edited version if no view can tell that any of its arrivals were joined. Before version 4
-/// it is clear, which claims nothing.
-const EXACT: u64 = 1 << 55;
+/// Set in the first revision of an edited version whose joined arrivals all have their bounds. Earlier releases kept no
+/// bounds, and set it only if no view could tell that any arrivals were joined.
+const HAS_BOUNDS: u64 = 1 << 55;
 
-/// The index got the revisions above the previous arrival's, up to this one, from this time on.
+/// The index got the revisions above the previous arrival's, up to this one, from `time` to `last_time`.
 #[derive(Clone, Copy)]
 struct Arrival {
     revision: Revision,
     time: Timestamp,
+    last_time: Timestamp,
 }
+
+impl Arrival {
+    fn new(revision: Revision, time: Timestamp) -> Self {
+        Self { revision, time, last_time: time }
+    }
+}
+
+type Arrivals = SmallVec<[Arrival; 4]>;
 
 /// The part of a version that has a fixed size. Segment files store it as it is.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -43,7 +53,7 @@ pub struct FixedVersion {
     born: PackedCommit,
     /// When the index first got this revision.
     time: PackedTime,
-    /// The first arrival since which the index has held the document without a break, with [`EXACT`].
+    /// The first arrival since which the index has held the document without a break, with [`HAS_BOUNDS`].
     first_revision: PackedRevision,
     first_time: PackedTime,
 }
@@ -54,17 +64,20 @@ pub struct Version {
     /// Orders it among the puts of its revision.
     pub stamp: PutStamp,
     /// The arrivals after the first and before its own. In postcard, each one's revision and time less those of the last.
+    /// A step of no revisions is no arrival, but gives the last one's bound, less its time.
     pub between: Box<[u8]>,
 }
 
 /// What is known of a document's deletes and of the other indexes, when one index gets a new revision.
-pub struct Cuts {
+pub struct Cuts<'a> {
     /// That index has deleted the revisions up to this.
     pub deleted: Revision,
     /// No readable view lacks the document in some index without sealing the revisions up to this.
     pub settled: Revision,
     /// The highest that any index has deleted.
     pub sealed: Revision,
+    /// The times through which the latest waivers go.
+    pub waivers: &'a [Timestamp],
 }
 
 impl Version {
@@ -91,24 +104,34 @@ impl Version {
     }
 
     /// The put of a higher revision that replaces this one, which must not be deleted.
-    pub(super) fn edited(&self, commit: &CommitStamp, put: PutVersion, cuts: &Cuts) -> Self {
-        let mut past: SmallVec<[Arrival; MOST_ARRIVALS + 2]> =
-            self.arrivals().filter(|arrival| arrival.revision > cuts.deleted).collect();
+    pub(super) fn edited(&self, commit: &CommitStamp, put: PutVersion, cuts: &Cuts<'_>) -> Self {
+        let mut past = self.arrivals();
+        past.retain(|arrival| arrival.revision > cuts.deleted);
         while past.get(1).is_some_and(|second| second.revision <= cuts.settled) {
             past[0].revision = past.remove(1).revision;
         }
-        let is_exact = self.is_exact_above(cuts.deleted.max(cuts.settled)) && past.len() <= MOST_ARRIVALS;
+        if past[0].revision <= cuts.settled {
+            past[0].last_time = past[0].time;
+        }
         if past.len() > MOST_ARRIVALS {
-            let place = least_missed(&past[..past.len() - EXACT_ARRIVALS], commit.time, cuts.sealed);
-            past[place].revision = past.remove(place + 1).revision;
+            let place = least_missed(&past[..past.len() - EXACT_ARRIVALS], commit.time, cuts);
+            past[place] = Arrival { time: past[place].time, ..past.remove(place + 1) };
         }
 
         let mut between = Vec::new();
-        for (last, next) in past.iter().zip(&past[1..]) {
-            let step = (next.revision.0 - last.revision.0, next.time.0 - last.time.0);
-            between = postcard::to_extend(&step, between).expect("writing to memory cannot fail");
+        let mut write = |step: (u64, i64)| {
+            postcard::to_io(&step, &mut between).expect("writing to memory cannot fail");
+        };
+        for (place, arrival) in past.iter().enumerate() {
+            if arrival.last_time > arrival.time {
+                write((0, arrival.last_time.0 - arrival.time.0));
+            }
+            if let Some(next) = past.get(place + 1) {
+                write((next.revision.0 - arrival.revision.0, next.time.0 - arrival.time.0));
+            }
         }
-        let (first_revision, first_time) = (marked(past[0].revision, is_exact), past[0].time.into());
+        let first_revision = marked(past[0].revision, true);
+        let first_time = past[0].time.into();
         let fixed = FixedVersion { first_revision, first_time, ..Self::first(commit, put).fixed };
         Self { fixed, stamp: put.stamp, between: between.into() }
     }
@@ -126,23 +149,17 @@ impl Version {
     }
 
     fn first_revision(&self) -> Revision {
-        Revision(self.fixed.first_revision.get().0 & !EXACT)
+        Revision(self.fixed.first_revision.get().0 & !HAS_BOUNDS)
     }
 
-    fn is_exact(&self) -> bool {
-        self.fixed.first_revision.get().0 & EXACT != 0 || self.first_revision() == self.revision()
+    fn has_bounds(&self) -> bool {
+        self.fixed.first_revision.get().0 & HAS_BOUNDS != 0 || self.first_revision() == self.revision()
     }
 
-    /// Whether no arrival above `revision` can be a joined one. Its own never is.
-    fn is_exact_above(&self, revision: Revision) -> bool {
-        let past = self.arrivals().filter(|arrival| arrival.revision < self.revision());
-        self.is_exact() || past.take(JOINED_ARRIVALS).all(|arrival| arrival.revision <= revision)
-    }
-
-    /// The revision and time, and then those of the first arrival. Its revision is negated unless it is [`EXACT`].
+    /// The revision and time, and then those of the first arrival. Its revision is negated unless it has [`HAS_BOUNDS`].
     pub(super) fn numbers(&self) -> [i64; 4] {
         let FixedVersion { revision, time, first_time, .. } = self.fixed;
-        let sign = if self.is_exact() { 1 } else { -1 };
+        let sign = if self.has_bounds() { 1 } else { -1 };
         [revision.get().0 as i64, time.get().0, sign * self.first_revision().0 as i64, first_time.get().0]
     }
 
@@ -161,19 +178,27 @@ impl Version {
     }
 
     /// Oldest first, ending with its own.
-    fn arrivals(&self) -> impl Iterator<Item = Arrival> {
-        let (FixedVersion { time, first_time, .. }, revision) = (self.fixed, self.revision());
-        let (first, mut rest) =
-            (Arrival { revision: self.first_revision(), time: first_time.get() }, &*self.between);
-        let past = std::iter::successors((first.revision != revision).then_some(first), move |last| {
-            let (revisions, millis): (u64, i64);
-            ((revisions, millis), rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(Arrival {
-                revision: Revision(last.revision.0 + revisions),
-                time: Timestamp(last.time.0 + millis),
-            })
-        });
-        past.chain([Arrival { revision, time: time.get() }])
+    fn arrivals(&self) -> Arrivals {
+        let mut all = Arrivals::new();
+        if self.first_revision() != self.revision() {
+            all.push(Arrival::new(self.first_revision(), self.fixed.first_time.get()));
+        }
+        let mut rest = &*self.between;
+        while let Ok(((revisions, millis), after)) = postcard::take_from_bytes::<(u64, i64)>(rest)
+            && let Some(last) = all.last_mut()
+        {
+            rest = after;
+            let next = Arrival::new(Revision(last.revision.0 + revisions), Timestamp(last.time.0 + millis));
+            if revisions == 0 { last.last_time = next.time } else { all.push(next) }
+        }
+        all.push(Arrival::new(self.revision(), self.fixed.time.get()));
+        if !self.has_bounds() {
+            // Any of the oldest may have been joined, and only the next arrival bounds it.
+            for place in 0..JOINED_ARRIVALS.min(all.len() - 1) {
+                all[place].last_time = all[place + 1].time;
+            }
+        }
+        all
     }
 
     /// Since when the index has had the document, if revisions up to `sealed` don't count.
@@ -181,37 +206,43 @@ impl Version {
         if self.first_revision() > sealed {
             return self.fixed.first_time.get();
         }
-        let unsealed = self.arrivals().find(|arrival| arrival.revision > sealed);
+        let unsealed = self.arrivals().into_iter().find(|arrival| arrival.revision > sealed);
         unsealed.map_or(self.fixed.time.get(), |arrival| arrival.time)
     }
 
-    /// As [`Self::since`], but never too early. If the seal may cut into joined arrivals, it is the time of the next.
+    /// As [`Self::since`], but never too early. If the seal cuts into joined arrivals, it is the time of the last of them.
     pub fn since_at_the_latest(&self, sealed: Revision) -> Timestamp {
-        if self.is_exact_above(sealed)
-            || sealed == Revision(0)
-            || self.arrivals().any(|arrival| arrival.revision == sealed)
-        {
-            return self.since(sealed);
+        let mut below = Revision(0);
+        for arrival in self.arrivals() {
+            if arrival.revision > sealed {
+                return if below == sealed { arrival.time } else { arrival.last_time };
+            }
+            below = arrival.revision;
         }
-        let next = self.arrivals().filter(|arrival| arrival.revision > sealed).nth(1);
-        next.map_or(self.fixed.time.get(), |arrival| arrival.time)
+        self.fixed.time.get()
     }
 }
 
-fn marked(first: Revision, is_exact: bool) -> PackedRevision {
-    Revision(first.0 | if is_exact { EXACT } else { 0 }).into()
+fn marked(first: Revision, has_bounds: bool) -> PackedRevision {
+    Revision(first.0 | if has_bounds { HAS_BOUNDS } else { 0 }).into()
 }
 
-/// The arrival that is best joined with the next: the one for which that adds the smallest share to an age. The present seal
-/// is where views cut, so the arrivals on either side of it stay apart.
-fn least_missed(past: &[Arrival], now: Timestamp, sealed: Revision) -> usize {
+/// The arrival that is best joined with the next: the one for which that adds the smallest share to an age. Arrivals on
+/// either side of a waiver stay apart. So does the first that the present seal leaves, since views go by its time.
+fn least_missed(past: &[Arrival], now: Timestamp, cuts: &Cuts<'_>) -> usize {
     let added_share = |place: usize| {
-        let (earlier, later) = (past[place], past[place + 1]);
-        (later.time.0 - earlier.time.0) as f64 / (now.0 - later.time.0 + 1) as f64
+        let later = past[place + 1].time.0;
+        (later - past[place].time.0) as f64 / (now.0 - later + 1) as f64
     };
-    let is_at_seal = |place: usize| (past[place].revision..past[place + 1].revision).contains(&sealed);
-    let places = (0..past.len() - 1).filter(|&place| !is_at_seal(place));
-    places.min_by(|&a, &b| added_share(a).total_cmp(&added_share(b))).expect("there are several pairs")
+    let first_unsealed = past.partition_point(|arrival| arrival.revision <= cuts.sealed);
+    let harm = |place: usize| {
+        let spans_waiver =
+            cuts.waivers.iter().any(|time| (past[place].time..past[place + 1].last_time).contains(time));
+        (spans_waiver, cuts.sealed > Revision(0) && (place..=place + 1).contains(&first_unsealed))
+    };
+    let order =
+        |&a: &usize, &b: &usize| harm(a).cmp(&harm(b)).then(added_share(a).total_cmp(&added_share(b)));
+    (0..past.len() - 1).min_by(order).expect("there are several pairs")
 }
 
 #[cfg(test)]
@@ -248,13 +279,43 @@ mod tests {
                 let (commit, time) = (Commit(revision), Timestamp(revision as i64));
                 let stamp = CommitStamp { commit, time, ..CommitStamp::default() };
                 let put = PutVersion { revision: Revision(revision), stamp: PutStamp::ZERO };
-                version = version.edited(&stamp, put, &Cuts { deleted, settled, sealed });
+                version = version.edited(&stamp, put, &Cuts { deleted, settled, sealed, waivers: &[] });
                 for sealed in sealed.0..revision {
                     let came = (sealed / 2 * 2 + 2) as i64;
                     assert!(
                         version.since_at_the_latest(Revision(sealed)).0 >= came,
                         "{sealed} in {version:?}"
                     );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn edits_never_move_the_latest_time_of_a_revision_past_its_waiver() {
+        let new = Version::from_numbers(Commit(6), [6, 6, 6, 6]);
+        let of_version_2 = Version::from_numbers(Commit(6), [6, 6, -2, 2]);
+        for (mut version, waived) in itertools::iproduct!([new, of_version_2], [6, 8, 20]) {
+            let cuts = Cuts {
+                deleted: Revision(0),
+                settled: Revision(0),
+                sealed: Revision(0),
+                waivers: &[Timestamp(waived)],
+            };
+            for revision in (8..60).step_by(2) {
+                let commit = CommitStamp {
+                    commit: Commit(revision),
+                    time: Timestamp(revision as i64),
+                    ..CommitStamp::default()
+                };
+                version = version.edited(
+                    &commit,
+                    PutVersion { revision: Revision(revision), stamp: PutStamp::ZERO },
+                    &cuts,
+                );
+                for sealed in 0..revision {
+                    let is_waived = version.since_at_the_latest(Revision(sealed)).0 <= waived;
+                    assert_eq!(is_waived, sealed < waived as u64, "{sealed} in {version:?}");
                 }
             }
         }

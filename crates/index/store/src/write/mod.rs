@@ -83,6 +83,7 @@ impl Store {
             record,
             puts,
             moved: puts.len() - changes.puts.len(),
+            directives: &changes.directives,
         });
         let steps: Vec<_> = steps.collect();
         self.dense.apply(&steps, Some(assignments));
@@ -102,7 +103,15 @@ impl Store {
 }
 
 fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
-    commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts, moved: 0 }).collect()
+    commits
+        .iter()
+        .map(|(record, changes)| Step {
+            record,
+            puts: &changes.puts,
+            moved: 0,
+            directives: &changes.directives,
+        })
+        .collect()
 }
 
 /// A row moves by being put again with its own version. It loses to its commit's deletes and higher versions.

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_core::{Index, View};
+use tidemark_core::{Index, PutStamp, View};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{Count, Counted, FacetWanted, PageWanted, Selection};
 use tidemark_store::Store;
 
 use crate::{
-    history::{History, Op, compact, key, open, put, restart},
+    history::{History, Op, compact, key, open, put, restart, veil},
     model::Model,
     queries::Search,
 };
@@ -61,7 +61,7 @@ pub fn check(store: &Store, model: &Model, view: View, search: &Search, has_text
 #[test]
 fn a_few_exceptions_among_many_matches_are_all_found() {
     const DOCUMENTS: u32 = 800;
-    for seed in 0..6 {
+    for seed in 0..12 {
         let (random, disk) = (&mut StdRng::seed_from_u64(seed), MemoryDisk::new(seed));
         let (mut store, mut history, mut model) = (open(&disk), History::new(), Model::new(DOCUMENTS));
         let commit = |history: &mut History, model: &mut Model, index, ops: Vec<Op>| {
@@ -89,6 +89,16 @@ fn a_few_exceptions_among_many_matches_are_all_found() {
             let ops = Vec::from_iter(ops);
             for index in Index::ALL.into_iter().filter(|_| random.random_bool(0.6)) {
                 commit(&mut history, &mut model, index, ops.clone());
+            }
+            if seed >= 6 && step % 3 == 0 {
+                let swept = model.swept(random.random_range(0..30));
+                let imported = veil(random.random_range(0..30), 1 + step / 10, PutStamp::ZERO, 1);
+                commit(
+                    &mut history,
+                    &mut model,
+                    Index::Keyword,
+                    swept.into_iter().chain([imported]).map(Op::Veil).collect(),
+                );
             }
             if step % 20 == 5 {
                 held.push(history.newest());

@@ -2,10 +2,10 @@
 
 use tidemark_core::{Index, Timestamp, View, Waiver};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::Missing;
+use tidemark_requests::{LackedDeletes, Missing, WaiverNotice};
 use tidemark_store::Store;
 
-use crate::history::{History, Op, compact, open, put, restart};
+use crate::history::{History, Op, compact, key, open, put, restart};
 
 fn missing_from_token(store: &Store, view: View) -> Timestamp {
     let request = Missing { view, index: Index::Token, waiver: None, after: None, limit: 10 };
@@ -126,6 +126,53 @@ fn a_waiver_outlasts_edits_after_a_seal_between_two_of_many_revisions() {
             let covers = |through| is_waived(&store, history.view(), Waiver { through, granted_at });
             assert_eq!([times[68], times[69]].map(covers), [false, true], "{count}, {sealed_in:?}");
         }
+    }
+}
+
+#[test]
+fn a_waiver_lasts_until_its_highest_revision_is_sealed_however_many_edits_surround_it() {
+    for (before, sealed, expected) in
+        [(1, 9, true), (70, 15, true), (70, 699, true), (70, 700, false), (70, 705, false)]
+    {
+        let disk = MemoryDisk::new(0);
+        let mut history = History::new();
+        let through = (1..=before).map(|count| edit(&mut history, 10 * count)).max().unwrap();
+        for index in Index::ALL {
+            history.commit(index, []);
+            let notice = WaiverNotice { lacking: Index::Token, through };
+            history.commits[index].last_mut().unwrap().1.directives.push(notice.encode());
+        }
+        let waiver = Waiver { through, granted_at: history.newest() };
+        let store = open(&disk);
+        history.feed(&store);
+        compact(&store);
+        let store = restart(store, &disk);
+        for count in before + 1..500 {
+            edit(&mut history, 10 * count);
+        }
+        history.commit_to_all([Op::Delete(0, sealed)]);
+        history.feed(&store);
+        assert_eq!(
+            is_waived(&store, history.view(), waiver),
+            expected,
+            "{before} edits, sealed through {sealed}"
+        );
+    }
+}
+
+#[test]
+fn an_index_is_told_the_deletes_of_the_documents_that_it_lacks_and_of_no_others() {
+    let store = open(&MemoryDisk::new(0));
+    let mut history = History::new();
+    history.commit_to_all([put(0, 1), put(1, 1), put(2, 5)]);
+    history.commit(Index::Keyword, [Op::Delete(0, 2), Op::Delete(1, 2), Op::Delete(2, 2), put(3, 1)]);
+    edit(&mut history, 5);
+    for expected in [vec![(key(0), 2)], vec![]] {
+        history.feed(&store);
+        let request = LackedDeletes { view: history.view(), index: Index::Token, limit: 10 };
+        let found = store.lacked_deletes(&request, &|| false).unwrap();
+        assert_eq!(Vec::from_iter(found.iter().map(|delete| (delete.key, delete.revision.0))), expected);
+        history.commit(Index::Token, [Op::Delete(0, 2)]);
     }
 }
 

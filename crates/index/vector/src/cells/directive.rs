@@ -40,9 +40,9 @@ impl Directive {
         postcard::to_stdvec(&Versioned::First(self.clone())).expect("a directive is plain data").into()
     }
 
-    /// Nothing, if the bytes are malformed or of version 2. The error is the version of a newer format.
+    /// Nothing, if the bytes are malformed or of version 2 or 3, which are not for codebooks. The error is the version of a newer format.
     pub(super) fn decode(bytes: &[u8]) -> Result<Option<Self>, u32> {
-        if let Ok(variant @ 2..) = postcard::from_bytes::<u32>(bytes) {
+        if let Ok(variant @ 3..) = postcard::from_bytes::<u32>(bytes) {
             return Err(variant.saturating_add(1));
         }
         Ok(postcard::from_bytes(bytes).ok().map(|Versioned::First(directive)| directive))

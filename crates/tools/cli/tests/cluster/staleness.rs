@@ -60,6 +60,35 @@ async fn a_missing_document_is_named_and_can_be_tolerated_waived_sealed_or_deliv
 }
 
 #[tokio::test]
+async fn a_waiver_outlasts_edits_and_seals_of_lower_revisions() {
+    let cluster = Cluster::start().await;
+    let edit = async |revision: u64| {
+        let put = json!({"op": "put", "id": name(0), "revision": revision, "text": "a scan"});
+        cluster.try_write("keyword", json!({"ops": [put]})).await.unwrap();
+    };
+    let is_waived = async || {
+        let path = format!("/v1/indexes/token/missing?session={}", cluster.load(&[]).await.as_str().unwrap());
+        cluster.get(&path).await.unwrap()["documents"][0]["waived"] == true
+    };
+    cluster.load(&ranked([0])).await;
+    // The token index keeps the revision that this seals.
+    cluster.write("keyword", deletes([0], 1)).await;
+    for count in 1..=70 {
+        edit(10 * count).await;
+    }
+    staleness_command(&cluster, "waive token --reason scan").await.unwrap();
+    for count in 71..=170 {
+        edit(10 * count).await;
+    }
+    for (sealed, expected) in [(2, true), (699, true), (700, false)] {
+        for index in ["keyword", "dense", "token"] {
+            cluster.write(index, deletes([0], sealed)).await;
+        }
+        assert_eq!(is_waived().await, expected, "sealed through {sealed}");
+    }
+}
+
+#[tokio::test]
 async fn a_read_that_passes_its_limit_while_it_is_encoded_is_refused() {
     let cluster = Cluster::start_with(Settings { replicas: 1, token_dims: 32, ..SETTINGS }, |_| {}).await;
     // 1,000 vectors of 32 bytes, and a scale for each, in base64.
