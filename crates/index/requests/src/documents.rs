@@ -71,8 +71,9 @@ pub struct Standing {
 pub struct Read {
     pub index: Index,
     pub at: Commit,
-    /// Content is returned only under a barrier's commits; without them, revisions alone. Whether a veil hides vectors
-    /// depends on the text, so for such a document the keyword index must have applied its commit here.
+    /// The keyword commit whose texts decide whether a veil hides vectors. A read of the keyword index ignores it.
+    pub text_at: Commit,
+    /// Content is returned only under a barrier's commits; without them, revisions alone.
     pub seals: Option<Commits>,
     pub keys: Vec<DocKey>,
 }

@@ -27,6 +27,4 @@ pub struct Listed {
     pub matched: MatchedValues,
     /// The index holds a later put, which does not match.
     pub replaced: bool,
-    /// It was replaced within the retention.
-    pub is_expiring: bool,
 }

@@ -215,6 +215,7 @@ impl Cluster {
     /// What the keyword index holds of a filing. It has no content if it is sealed.
     async fn keyword_row(&self, key: DocKey) -> Result<Held> {
         let read = |view: View| Read {
+            text_at: view.at.keyword,
             index: Index::Keyword,
             at: view.at.keyword,
             seals: Some(view.seals),

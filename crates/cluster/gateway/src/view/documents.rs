@@ -29,7 +29,13 @@ impl Pin<'_> {
             let mut held = Vec::with_capacity(keys.len());
             // A large reply stops early.
             while held.len() < keys.len() {
-                let call = Read { index, at: self.at[index], seals, keys: keys[held.len()..].to_vec() };
+                let call = Read {
+                    index,
+                    at: self.at[index],
+                    text_at: self.at.keyword,
+                    seals,
+                    keys: keys[held.len()..].to_vec(),
+                };
                 let documents = self.ask_in_turn(partition, call, seals.is_some()).await?.documents;
                 assert!(!documents.is_empty(), "a shard answers for at least one key");
                 let added = documents.iter().flat_map(|held| &held.content).map(content_bytes).sum();

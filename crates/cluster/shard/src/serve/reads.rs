@@ -55,7 +55,13 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     );
     routes.add::<Read>(
         Search,
-        |call| only(call.index, call.at, call.seals),
+        |call| {
+            let mut needs = only(call.index, call.at, call.seals);
+            if call.seals.is_some() {
+                needs.at.keyword = needs.at.keyword.max(call.text_at);
+            }
+            needs
+        },
         |call, job| job.read(|store| store.read(call)),
     );
     routes.add::<Inventory>(

@@ -160,6 +160,9 @@ impl Store {
     /// Answers for the first keys only, at least one, if their content is large.
     pub fn read(&self, request: &Read) -> Result<ReadReply, ReadError> {
         let seals = request.seals.map(|mut seals| {
+            if request.index != Index::Keyword {
+                seals.keyword = seals.keyword.max(request.text_at);
+            }
             seals[request.index] = seals[request.index].max(request.at);
             seals
         });
@@ -184,7 +187,8 @@ impl Store {
         check_seals()?;
         let mut bytes = 0;
         let documents = request.keys.iter().map_while(|&key| {
-            let held = (bytes < READ_REPLY_BYTES).then(|| self.read_one(&pinned, key, seals.as_ref()))?;
+            let held = (bytes < READ_REPLY_BYTES)
+                .then(|| self.read_one(&pinned, key, request.text_at, seals.as_ref()))?;
             bytes += match held.as_ref().map(|held| &held.content) {
                 Ok(Some(Content::Keyword { text, fields })) => text.len() + fields.len(),
                 // The gateway writes each value as a number, in about this many characters.
@@ -203,6 +207,7 @@ impl Store {
         &self,
         pinned: &Pinned<F>,
         key: DocKey,
+        text_at: Commit,
         seals: Option<&Commits>,
     ) -> Result<Held, Halt> {
         let at = pinned.stamp.commit;
@@ -216,7 +221,7 @@ impl Store {
             let seals = *seals?;
             let version = version.filter(|version| version.revision() > document.sealed(&seals))?;
             if version.revision() <= document.veiled_through(seals.keyword).vectors {
-                let mut view = View { at: seals, seals };
+                let mut view = View { at: Commits { keyword: text_at, ..seals }, seals };
                 view.at[F::INDEX] = at;
                 // It is asked under the document's lock, so that the table can forget nothing before the verdict.
                 text_is_readable = self.keyword.snapshot().check_readable(view.at.keyword);

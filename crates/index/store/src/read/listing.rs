@@ -62,7 +62,6 @@ impl Store {
                 stamp: version.stamp,
                 matched: MatchedValues::of(&request.filter, segment.format.text.fields(row)),
                 replaced: died <= at,
-                is_expiring: snapshot.retention.floor < died && died <= at,
             });
             Ok(listed.collect())
         })

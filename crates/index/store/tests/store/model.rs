@@ -281,13 +281,6 @@ impl Model {
             assert_eq!(fetched.map(|fetched| (fetched.id, fetched.revisions, fetched.fields)), expected);
         }
         for index in Index::ALL {
-            // A read of vectors goes by the text at its seals, and would wait for that to be applied.
-            let mut view = view;
-            if index != Index::Keyword
-                && (0..self.documents).any(|document| !self.veils(view, document).is_empty())
-            {
-                view.seals.keyword = view.at.keyword;
-            }
             let state = self.at(view, index);
             for (document, found) in (0..).zip(queries::read(store, view, index, 0..self.documents)) {
                 assert_eq!(found.revision, state.held.get(&document).map(|held| Revision(held.revision)));

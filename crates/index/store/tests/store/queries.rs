@@ -87,5 +87,8 @@ pub fn finds(store: &Store, view: View, document: u32) -> bool {
 
 pub fn read(store: &Store, view: View, index: Index, documents: impl IntoIterator<Item = u32>) -> Vec<Held> {
     let keys = documents.into_iter().map(key).collect();
-    store.read(&Read { index, at: view.at[index], seals: Some(view.seals), keys }).unwrap().documents
+    store
+        .read(&Read { index, at: view.at[index], text_at: view.at.keyword, seals: Some(view.seals), keys })
+        .unwrap()
+        .documents
 }

@@ -240,8 +240,13 @@ fn a_large_read_is_answered_in_parts() {
     let long = Filing { text: " ".repeat(5 << 20), ..Filing::from_seed(0) };
     let at = history.commit(Index::Keyword, (0..3).map(|document| Op::Put(document, 1, long.clone()))).commit;
     history.feed(&store);
-    let request =
-        Read { index: Index::Keyword, at, seals: Some(history.newest()), keys: (0..3).map(key).collect() };
+    let request = Read {
+        index: Index::Keyword,
+        at,
+        text_at: at,
+        seals: Some(history.newest()),
+        keys: (0..3).map(key).collect(),
+    };
     assert_eq!(store.read(&request).unwrap().documents.len(), 2);
     assert_eq!(store.read(&Read { seals: None, ..request }).unwrap().documents.len(), 3);
 }

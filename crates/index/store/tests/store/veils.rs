@@ -2,7 +2,7 @@
 
 use tidemark_core::{Commit, Index, PerIndex, PutStamp, Revision, Timestamp, Veil, View, Waiver};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{FindSealed, Missing, MissingDocument, Read, ReadError};
+use tidemark_requests::{FindSealed, Missing, MissingDocument};
 use tidemark_store::Store;
 
 use crate::{
@@ -77,18 +77,8 @@ fn a_replica_that_lags_hides_a_filing_whether_its_row_is_published_in_hand_or_ye
         let view = View { seals: history.newest(), ..first_page };
         assert_eq!(store.applied(), view.at);
         assert!(!finds(&store, view, FILING) && finds(&store, first_page, FILING), "{stages_done}");
-        assert!(read(&store, view, Index::Keyword, [FILING])[0].content.is_none());
+        assert!(Index::ALL.into_iter().all(|index| read(&store, view, index, [FILING])[0].content.is_none()));
         assert_eq!(Search::default().run(&store, view).gaps, PerIndex::default());
-        let vector = |document| {
-            store.read(&Read {
-                index: Index::Dense,
-                at: view.at.dense,
-                seals: Some(view.seals),
-                keys: vec![key(document)],
-            })
-        };
-        assert!(matches!(vector(FILING), Err(ReadError::Behind { index: Index::Keyword, .. })));
-        assert!(vector(0).is_ok());
     }
 }
 
