@@ -41,3 +41,4 @@ mod stored_seals;
 mod sweeps;
 mod upgrades;
 mod values;
+mod veils;
