@@ -32,4 +32,7 @@ the exceptions few. It fails if any one of the three kinds of suspect is left ou
 
 The same count took 143 ms on an earlier store, and 580-630 ms on 255d95b after 25 minutes of the workload's writes, against a goal of 200. Every document with a
 tombstone is a suspect, although nearly all of them are dead in the keyword index or were put again. Unpacking their entries is half of the profile, and the table 69%.
-A suspect need only be a document whose tombstone covers a revision that some index still holds at a readable commit. That narrower set is not built.
+A suspect need only be a document whose tombstone covers a revision that some index still holds at a readable commit.
+
+The bit is now worked out again whenever such an entry changes, and so is cleared when the table forgets the sealed version. That alone would leave counts slow for as long as any hold
+kept those versions. So a second bitmap has only the documents whose sealed text a commit from the floor on can see, and serves all but held views.

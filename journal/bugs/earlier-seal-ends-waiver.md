@@ -30,8 +30,9 @@ The test is `a_waiver_ends_with_the_seal_of_all_that_it_covered_however_many_edi
 At first it still lost its waiver at any further seal. From version 4 the mark says that the index held nothing just before the delete, and the last tombstone without it
 is never dropped. A waiver outlasts a seal if all the index's tombstones since have the mark. That costs 31 bytes for a filing that is sealed again while an index lacks it.
 
-One case is left, which only overstates. If a revision was deleted in other indexes alone before the waiver, and in this one only after, a further seal ends the waiver. Telling
-that apart would need the other indexes' old tombstones too. `seal_ends_waiver_of_undeleted_revision.py` shows it.
+One case was left, which only overstated. If a revision was deleted in other indexes alone before the waiver, and in this one only after, a further seal ended the waiver. Telling
+that apart would need the other indexes' old tombstones too. So the gateway now removes the case: before it grants a waiver, it gives the index those deletes, as an erasure would.
+A waiver therefore needs the shards, which it did not before. The test is `staleness::a_waiver_outlasts_edits_and_seals_of_lower_revisions`.
 
 Marking a delete whenever another index has already sealed what it removes needs no new format, but makes staleness too low. `tidemark seal` sends its delete to all three, so
 the lacking index would often get the mark for the very seal that made the filing missing, after the waiver. The tombstone would have to keep the revision that was held.

@@ -25,7 +25,16 @@ different times that a seal is settled. One of them may then end a waiver that t
 ## What failed
 The first try trusted the last 32 arrivals, since they are never joined. But 4dbb187 joined any of its 32, and its rows look the same. That would have made staleness too low.
 
-## What is left
-If a seal falls between two revisions, and the first unsealed one is among the oldest 32 arrivals of an inexact version, edits can still end the waiver. A recent
-revision gets there after 33 more edits, if none comes once the seal has settled. A row from 0.2.0 starts there. This only overstates, and waiving again mends it.
-A row does not say which of those arrivals were joined, so trusting one could make staleness too low. `many_edits_end_waiver.py` shows it.
+## The second fix
+Edits could still end a waiver once the first unsealed revision was among the oldest 32 arrivals. A row did not say which of those were joined, and two could be joined across the waiver's time.
+
+A joined arrival now keeps its last time too, as a step of no revisions in the same list, so older rows read as before. And each index's log announces a waiver's time, across which the store joins nothing.
+The run then always shows the highest revision that the waiver covers. The test is `a_waiver_lasts_until_its_highest_revision_is_sealed_however_many_edits_surround_it`.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Keep every arrival | A filing that is edited all day under a hold would write its whole history with each put |
+| Send each waived filing's highest revision through the log | A waiver can cover millions of filings, and every entry would need room for it |
+| Spare only the arrival after the present seal | It does nothing for a seal that comes after the edits. It is done as well, since it keeps `since` exact |
+
+A waiver from 0.3.0 was never announced, so it needs to be granted again to gain this.

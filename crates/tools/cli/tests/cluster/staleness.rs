@@ -71,6 +71,7 @@ async fn a_waiver_outlasts_edits_and_seals_of_lower_revisions() {
         cluster.get(&path).await.unwrap()["documents"][0]["waived"] == true
     };
     cluster.load(&ranked([0])).await;
+    cluster.post("/v1/seal-rules", json!({"filter": {"docket": "another"}})).await.unwrap();
     // The token index keeps the revision that this seals.
     cluster.write("keyword", deletes([0], 1)).await;
     for count in 1..=70 {
