@@ -13,7 +13,7 @@ use tidemark_core::{
     spelling::{self, DAY_BYTES},
 };
 
-use crate::{segment::Field, term};
+use crate::{likeness, segment::Field, term};
 
 /// The terms for each of [`Shapes::starts`].
 const SPACING: usize = 8;
@@ -190,25 +190,18 @@ impl Search<'_> {
     }
 
     fn doubtful_values(&mut self, values: &[SoughtValue<'_>]) {
+        let sought = BTreeSet::from_iter(values.iter().map(|value| likeness::plain(term::text(&value.text))));
         // A stored number or boolean has lost its spelling, so 12.5 may have been `12.50`, and true `TRUE`.
-        for spelled in values.iter().map(|value| term::text(&value.text)) {
+        for spelled in &sought {
             let flag = spelled.to_ascii_lowercase().parse().ok().map(Scalar::Bool);
             if let Some(term) = flag.or_else(|| Scalar::of_numeral(spelled)).as_ref().map(term::of_scalar) {
                 self.found.push(self.below(&term)..self.through(&term, usize::MAX));
             }
         }
-        // A data frame writes 12345 as 12345.0, which may then have been stored as text.
-        let wholes: BTreeSet<_> = (values.iter().map(|value| term::text(&value.text)))
-            .filter(|spelled| spelling::is_numeral(spelled))
-            .collect();
-        if !wholes.is_empty() {
-            let adds_zeros = |(whole, zeros): (&str, &str)| {
-                !zeros.is_empty() && zeros.bytes().all(|byte| byte == b'0') && wholes.contains(whole)
-            };
-            self.test(Self::other_texts(self.shapes), |own| {
-                own.spelled().split_once('.').is_some_and(adds_zeros)
-            });
-        }
+        self.test(Self::other_texts(self.shapes), |own| {
+            let own = own.spelled();
+            likeness::parts(&own).any(|part| sought.contains(&*likeness::plain(part)))
+        });
         if values.iter().any(|value| value.is_day) {
             self.test(self.numbers().chain(Self::other_texts(self.shapes)), Scalar::may_be_any_date);
         }

@@ -8,6 +8,7 @@ mod bands;
 mod column_index;
 mod dictionary;
 mod field_test;
+mod likeness;
 mod matcher;
 mod segment;
 mod sweep;

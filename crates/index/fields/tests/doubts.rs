@@ -153,3 +153,30 @@ fn a_boolean_is_in_doubt_for_a_spreadsheets_spelling() {
     assert_eq!(verdicts(is(json!("False")), &flags), "-?---");
     assert_eq!(verdicts(is(json!(true)), &flags), "+--+-");
 }
+
+#[test]
+fn a_docket_with_commas_or_other_dashes_is_in_doubt() {
+    let dockets = ["1539", r#""1539""#, r#""1,539""#, r#""15,39""#, r#""11,539""#];
+    assert_eq!(verdicts(is(json!(1539)), &dockets), "++?--");
+    assert_eq!(verdicts(is(json!("1,539")), &dockets), "??+--");
+    assert_eq!(verdicts(is(json!(539)), &dockets), "-----");
+    let dockets = [r#""24-1138""#, r#""24–1138""#];
+    assert_eq!(verdicts(is(json!("24-1138")), &dockets), "+?");
+    assert_eq!(verdicts(is(json!("24–1138")), &dockets), "?+");
+}
+
+#[test]
+fn a_list_that_was_stored_as_one_text_is_in_doubt_for_each_item() {
+    for (list, item, other) in [
+        ("['24-1138', '24-1139']", "24-1139", "24-113"),
+        (r#"["Acme, Inc.", "O'Brien"]"#, "Acme, Inc.", "Acme"),
+        ("{1538,1539}", "1539", "539"),
+        ("[Lynch]", "Lynch", "Stahl"),
+        ("Lynch; Stahl", "Stahl", "Selya"),
+        ("24-1138, 24-1139", "24-1138", "24"),
+    ] {
+        let stored = json!(list).to_string();
+        assert_eq!([item, other].map(|it| verdicts(is(json!(it)), &[&stored])), ["?", "-"], "{list}");
+    }
+    assert_eq!(verdicts(is(json!("Acme")), &[r#""Acme, Inc.""#]), "-");
+}
