@@ -169,6 +169,8 @@ pub enum WarningCode {
     UnmatchedValue,
     /// The search had no hits, and there was no time to check its filter.
     FilterUnchecked,
+    /// An earlier release made the commits in `at`, so `text` was read as it was then, and not as it would be today.
+    EarlierReading,
 }
 
 impl SearchResponse {

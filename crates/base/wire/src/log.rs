@@ -394,6 +394,15 @@ pub struct SequencerStatus {
     pub followers: Vec<(String, Commit)>,
 }
 
+/// Asks an index's leader for the last commit that a release before 0.4.0 made. It is 0 if none did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLastEarlierCommit;
+
+impl Call for GetLastEarlierCommit {
+    const METHOD: u16 = 315;
+    type Reply = Commit;
+}
+
 /// Asks an index's leader for its holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetHolds {

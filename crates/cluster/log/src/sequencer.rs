@@ -212,6 +212,12 @@ impl Sequencer {
         Ok(self.group.read(|state| state.holds(owner.as_ref())))
     }
 
+    pub async fn last_earlier_commit(&self) -> Result<Commit, Refusal> {
+        self.check_leading()?;
+        self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
+        Ok(self.group.read(State::last_earlier_commit))
+    }
+
     /// Reflects every order that has been acknowledged.
     pub async fn changed_orders(&self, known: GetOrders) -> Result<ChangedOrders, Refusal> {
         self.check_leading()?;

@@ -45,6 +45,8 @@ fn a_name_beside_an_operator_means_what_it_does_in_quotes() {
         "See v. Seattle",
         "Guillory v. Cain, Warden",
         "Shelby County, Alabama v. Holder",
+        "Test v. United States",
+        "Department of Justice v. Superior Court of California",
         "In re Gault",
         "in re gault",
         "Ex parte Young",
@@ -111,6 +113,21 @@ fn a_name_whose_ends_are_unclear_is_refused() {
         ("privacy NOT Smith v. Barnes & Noble", Problem::UnclearName),
         ("privacy AND Roe v. Wade, Blackmun", Problem::UnclearName),
         ("privacy AND Roe v. Wade Doe v. Bolton", Problem::UnclearName),
+        ("custody AND Miranda v. Arizona Fifth Amendment", Problem::UnclearName),
+        ("Title VII Griggs v. Duke Power Co. AND tests", Problem::UnclearName),
+        ("Supreme Court Roe v. Wade AND privacy", Problem::UnclearName),
+        ("privacy AND Roe v. Wade Justice Blackmun", Problem::UnclearName),
+        ("preemption AND Shaw v. Delta ERISA", Problem::UnclearName),
+        ("fraud AND Arden v. Acme Inc. Antitrust", Problem::UnclearName),
+        ("privacy AND post-Roe v. Wade", Problem::UnclearName),
+        ("commerce NOT \"Gibbons\" v. Ogden", Problem::UnclearName),
+        ("commerce NOT NLRB v. \"Jones & Laughlin\"", Problem::UnclearName),
+        ("(Terry OR Mapp) v. Ohio", Problem::UnclearName),
+        ("RICO NOT Puerto Rico", Problem::PartlyExcluded),
+        ("speech -New York", Problem::PartlyExcluded),
+        ("tax NOT Publication 17", Problem::PartlyExcluded),
+        ("damages AND 9 Ex. 341", Problem::UnreadCitation),
+        ("damages AND [1932] AC 562", Problem::UnreadCitation),
         ("privacy NOT Roe v. Wade; Doe v. Bolton", Problem::ListOfCases),
     ] {
         assert_eq!(
@@ -123,15 +140,11 @@ fn a_name_whose_ends_are_unclear_is_refused() {
 
 #[test]
 fn without_an_operator_a_name_stays_words() {
-    for name in [
-        "Roe v. Wade",
-        "brown v. board of education",
-        "Baltimore & Ohio R. Co. v. United States",
-        "(see Roe v. Wade) and its progeny",
-    ] {
+    for name in ["Roe v. Wade", "brown v. board of education", "(see Roe v. Wade) and its progeny"] {
         assert!(!parse(name).binds(), "{name}");
     }
     for caption in [
+        "Baltimore & Ohio R. Co. v. United States",
         "Musick, Peeler & Garrett v. Employers Ins. of Wausau",
         "RUST v. SULLIVAN, SECRETARY OF HEALTH AND HUMAN SERVICES",
     ] {
@@ -143,5 +156,46 @@ fn without_an_operator_a_name_stays_words() {
         ("matter of law AND verdict", "law verdict"),
     ] {
         assert!(parse(query).matches(text), "{query}");
+    }
+}
+
+#[test]
+fn a_name_finds_a_first_party_whose_ending_was_left_out() {
+    for (name, text, is_found) in [
+        ("New York Times v. Sullivan", "New York Times Co. v. Sullivan", true),
+        ("McDonnell Douglas v. Green", "McDONNELL DOUGLAS CORP. v. GREEN", true),
+        ("Roe v. Wade", "ROE ET AL. v. WADE", true),
+        ("Acme Co. v. Bell", "Acme Company, Inc., et al. v. Bell", true),
+        ("Erie v. Tompkins", "Erie R. Co. v. Tompkins", true),
+        ("Erie Railroad Co. v. Tompkins", "Erie R. Co. v. Tompkins", true),
+        ("Erie R.R. v. Tompkins", "Erie Railroad Co. v. Tompkins", true),
+        ("New York v. Sullivan", "New York Times Co. v. Sullivan", false),
+    ] {
+        let text = format!("libel: {text}");
+        assert_eq!(parse(&format!("libel AND {name}")).matches(&text), is_found, "{name}");
+        assert_eq!(parse(&format!("libel NOT \"{name}\"")).matches(&text), !is_found, "{name}");
+    }
+}
+
+#[test]
+fn an_ampersand_before_a_companys_name_is_not_lost() {
+    let query = parse("Libel & New York Times Co. v. Sullivan");
+    assert!(query.matches("libel in New York Times Co. v. Sullivan") && !query.matches("Arden v. Bell"));
+}
+
+#[test]
+fn an_amendment_or_a_numbered_paper_is_one_item() {
+    for name in [
+        "First Amendment",
+        "14th amendment",
+        "Twenty-First Amendment",
+        "Notice 2014-21",
+        "Form 1040",
+        "Regulation Z",
+    ] {
+        let texts = [format!("tax, {name}"), format!("tax, {}", name.replace(' ', " of the ")), name.into()];
+        let verdicts = |query: String| texts.each_ref().map(|text| parse(&query).matches(text));
+        assert_eq!(verdicts(format!("tax AND {name}")), [true, false, false], "{name}");
+        assert_eq!(verdicts(format!("tax NOT {name}")), [false, true, false], "{name}");
     }
 }

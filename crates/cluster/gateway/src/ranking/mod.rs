@@ -9,5 +9,5 @@ mod wordless;
 pub use cursor::{Cursors, Place};
 pub use exhaustive::{Commonest, Exhaustive, ORDER_OF_IDS};
 pub use merge::{Merged, Order, Ranked, first_depth, likely_hits};
-pub use plan::{Plan, check_new_filter, check_timeout, checked_filter, parse_query};
+pub use plan::{Plan, check_new_filter, check_timeout, checked_filter, parse_query, text_syntax};
 pub use wordless::asks_for_everything;

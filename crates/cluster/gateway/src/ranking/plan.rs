@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
-use tidemark_api::{ApiError, SearchRequest, Syntax, Warning};
+use tidemark_api::{ApiError, SearchRequest, Syntax, Warning, WarningCode};
 use tidemark_core::{
     Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
@@ -56,7 +56,7 @@ pub fn check_timeout(request: &SearchRequest) -> Result<Duration, ApiError> {
     check_range("timeout_ms", request.timeout_ms(), MAX_TIMEOUT_MS).map(Duration::from_millis)
 }
 
-fn text_syntax(syntax: Option<Syntax>) -> tidemark_text::Syntax {
+pub fn text_syntax(syntax: Option<Syntax>) -> tidemark_text::Syntax {
     match syntax.unwrap_or_default() {
         Syntax::Legal => tidemark_text::Syntax::Legal,
         Syntax::Plain => tidemark_text::Syntax::Plain,
@@ -80,6 +80,12 @@ pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, Api
 enum Listed<'a> {
     Current(&'a Query),
     Earlier(&'a EarlierQuery),
+}
+
+fn earlier_reading() -> Warning {
+    let message = "These commits are from before version 0.4.0, so the query was read as 0.3.0 read it, and gives the \
+                   same answer. A search of newer commits reads it in another way, and may find other filings.";
+    Warning { code: WarningCode::EarlierReading, field: None, message: message.into() }
 }
 
 fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, ApiError> {
@@ -107,7 +113,13 @@ pub fn checked_filter(mut filter: Filter) -> Result<Filter, ApiError> {
 }
 
 impl Plan {
-    pub fn new(mut request: SearchRequest, settings: &Settings, cluster: u128) -> Result<Self, ApiError> {
+    /// With `release`, a first page reads its text as that earlier release did.
+    pub fn new(
+        mut request: SearchRequest,
+        settings: &Settings,
+        cluster: u128,
+        release: Option<Release>,
+    ) -> Result<Self, ApiError> {
         let lists_by_filter = wordless::lists_by_filter(&request)?;
         let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
         let candidates = check_range("candidates", request.candidates(), MAX_CANDIDATES as u64)? as u32;
@@ -125,10 +137,9 @@ impl Plan {
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
         let syntax = text_syntax(request.syntax);
-        let read = request.text.as_deref().map(|text| Query::understand(text, syntax).map_err(refusal));
-        let (mut query, understood) = read.transpose()?.unzip();
-        let warning = match &query {
-            Some(query) if query.terms().is_empty() => wordless::judge(&request, lists_by_filter)?,
+        let read = request.text.as_deref().map(|text| Query::understand(text, syntax)).transpose();
+        let mut warning = match &read {
+            Ok(Some((query, _))) if query.terms().is_empty() => wordless::judge(&request, lists_by_filter)?,
             _ => None,
         };
         let mut exhaustive = Exhaustive::take_from(&mut request, lists_by_filter)?;
@@ -147,21 +158,26 @@ impl Plan {
                 Cursors::new(cluster, &(query, (&vector, &tokens, &filter, candidates, same_revision, exact)))
             }
         };
-        let mut cursors = cursors_of(query.as_ref().map(Listed::Current));
-        if let (Some(text), Some(cursor)) = (&request.text, &request.cursor)
-            && !cursors.wrote(cursor)
-        {
-            // A list that an earlier release began goes on with that release's query, or its pages would not fit together.
-            for release in [Release::Third, Release::Second] {
-                let earlier = EarlierQuery::parse(text, syntax, release).map_err(refusal)?;
-                let theirs = cursors_of(Some(Listed::Earlier(&earlier)));
-                if theirs.wrote(cursor) {
-                    cursors = theirs;
-                    query = Some(earlier.query);
-                    break;
-                }
+        let mut reading = read.map(|read| {
+            let (query, understood) = read.unzip();
+            (cursors_of(query.as_ref().map(Listed::Current)), query, understood)
+        });
+        let releases = match &request.cursor {
+            None => release.as_slice(),
+            Some(cursor) if reading.as_ref().is_ok_and(|(cursors, ..)| cursors.wrote(cursor)) => &[],
+            // A list that began with an earlier release's reading goes on with it, or its pages would not fit together.
+            Some(_) => &[Release::Third, Release::Second],
+        };
+        let read_by = |&release| EarlierQuery::parse(request.text.as_ref()?, syntax, release).ok();
+        for earlier in releases.iter().filter_map(read_by) {
+            let theirs = cursors_of(Some(Listed::Earlier(&earlier)));
+            if request.cursor.as_ref().map_or(earlier.is_outdated, |cursor| theirs.wrote(cursor)) {
+                warning = warning.or(earlier.is_outdated.then(earlier_reading));
+                reading = Ok((theirs, Some(earlier.query), Some(earlier.understood)));
+                break;
             }
         }
+        let (cursors, query, understood) = reading.map_err(refusal)?;
         let query = query.map(Arc::new);
         let resume = match (request.cursor, exhaustive.as_deref_mut()) {
             (None, _) => None,
@@ -266,7 +282,7 @@ mod tests {
             json!({"text": text, "cursor": sorted, "sort": {"filed": "asc"}}),
         ]
         .map(|request| {
-            Plan::new(serde_json::from_str(&request.to_string()).unwrap(), &settings, cluster).is_ok()
+            Plan::new(serde_json::from_str(&request.to_string()).unwrap(), &settings, cluster, None).is_ok()
         })
     }
 

@@ -59,6 +59,8 @@ pub struct Views {
     pub barriers: Arc<Barriers>,
     /// The keyword commits of the holds that version 0.1.0 placed.
     pub first_holds: OnceLock<BTreeSet<Commit>>,
+    /// The last keyword commit that a release before 0.4.0 made.
+    pub last_earlier_commit: OnceLock<Commit>,
     content: ContentRoom,
     open_requests: Semaphore,
     /// The newest commits that a search has been answered at, and when they last rose.
@@ -79,6 +81,7 @@ impl Views {
             waves,
             barriers,
             first_holds: OnceLock::new(),
+            last_earlier_commit: OnceLock::new(),
             content,
             open_requests: Semaphore::new(MAX_OPEN_REQUESTS),
             answered,

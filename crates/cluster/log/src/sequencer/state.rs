@@ -121,6 +121,8 @@ pub struct State {
     erasures: Erasures,
     recoveries: RecoveryBook,
     provenance: Provenance,
+    /// The last commit that a release before 0.4.0 made. No record depends on it.
+    last_earlier_commit: Commit,
 }
 
 impl State {
@@ -164,6 +166,8 @@ impl State {
         let commit = record.stamp.commit;
         if tick.rules >= Rules::Format4 {
             self.seal_orders.date_earlier_sweeps(self.moment(&record));
+        } else {
+            self.last_earlier_commit = commit;
         }
         self.clocks.note_tick(previous.time, record.stamp.time, since.is_some(), tick.readings);
         // Collecting keeps a writer's last lead, which after sorting is its largest.
@@ -440,6 +444,10 @@ impl State {
 
     pub fn holds(&self, owner: Option<&Owner>) -> Vec<Hold> {
         self.holds.list(owner)
+    }
+
+    pub fn last_earlier_commit(&self) -> Commit {
+        self.last_earlier_commit
     }
 
     pub fn erasures(&self) -> &Erasures {

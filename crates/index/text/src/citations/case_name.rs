@@ -11,6 +11,7 @@ use super::{
     locator::{LARGE_DIVISIONS, is_year},
     names,
     pieces::Doubt,
+    provision,
 };
 
 pub(crate) const VERSUS: &[&str] = &["v", "vs", "versus"];
@@ -19,20 +20,27 @@ const SIGNALS: &[&str] = &[
     "accord",
     "after",
     "also",
+    "applying",
     "before",
     "but",
     "cf",
+    "citing",
     "compare",
     "contra",
     "did",
+    "discussing",
+    "distinguishing",
     "does",
     "eg",
+    "following",
     "generally",
     "how",
     "however",
     "in",
     "is",
     "like",
+    "overruling",
+    "quoting",
     "see",
     "since",
     "the",
@@ -96,6 +104,22 @@ const OFFICES: &[&str] = &[
     "trustee",
     "warden",
 ];
+/// Words that have a capital in legal subjects, such as `Commerce Clause`, and that few parties have.
+const SUBJECTS: &[&str] = &[
+    "act",
+    "amendment",
+    "amendments",
+    "clause",
+    "concurrence",
+    "dissent",
+    "doctrine",
+    "rule",
+    "test",
+    "warning",
+    "warnings",
+];
+/// These end a party's name unless a particle follows. So another name begins in `Acme Inc. Antitrust` or `Justice Black`.
+const LAST_WORDS: &[&str] = &["corp", "court", "inc", "justice", "llc"];
 /// After these, a `V` is a Roman numeral.
 const NUMBERED: &[&str] = &["appendix", "class", "count", "exhibit", "phase", "rule", "schedule", "section"];
 
@@ -119,19 +143,21 @@ pub(super) fn find(pieces: &[Piece<'_>]) -> Vec<Compound> {
         if at < reader.floor {
             continue;
         }
-        let (name, is_cited) =
-            if let Some(name) = reader.of_two_parties(at).or_else(|| reader.of_one_party(at)) {
-                // California's style has the year first: `People v. Arden (1990) 50 Cal.3d 1`.
-                let end = name.pieces.end + parenthesis_length(&pieces[name.pieces.end..]).unwrap_or(0);
-                match reader.has_citation_at(end) {
-                    true => (Stretch { pieces: name.pieces.start..end, ..name }, true),
-                    false => (name, false),
-                }
-            } else if let Some(name) = reader.short_name(at) {
-                (name, !pieces[at].is_loose())
-            } else {
-                continue;
-            };
+        let (name, is_cited) = if let Some(name) =
+            reader.of_two_parties(at).or_else(|| reader.of_one_party(at))
+        {
+            // California's style has the year first: `People v. Arden (1990) 50 Cal.3d 1`.
+            let end = name.pieces.end + parenthesis_length(&pieces[name.pieces.end..]).unwrap_or(0);
+            match reader.has_citation_at(end) {
+                true => (Stretch { pieces: name.pieces.start..end, ..name }, true),
+                false if reader.has_subject(&name.pieces) => (Stretch { doubt: Doubt::Ends, ..name }, false),
+                false => (name, false),
+            }
+        } else if let Some(name) = reader.short_name(at) {
+            (name, !pieces[at].is_loose())
+        } else {
+            continue;
+        };
         let Range { start, end } = name.pieces;
         let is_signal = |&at: &usize| pieces[at].is(SIGNALS) && pieces[at + 1].follows_only(".,");
         if let Some(signal) = (reader.floor..start).rev().take_while(is_signal).last() {
@@ -170,10 +196,44 @@ impl Reader<'_, '_> {
         first.is_some_and(|piece| matches!(piece.role, Role::Citation(Kind::Report | Kind::Docket)))
     }
 
+    /// Whether the name seems to have run into other capitalised words, as in `Miranda v. Arizona Fifth Amendment`.
+    /// As one phrase, those would be in no filing.
+    fn has_subject(&self, name: &Range<usize>) -> bool {
+        let pieces = &self.pieces[name.clone()];
+        let has_lower_case = |piece: &Piece<'_>| piece.text.contains(char::is_lowercase);
+        // Shorter initials, such as `USA`, often end a company's name.
+        let is_acronym =
+            |piece: &Piece<'_>| piece.text.len() > 3 && piece.text.bytes().all(|it| it.is_ascii_uppercase());
+        let is_seam = |pair: &[Piece<'_>]| {
+            let [one, next] = pair else { return false };
+            let goes_on =
+                next.has_capital() && next.follows_only(".") && !next.is(SUFFIXES) && !next.is(PARTICLES);
+            let has_subject = pair.iter().any(|piece| piece.is(SUBJECTS)) || provision::is_division(pair);
+            !pair.iter().any(|piece| piece.is(VERSUS)) && (has_subject || (one.is(LAST_WORDS) && goes_on))
+        };
+        let ends_in_acronym = matches!(pieces, [.., before, last]
+            if is_acronym(last) && last.follows_only("") && before.has_capital() && has_lower_case(before));
+        let has_prefix = ["post-", "pre-"].iter().any(|prefix| pieces[0].text.starts_with(prefix));
+        has_prefix || ends_in_acronym || pieces.windows(2).any(is_seam)
+    }
+
     /// `Roe v. Wade`, whose `v.` is at `versus`.
     fn of_two_parties(&self, versus: usize) -> Option<Stretch> {
         let sign = &self.pieces[versus];
-        if !self.is_versus(versus) || !sign.follows_only(".,-'’") {
+        if !self.is_versus(versus) {
+            return None;
+        }
+        // An operator would take only part of `"Roe" v. Wade` or `(Terry OR Mapp) v. Ohio`.
+        let is_apart = |at: usize, parenthesis| {
+            self.pieces.get(at).is_some_and(|piece| piece.is_quoted() || piece.role == parenthesis)
+        };
+        if matches!(sign.text, "v" | "vs")
+            && sign.is_dotted()
+            && (is_apart(versus - 1, Role::Close) || is_apart(versus + 1, Role::Open))
+        {
+            return Some(Stretch { pieces: versus..versus + 1, doubt: Doubt::Conjunction });
+        }
+        if !sign.follows_only(".,-'’") {
             return None;
         }
         let first = self.party_before(versus);

@@ -76,7 +76,7 @@ pub(super) fn is_year(folded: &str) -> bool {
 }
 
 /// Splits `f3d` into `f` and `3d`. The first part may be empty.
-pub(super) fn split_series(word: &str) -> Option<(&str, &str)> {
+pub(crate) fn split_series(word: &str) -> Option<(&str, &str)> {
     let (name, series) = word.split_at(word.find(|next: char| next.is_ascii_digit())?);
     matches!(&series[1..], "d" | "nd" | "rd" | "th").then_some((name, series))
 }

@@ -20,6 +20,7 @@ mod authority;
 mod caption;
 mod case_name;
 mod docket;
+pub(crate) mod earlier;
 mod items;
 mod locator;
 mod names;
@@ -34,8 +35,8 @@ use std::ops::Range;
 pub(crate) use caption::part_parties;
 pub(crate) use case_name::VERSUS;
 pub(crate) use docket::part_initials;
-pub(crate) use items::{Item, goes_with, items};
-pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label};
+pub(crate) use items::{Item, goes_with};
+pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, split_series};
 pub(crate) use pieces::{Compound, Piece, Role};
 pub(crate) use unread::unread;
 
@@ -60,8 +61,31 @@ pub(crate) struct Citation {
     pub name: Range<usize>,
 }
 
-/// The citation or docket number that `words` begin with.
-pub(crate) fn find(words: &[Written<'_>]) -> Option<Citation> {
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Grammar {
+    Current,
+    /// For repeating the searches of [earlier] releases.
+    Earlier,
+}
+
+impl Grammar {
+    /// The citation or docket number that `words` begin with.
+    pub fn find(self, words: &[Written<'_>]) -> Option<Citation> {
+        match self {
+            Self::Current => find(words),
+            Self::Earlier => earlier::find(words),
+        }
+    }
+
+    pub fn items(self, pieces: &[Piece<'_>]) -> Vec<Item> {
+        match self {
+            Self::Current => items::items(pieces, Item::take_more),
+            Self::Earlier => items::items(pieces, earlier::take_more),
+        }
+    }
+}
+
+fn find(words: &[Written<'_>]) -> Option<Citation> {
     // The volume of `1982-1 Trade Cas. ¶ 64,689` has a docket number's shape, so the longer reading wins.
     match (docket::find(words), authority::find(words)) {
         (Some(docket), Some(authority)) if authority.length > docket.length => Some(authority),

@@ -42,6 +42,10 @@ impl Piece<'_> {
         matches!(self.role, Role::Words | Role::Incidental)
     }
 
+    pub(super) fn is_quoted(&self) -> bool {
+        self.role == Role::Other && !self.text.is_empty()
+    }
+
     /// Whether it is one of these words, and no more than that.
     pub(super) fn is(&self, words: &[&str]) -> bool {
         self.is_loose()
@@ -79,8 +83,8 @@ pub(crate) struct Compound {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Doubt {
     None,
-    /// It ends at an `&` or an `and` that may be part of it, as in `Smith v. Barnes & Noble`. If every operator is
-    /// `AND`, reading that as one more loses no hit.
+    /// It ends at an `&` or an `and` that may be part of it, as in `Smith v. Barnes & Noble`, or at a quote or a
+    /// parenthesis. If every operator is `AND`, reading the parts one by one loses no hit.
     Conjunction,
     Ends,
 }

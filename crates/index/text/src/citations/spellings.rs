@@ -31,12 +31,6 @@ pub(crate) fn of_early_volume(volume: &Written<'_>, name: &[Written<'_>]) -> Opt
     })
 }
 
-/// A name without its series, and the series: `f supp` and `2d`.
-pub(crate) fn base_and_series(name: &[Written<'_>]) -> (String, String) {
-    let title = Title::of(name);
-    (title.base, title.series)
-}
-
 /// Whether the table has the name's spellings. Those of any other code are found [word by word](of_name_word).
 pub(crate) fn is_listed(name: &[Written<'_>]) -> bool {
     Title::of(name).listed.is_some()

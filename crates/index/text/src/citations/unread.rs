@@ -56,14 +56,18 @@ fn has_name_and_number(pieces: &[Piece<'_>]) -> bool {
             || (is_acronym && is_number(next) && next.text.contains(['.', ':', '-'])))
 }
 
-/// Whether the pieces begin with a volume, a name and a page, which may be left blank: `12 Foobar 345`, `576 U.S. ___`.
+/// Whether the pieces begin with a volume, a name and a page, which may be left blank: `12 Foobar 345`, `576 U.S. ___`,
+/// `[1932] AC 562`.
 fn has_volume_and_page(pieces: &[Piece<'_>]) -> bool {
     let [volume, rest @ ..] = pieces else { return false };
-    if !matches!(volume.text.parse(), Ok(1..1000)) {
+    let is_bracketed_year = is_year(volume.text) && volume.after.starts_with(']');
+    if !is_bracketed_year && !matches!(volume.text.parse(), Ok(1..1000)) {
         return false;
     }
-    let in_name =
-        |piece: &&Piece<'_>| piece.has_capital() && piece.follows_only(".") && !piece.is(NOT_REPORTERS);
+    // `9 Ex. 341` may be an Exchequer report or an exhibit.
+    let in_name = |piece: &&Piece<'_>| {
+        piece.has_capital() && piece.follows_only(".]") && (!piece.is(NOT_REPORTERS) || piece.word == "ex")
+    };
     let (name, after) = rest.split_at(rest.iter().take(MAX_NAME_WORDS).take_while(in_name).count());
     let page = after.iter().take(2).find(|piece| !piece.is(&["at"]));
     let is_blank = |last: &Piece<'_>| last.after.trim_start_matches(['.', ' ']).starts_with("__");

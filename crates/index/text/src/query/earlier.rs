@@ -1,13 +1,16 @@
-//! A query as an earlier release read it, in the form that its cursors are bound to.
+//! A query as an earlier release read it, and the form that its cursors are bound to.
 //!
-//! A cursor is an offset in a list, so it holds only for the very query that made the list. Most queries differ between
-//! releases only in the other spellings that they look for, and those are kept here. Any other difference changes this
-//! form too, and the cursor is then refused.
+//! A search at a commit of an earlier release is read in this way, so that a hold repeats what was cited. So is a later
+//! page of such a search, since a cursor is an offset in a list and holds only for the very query that made the list.
 
 use serde::{Serialize, Serializer, ser::SerializeTupleVariant};
 
-use super::{Condition, Pattern, Query, QueryError, Syntax, terms::Terms};
-use crate::{citations::spellings::base_and_series, written::Written};
+use super::{Condition, Pattern, Query, QueryError, Syntax};
+use crate::{
+    Mark,
+    citations::split_series,
+    written::{Written, joined},
+};
 
 /// The spellings of reporters and codes that both releases knew.
 const REPORTERS: &[&[&str]] = &[
@@ -35,18 +38,29 @@ pub enum Release {
 
 pub struct EarlierQuery {
     pub query: Query,
+    /// As [`Query::understand`] gives it.
+    pub understood: String,
+    /// This release would look for something else, or would refuse the text.
+    pub is_outdated: bool,
     release: Release,
 }
 
 impl EarlierQuery {
     pub fn parse(text: &str, syntax: Syntax, release: Release) -> Result<Self, QueryError> {
-        Ok(Self { query: Query::parse_into(text, syntax, Terms::of(Some(release)), None)?, release })
+        let (query, understood) = Query::understand_as(text, syntax, Some(release))?;
+        let tidied = |mut query: Query| {
+            query.drop_unused_terms();
+            query
+        };
+        let is_outdated = Query::parse(text, syntax).map(tidied) != Ok(tidied(query.clone()));
+        Ok(Self { query, understood, is_outdated, release })
     }
 }
 
 pub(super) fn reporter_spellings(name: &[Written<'_>]) -> Vec<String> {
-    let (base, series) = base_and_series(name);
-    let alone = [base.as_str()];
+    let name = joined(&name[..name.iter().take_while(|word| !word.marks.has(Mark::Aside)).count().max(1)]);
+    let (base, series) = split_series(&name).unwrap_or((&name, ""));
+    let alone = [base.trim_end()];
     let bases = REPORTERS.iter().copied().find(|spellings| spellings.contains(&alone[0])).unwrap_or(&alone);
     let short = series.replace("nd", "d").replace("rd", "d");
     let forms = |base| [format!("{base} {short}"), format!("{base}{short}"), format!("{base} {series}")];

@@ -39,6 +39,8 @@ pub enum Problem {
     UnclearName,
     #[error("this case follows another with no operator between them; join them with OR or AND")]
     ListOfCases,
+    #[error("only the first of these words would be excluded; put all that is to be excluded in quotes")]
+    PartlyExcluded,
     #[error("write AND, OR or NOT, with a space on each side")]
     UnknownOperator,
     #[error("~ and ^ are not supported; use a root such as liab! for variants, and /5 for nearness")]

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Mark,
-    citations::{self, Compound, Kind, Role},
+    citations::{self, Compound, Grammar, Kind, Role, earlier},
     words::nominative_end,
     written::Written,
 };
@@ -142,10 +142,18 @@ impl<'a> Lexer<'a> {
                 None => self.push(at..at + 1, Token::Open),
             },
             ')' => self.push(at..at + 1, Token::Close),
-            '&' if self.citation_end(at).is_some() => Ok(at + 1),
+            '&' if self.is_in_citation(at) => Ok(at + 1),
             _ if is_quote(character) => self.quoted(at, at + character.len_utf8()),
             _ if character.is_whitespace() => Ok(at + character.len_utf8()),
             _ => self.chunk(at),
+        }
+    }
+
+    /// Whether the `&` at `at` is part of a citation's name.
+    fn is_in_citation(&self, at: usize) -> bool {
+        match self.terms.grammar() {
+            Grammar::Current => self.citation_end(at).is_some(),
+            Grammar::Earlier => earlier::joins_reporter(nearby_end(&self.text[..at]), &self.text[at + 1..]),
         }
     }
 
@@ -158,6 +166,9 @@ impl<'a> Lexer<'a> {
     /// The place of the `)` that ends a subsection or a part of a citation's name, if the `(` at `open` begins one and not a group.
     fn insert_end(&self, open: usize) -> Option<usize> {
         const NEARBY_BYTES: usize = 48;
+        if self.terms.grammar() == Grammar::Earlier {
+            return earlier::insert_end(self.text, open);
+        }
         let close = open + self.text[open..].bytes().take(NEARBY_BYTES).position(|byte| byte == b')')?;
         let before = nearby_end(&self.text[..open]).trim_end();
         let follows_section = before.ends_with(|last: char| last.is_ascii_alphanumeric() || last == ')')
@@ -253,6 +264,10 @@ impl<'a> Lexer<'a> {
     fn flush(&mut self, end: usize) -> Result<(), QueryError> {
         let mut words = self.words(self.pending..end)?;
         let mut wholes = citations::part_parties(self.text, &mut words);
+        let grammar = self.terms.grammar();
+        if grammar == Grammar::Earlier {
+            wholes.clear();
+        }
         citations::part_initials(&mut words);
         let mut rest = &words[..];
         let mut last_citation = &words[..0];
@@ -266,7 +281,7 @@ impl<'a> Lexer<'a> {
                 rest = &rest[length..];
                 continue;
             }
-            let (length, role) = match citations::find(rest) {
+            let (length, role) = match grammar.find(rest) {
                 Some(found) => {
                     self.cited = Some(found.kind);
                     (found.length, Role::Citation(found.kind))
@@ -274,7 +289,7 @@ impl<'a> Lexer<'a> {
                 None => {
                     let attached = rest[1..].iter().take_while(|word| word.is_attached()).count();
                     // `No.08-1234` is read as if it had its space.
-                    let is_lead = first.is_one_of(&["no", "nos"]) && citations::find(&rest[1..]).is_some();
+                    let is_lead = first.is_one_of(&["no", "nos"]) && grammar.find(&rest[1..]).is_some();
                     let length = if is_lead { 1 } else { 1 + attached };
                     let is_incidental =
                         rest[..length].iter().all(|word| citations::goes_with(self.cited, word));

@@ -142,14 +142,23 @@ impl Query {
 
     /// As [`Self::parse`], and also says how the text was understood, in a form that parses to the same query.
     pub fn understand(text: &str, syntax: Syntax) -> Result<(Self, String), QueryError> {
+        Self::understand_as(text, syntax, None)
+    }
+
+    fn understand_as(
+        text: &str,
+        syntax: Syntax,
+        release: Option<Release>,
+    ) -> Result<(Self, String), QueryError> {
         let mut understood = String::new();
-        let query = Self::parse_into(text, syntax, Terms::default(), Some(&mut understood))?;
+        let query = Self::parse_into(text, syntax, Terms::of(release), Some(&mut understood))?;
         // Writing a query out can take it past a limit, or drop a sign that decided how a word was read. So it is parsed
         // again, unless it has only gained braces around the whole. Those matter only to a parenthesis before a page.
         let inside_braces = understood.strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
         let is_same = understood == text
             || (inside_braces == Some(text) && !text.trim_end_matches(')').contains(')'))
-            || Self::parse(&understood, syntax).is_ok_and(|again| again == query);
+            || Self::parse_into(&understood, syntax, Terms::of(release), None)
+                .is_ok_and(|again| again == query);
         Ok((query, if is_same { understood } else { text.to_owned() }))
     }
 

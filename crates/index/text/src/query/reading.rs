@@ -10,7 +10,7 @@ use super::{
     lower_case, sentence,
     terms::Terms,
 };
-use crate::citations::{self, Compound};
+use crate::citations::{self, Compound, Grammar};
 
 pub(super) struct Reading {
     /// Each with its byte offset.
@@ -19,18 +19,14 @@ pub(super) struct Reading {
 }
 
 pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
-    let release = terms.release;
     let mut loose = tokenize(text, terms, &[])?;
-    if loose.may_have_operator() {
+    if loose.terms.grammar() == Grammar::Current && loose.may_have_operator() {
         let compounds = citations::compounds(&cited::pieces(text, &loose.tokens, &loose.terms));
         if !compounds.is_empty() {
-            let mut joined = tokenize(text, Terms::of(release), &compounds)?;
+            let mut joined = tokenize(text, Terms::default(), &compounds)?;
             let outcome = joined.join(text);
             let outcome = joined.check_names(text, &compounds).and(outcome);
-            if !joined.has_operator() {
-                let is_in_name = |at: &usize| compounds.iter().any(|name| name.place.contains(at));
-                loose.tokens.retain(|(at, token)| *token != Token::And || !is_in_name(at));
-            } else if outcome.is_ok() || joined.has_sure_operator(text) {
+            if joined.has_operator() && (outcome.is_ok() || joined.has_sure_operator(text)) {
                 return outcome.map(|()| joined);
             }
         }
@@ -62,15 +58,41 @@ impl Reading {
     /// Makes items of the citations, and decides which signs and words are operators.
     fn join(&mut self, text: &str) -> Result<(), QueryError> {
         let pieces = cited::pieces(text, &self.tokens, &self.terms);
-        let items = citations::items(&pieces);
+        let items = self.terms.grammar().items(&pieces);
         cited::join(&mut self.tokens, &items);
         sentence::read_signs(text, &mut self.tokens)?;
         let has_root = self.has_root();
         lower_case::read_operators(text, &mut self.tokens, has_root)?;
-        match citations::unread(&pieces, &items, self.has_sure_operator(text)) {
-            Some(at) => Err(QueryError::new(text, at, Problem::UnreadCitation)),
-            None => Ok(()),
+        if self.terms.grammar() == Grammar::Earlier {
+            Ok(())
+        } else if let Some(at) = citations::unread(&pieces, &items, self.has_sure_operator(text)) {
+            Err(QueryError::new(text, at, Problem::UnreadCitation))
+        } else if let Some(at) = self.partly_excluded_name(text) {
+            Err(QueryError::new(text, at, Problem::PartlyExcluded))
+        } else {
+            Ok(())
         }
+    }
+
+    /// The offset of capitalised words or numbers of which a `NOT` takes only the first. In `RICO NOT Puerto Rico`, the
+    /// second would find the very filings that were to be excluded.
+    fn partly_excluded_name(&self, text: &str) -> Option<usize> {
+        let may_be_in_name = |word: &str| {
+            word.starts_with(|first: char| first.is_uppercase() || first.is_ascii_digit())
+                && !word.contains(' ')
+        };
+        self.tokens.windows(3).find_map(|tokens| {
+            let [(_, Token::Not), (at, Token::Bare(first, _)), (_, next)] = tokens else { return None };
+            let next = match next {
+                Token::Bare(phrase, _) => &phrase.place,
+                Token::Cited(cited) => &cited.place,
+                _ => return None,
+            };
+            let gap = text.get(first.place.end..next.start)?;
+            let is_joined = gap.chars().all(|sign| sign.is_whitespace() || ".]".contains(sign));
+            (is_joined && [&first.place, next].into_iter().all(|place| may_be_in_name(&text[place.clone()])))
+                .then_some(*at)
+        })
     }
 
     fn check_names(&self, text: &str, compounds: &[Compound]) -> Result<(), QueryError> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{Pattern, Release, Slot, TermId, earlier, terms::Terms};
 use crate::{
     List, Mark, Rules, Words,
-    citations::{self, Citation, Kind, SECTION_WORDS, VERSUS, spellings},
+    citations::{self, Citation, Grammar, Kind, SECTION_WORDS, VERSUS, spellings},
     words::blocks_with,
     written::{Written, joined},
 };
@@ -33,6 +33,29 @@ const NAME_WORDS: &[&[&str]] = &[
 ];
 /// Abbreviations above that are also words or parts of words.
 const AMBIGUOUS: &[&str] = &["co", "ed", "ins", "us"];
+/// What a filing may have between a case's first party and its `v.`, though people leave it out when they name the case.
+const PARTY_ENDINGS: [&[&str]; 2] = [
+    &[
+        "co",
+        "company",
+        "corp",
+        "corporation",
+        "inc",
+        "llc",
+        "ltd",
+        "co inc",
+        "co ltd",
+        "usa inc",
+        "r co",
+        "rr co",
+        "ry co",
+        "railroad co",
+        "railway co",
+    ],
+    &["et al", "et ux"],
+];
+/// The Supreme Court writes `R.` for both kinds of company.
+const RAILROAD: &[&str] = &["r", "rr", "ry", "railroad", "railway"];
 /// Words after which texts write `§`, `Sec.` or nothing before a section's number.
 const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 
@@ -351,10 +374,17 @@ struct Cited<'a, 'q> {
     start: usize,
     words: &'a [Written<'q>],
     citation: Citation,
-    release: Option<Release>,
+    grammar: Grammar,
 }
 
-impl Cited<'_, '_> {
+impl<'a, 'q> Cited<'a, 'q> {
+    fn find(phrase: &'a [Written<'q>], start: usize, grammar: Grammar) -> Option<Self> {
+        let citation = grammar.find(&phrase[start..])?;
+        // Earlier releases looked for the next citation from the end of this one's name.
+        let length = if grammar == Grammar::Earlier { citation.name.end } else { citation.length };
+        Some(Self { start, words: &phrase[start..start + length], citation, grammar })
+    }
+
     fn has_volume(&self) -> bool {
         self.citation.kind != Kind::Docket && self.citation.name.start > 0
     }
@@ -374,20 +404,20 @@ impl Cited<'_, '_> {
             return (at == start).then(|| of(name.len(), spellings::of_docket(name)));
         }
         // A word in pieces has its two readings instead.
-        if name.iter().any(|word| word.marks.has(Mark::Rejoined)) {
+        if self.grammar == Grammar::Current && name.iter().any(|word| word.marks.has(Mark::Rejoined)) {
             return None;
         }
         if at < start {
             let early = spellings::of_early_volume(&self.words[0], name).filter(|_| start == 1);
             let mut spellings = early?;
-            if self.release.is_none() {
+            if self.grammar == Grammar::Current {
                 // The opinions of that time wrote `10 Wheat. Rep. 66`.
                 spellings
                     .extend(Vec::from_iter(spellings.iter().rev().take(2).map(|own| format!("{own} rep"))));
             }
             return Some(of(end, spellings));
         }
-        if self.release.is_some() {
+        if self.grammar == Grammar::Earlier {
             return (at == start && self.has_volume())
                 .then(|| of(name.len(), earlier::reporter_spellings(name)));
         }
@@ -423,21 +453,21 @@ impl Cited<'_, '_> {
 /// The phrase of `words`, which are not empty. If `is_group`, they score only where the whole phrase is found.
 pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: &mut Terms) -> Phrase {
     let group = (is_group && words.iter().all(|word| !word.root)).then_some(terms.groups.len());
-    let release = terms.release;
-    let reads_sections = release != Some(Release::Second);
+    let grammar = terms.grammar();
+    let reads_sections = terms.release != Some(Release::Second);
     let mut builder = Builder { terms, group, slots: Vec::new(), scoring: Vec::new() };
     let is_name =
         words[1..].iter().any(|word| word.is_one_of(&["v", "vs"]) || word.marks.has(Mark::Ampersand));
     let mut at = 0;
     let mut cited: Option<Cited<'_, '_>> = None;
     while let Some(word) = words.get(at) {
+        let is_page = cited.as_ref().is_some_and(|cited| cited.has_page_at(at)) && word.starts_with_digit();
         if cited.as_ref().is_none_or(|cited| at >= cited.start + cited.words.len()) {
-            cited = citations::find(&words[at..]).map(|citation| Cited {
-                start: at,
-                words: &words[at..at + citation.length],
-                citation,
-                release,
-            });
+            cited = Cited::find(words, at, grammar);
+        }
+        let may_end_party = grammar == Grammar::Current && is_name && at > 0 && !word.is_attached();
+        if may_end_party && word.is_one_of(VERSUS) && at + 1 < words.len() {
+            PARTY_ENDINGS.iter().for_each(|endings| builder.push(&[], &Variants::of(0, endings)));
         }
         if let Some(unwritten) = words[..at]
             .last()
@@ -459,11 +489,13 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             (is_section && reads_sections).then(|| range_spellings(&words[at..])).flatten()
         {
             variants
+        } else if may_end_party && word.is_one_of(RAILROAD) {
+            Variants::of(1, RAILROAD)
         } else {
             variants(words, at, is_name)
         };
         builder.push(&words[at..at + variants.length], &variants);
-        if cited.as_ref().is_some_and(|cited| cited.has_page_at(at)) && word.starts_with_digit() {
+        if is_page {
             builder.slots.last_mut().expect("it was just added").is_page = true;
         }
         at += variants.length;

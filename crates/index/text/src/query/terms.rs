@@ -9,14 +9,18 @@ use super::{
     Pattern, Problem, QueryError, Release, Term, TermId,
     error::{MAX_ROOTS, MIN_ROOT_CHARACTERS},
 };
-use crate::{Mark, Words, citations::is_label, written::Written};
+use crate::{
+    Mark, Words,
+    citations::{Grammar, is_label},
+    written::Written,
+};
 
 /// A query's terms, and the groups that some belong to.
 #[derive(Default)]
 pub(super) struct Terms {
     pub list: Vec<Term>,
     pub groups: Vec<Pattern>,
-    /// If there is one, phrases have only the spellings that this earlier release gave them.
+    /// If there is one, the query is read as this earlier release read it.
     pub release: Option<Release>,
     ids: HashMap<(String, bool, Option<usize>), TermId>,
     variant_ids: HashMap<(String, Option<usize>), TermId>,
@@ -27,6 +31,10 @@ pub(super) struct Terms {
 impl Terms {
     pub fn of(release: Option<Release>) -> Self {
         Self { release, ..Self::default() }
+    }
+
+    pub fn grammar(&self) -> Grammar {
+        if self.release.is_some() { Grammar::Earlier } else { Grammar::Current }
     }
 
     /// The words at `place` in the query, which count toward its limit.

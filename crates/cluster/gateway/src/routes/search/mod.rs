@@ -1,8 +1,8 @@
 //! Searching: shedding, the query's vectors, the plan, attempts until one has an answer, and the receipt.
 
 mod attempt;
+mod earlier_holds;
 mod exhaustive;
-mod first_holds;
 mod unmatched;
 
 use serde_json::value::{RawValue, to_raw_value};
@@ -63,17 +63,18 @@ impl Gateway {
 
     async fn plan_and_search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
         let services @ Services { cluster, settings, shards, views, .. } = self.services()?;
+        let deadline = Instant::now() + check_timeout(&request)?;
+        let release = earlier_holds::release_that_reads(services, &request, deadline).await?;
         let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
-            let deadline = Instant::now() + check_timeout(&request)?;
-            let planned = off_thread(self.env(), deadline, move || Plan::new(request, &settings, cluster));
-            let mut plan = Box::pin(planned).await??;
-            plan.wanted.deadline = deadline;
-            plan
+            let planned =
+                off_thread(self.env(), deadline, move || Plan::new(request, &settings, cluster, release));
+            Box::pin(planned).await??
         } else {
-            Plan::new(request, settings, *cluster)?
+            Plan::new(request, settings, *cluster, release)?
         };
-        first_holds::keep_their_snippets(services, &mut plan).await?;
+        plan.wanted.deadline = deadline;
+        earlier_holds::keep_first_snippets(services, &mut plan).await?;
         let understood = plan.understood.take();
         let (plan, metrics) = (&plan, self.counters());
         let mut response = views

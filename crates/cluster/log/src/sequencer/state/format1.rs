@@ -167,6 +167,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         erasures: Default::default(),
         recoveries: Default::default(),
         provenance: Default::default(),
+        last_earlier_commit: newest.commit,
         holds: holds.into(),
         writers,
         decided: decided.into_iter().map(|(key, outcome)| (key, outcome.map_err(Into::into))).collect(),

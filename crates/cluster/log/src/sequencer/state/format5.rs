@@ -106,6 +106,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         erasures: old.erasures,
         recoveries: old.recoveries,
         provenance,
+        last_earlier_commit: old.newest.commit,
     })
 }
 

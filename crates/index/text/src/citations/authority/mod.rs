@@ -9,6 +9,8 @@ mod reporter;
 
 use std::ops::Range;
 
+pub(super) use reporter::REPORTER_PARTS;
+
 use super::{
     Citation, Kind,
     locator::{LARGE_DIVISIONS, Lead, Locator, PREAMBLE, is_year, number_end},
@@ -18,7 +20,7 @@ use super::{
 use crate::{Mark, words::is_abbreviation, written::Written};
 
 /// Words of reporters' names that show a citation in any case and without dots.
-const UNMISTAKABLE: &[&str] = &[
+pub(super) const UNMISTAKABLE: &[&str] = &[
     "alaska", "appx", "br", "cfr", "cranch", "ct", "dall", "fr", "frd", "fsupp", "idaho", "iowa", "lexis",
     "ne", "nlrb", "nw", "ohio", "sct", "se", "stat", "supp", "sw", "us", "usc", "usca", "uscs", "utah", "wl",
 ];

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Parts of reporters' names that are ordinary words or letters too, and so prove nothing.
-const REPORTER_PARTS: &[&str] = &[
+pub(crate) const REPORTER_PARTS: &[&str] = &[
     "a", "app", "c", "e", "ed", "f", "fed", "how", "l", "led", "n", "p", "pet", "r", "reg", "s", "so", "u",
     "w", "x",
 ];
