@@ -127,7 +127,11 @@ async fn a_farewell_is_void_once_a_later_process_has_taken_part() {
     let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
     let logs = cluster.with_role(Role::Log);
     let [lost, restarted, keeper] = &logs[..] else { unreachable!() };
+    // The voter that will be lost must be no keeper, or its silence alone would void the farewell.
+    cluster.bed.network.isolate(lost);
+    sleep(seconds(3)).await;
     cluster.stop(restarted).await;
+    cluster.bed.network.heal();
     let old_disk = cluster.bed.disk(restarted).snapshot();
     cluster.boot(restarted);
     sleep(seconds(5)).await;
