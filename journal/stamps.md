@@ -58,6 +58,22 @@ The look-ups wait for the shards to apply the newest commit, so under lag a held
 Two things that 0.3.0's leader could order are no longer ordered, both only for a draft that its writer has abandoned and that has no stamp. One is a correction that follows it by 20 to 50 ms.
 The other takes two faults: the correction is held up in one gateway from a moment that can't be told from the draft's arrival at another, and the draft is then held up until the correction has been answered.
 
+## Results
+All nodes shared 3 cores of a machine that was busy with other work, so the rates are rough, and only the bytes and the refusals are firm. No writer sent a stamp.
+
+| Load | 0.3.0 | With stamps |
+| --- | --- | --- |
+| 150 writers with dense batches of 5,000, two runs: batches that got 503 | 115 of 632; 133 of 496 | 0 of 455; 0 of 599 |
+| The same: bytes that log nodes sent for each put | 1,040; 1,117 | 194; 194 |
+| The same: puts/s | 159,000; 112,000 | 117,000; 151,000 |
+| The same: the slowest batch that was saved | 5.9 s; 4.9 s | 12.3 s; 13.1 s |
+| Writers 60 ms away: bytes that log nodes sent, over those written | 16.9 | 0.8 |
+| The same: the gateway's CPU time | 9.2 s | 4.6 s |
+
+So a burst is no longer refused, but these runs show no gain in its rate. Its slowest batches probably wait for the lagging shard, which a stamp would spare them.
+
+For a minute, 24 writers each sent a draft and then its correction, while gateways and voters were paused singly and in pairs. Of 7,314 pairs, 98 had a draft that was still unanswered. No correction was lost.
+
 ## What no design can do
 Take a writer that sends no stamp, and two runs.
 
