@@ -38,6 +38,14 @@ pub fn within_brackets(cell: &str) -> Option<&str> {
     (is_syntax && !closes_early).then_some(inside)
 }
 
+/// Whether a string of JSON or Parquet holds a list that a program has printed, as `['a']` and `{a,b}` do. The file says that
+/// it is text, so a remark such as `[Redacted]` or `(Souter, J.)` is taken to be one.
+pub fn is_printed(text: &str) -> bool {
+    let has_items =
+        |inside: &str| inside.starts_with(QUOTES) || (inside.contains(',') && !text.starts_with('('));
+    within_brackets(text).is_some_and(has_items) && !matches!(text.parse(), Ok(serde_json::Value::Object(_)))
+}
+
 /// The items of a cell, or nothing if it is not in this syntax.
 pub fn items(cell: &str, syntax: ListSyntax) -> Option<Vec<String>> {
     match (syntax, within_brackets(cell)) {

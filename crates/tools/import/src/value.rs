@@ -126,6 +126,11 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
     Ok(if is_name { text.into() } else { number.into() })
 }
 
+fn advice_on_list(column: &str, text: &str) -> String {
+    let kind = if lists::items(text, ListSyntax::Usual).is_some() { "list" } else { "bracketed-list" };
+    format!("which may be a list in brackets; read it with --type {column}={kind}")
+}
+
 /// What a cell is, if another program has written its own syntax into it, which would be stored as part of the value.
 fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
     let is_open = input.kind(column).is_none() && !input.is_null(text);
@@ -133,8 +138,7 @@ fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
     if !is_open || ["vector", "tokens"].contains(&column) {
         None
     } else if !input.is_id(column) && column != "fields" && lists::within_brackets(text).is_some() {
-        let kind = if lists::items(text, ListSyntax::Usual).is_some() { "list" } else { "bracketed-list" };
-        Some(format!("which may be a list in brackets; read it with --type {column}={kind}"))
+        Some(advice_on_list(column, text))
     } else if input.is_prose(column) {
         None
     } else if let Some(whole) = text.strip_suffix(".0").filter(|it| input.is_id(column) && is_digits(it)) {
@@ -298,6 +302,9 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
             None if is_date(&written) => Ok(written.into()),
             None => unclear(&format!("which is no date of the form {format}; mend it, name it in --null")),
         },
+        None if !input.is_text(column) && lists::is_printed(&written) => {
+            unclear(&advice_on_list(column, &written))
+        }
         None if input.is_prose(column) || is_for_names(column) => {
             Ok(if value.is_string() { written.into() } else { value })
         }

@@ -85,3 +85,17 @@ fn brackets_that_do_not_enclose_a_cell_need_no_option() {
     }
     assert_eq!(each("/id", "f.csv", "id,text\n{24-1138},[Sealed]\n", ""), json!(["{24-1138}"]));
 }
+
+#[test]
+fn a_list_inside_a_json_string_is_read_only_by_option() {
+    let line = |matter| json!({"id": "a", "text": "lien", "fields": {"matter": matter}}).to_string();
+    for list in ["['a', 'b']", r#"["a","b"]"#, "['a' 'b']", "{a,b}", "[a, b]", "('a', 'b')"] {
+        assert_refused("f.jsonl", line(list), "", "a list in brackets");
+        let read_as = |option| each("/fields/matter", "f.jsonl", line(list), option);
+        assert_eq!(read_as("--type matter=bracketed-list"), json!([["a", "b"]]));
+        assert_eq!(read_as("--type matter=text"), json!([list]));
+    }
+    for text in ["[Redacted]", "(Souter, J.)", r#"{"a":1,"b":2}"#] {
+        assert_eq!(each("/fields/matter", "f.jsonl", line(text), ""), json!([text]));
+    }
+}
