@@ -119,6 +119,30 @@ def test_pages_out_of_sight_are_checked_seldom_but_before_they_are_seen(url, pag
     assert titles(page).all_inner_texts()[:2] == ["Case 1", "Case 3"]
 
 
+@pytest.mark.parametrize("event", ["beforeprint", "copy"])
+def test_pages_out_of_sight_are_checked_before_they_are_printed_or_copied(url, page, event):
+    word = f"{event}hold"
+    load(url, cases(word, 100))
+    list_hits(page, word, 100)
+    page.clock.set_fixed_time(0)
+    checked = []
+    page.on("request", lambda request: checked.append(request.post_data))
+    while not any(checked.count(receipt) == 3 for receipt in checked):
+        page.wait_for_timeout(100)
+
+    seal(url, f"{word}-2")
+    listen = """(event) => addEventListener(event, () => {
+        window.taken = [...document.querySelectorAll('#hits .title')].map((title) => title.textContent);
+    })"""
+    page.evaluate(listen, event)
+    if event == "copy":
+        page.evaluate("getSelection().selectAllChildren(document.body)")
+        page.keyboard.press("Control+C")
+    else:
+        page.pdf()
+    assert page.evaluate("taken") == [f"Case {number}" for number in range(1, 101) if number != 2]
+
+
 def test_the_back_forward_cache_keeps_no_page_that_could_show_a_sealed_filing(url, browser):
     load(url, cases("gavelkind", 3))
     options = {"executable_path": BROWSER, "ignore_default_args": ["--disable-back-forward-cache"]}

@@ -39,6 +39,17 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   return answer;
 }
 
+/** Posts and waits with the page frozen, for events that can't be put off. It throws unless the call succeeds. */
+export function callAtOnce(path, body) {
+  const key = sessionStorage.getItem("key");
+  const request = new XMLHttpRequest();
+  request.open("POST", path, false);
+  if (key) request.setRequestHeader("Authorization", `Bearer ${key}`);
+  request.send(JSON.stringify(body));
+  if (request.status !== 200) throw new Error(`HTTP ${request.status}`);
+  return JSON.parse(request.responseText, withAllDigits);
+}
+
 const unanswered = (message) => Object.assign(new Error(message), { isUnanswered: true });
 
 /** Whether the same call may succeed later. */

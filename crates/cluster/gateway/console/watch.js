@@ -3,8 +3,9 @@
 // The page can't know of a seal until it asks, so it asks again and again. A check that fails for any reason, or
 // is slow, hides everything. Only a whole round of checks that began after the reader came back shows it again.
 // A page that is scrolled out of sight is checked less often, and is blank from when it returns until it has been checked.
+// Printing and copying reach such a page without scrolling, so they wait for its check.
 
-import { call } from "./api.js";
+import { call, callAtOnce } from "./api.js";
 import { byId, notice } from "./dom.js";
 import { explain } from "./refusal.js";
 
@@ -44,6 +45,8 @@ export class SealWatch {
     this.#stopping.abort();
     const { signal } = (this.#stopping = new AbortController());
     for (const event of ["scroll", "resize"]) addEventListener(event, () => this.#checkNewlyInSight(), { signal });
+    addEventListener("beforeprint", () => this.#checkAtOnce(() => true), { signal });
+    addEventListener("copy", () => this.#checkAtOnce((item) => getSelection().containsNode(item, true)), { signal });
     let isChecked = false;
     while (!signal.aborted) {
       const pages = this.#list.pages().filter((page) => page.items.size);
@@ -70,6 +73,19 @@ export class SealWatch {
       for (const item of page.items.values()) item.classList.add("awaiting");
       // A check that fails has hidden the list, and the next round repeats it.
       this.check(page).catch(() => {});
+    }
+  }
+
+  /** Checks each page that was passed over and has an item which `isTaken`, before the browser goes on. */
+  #checkAtOnce(isTaken) {
+    try {
+      for (const page of [...this.#passedOver].filter((page) => [...page.items.values()].some(isTaken))) {
+        this.#list.onWithheld(page, callAtOnce("v1/receipts/open", { receipt: page.receipt }).withheld);
+      }
+    } catch {
+      this.#checkedAt = new WeakMap();
+      this.#hide();
+      this.#say(notice("error", HIDDEN));
     }
   }
 
