@@ -100,6 +100,13 @@ def test_a_field_or_value_that_no_filing_has_is_named(client, text, field, condi
         assert warning[:2] == (code, field) and advice in warning[2], warning
 
 
+def test_a_field_of_many_values_is_sampled_and_not_counted(url, client):
+    # A count would quote the commonest value first, and the sample quotes its values in order.
+    load(url, [{"id": f"twin-{n}", "text": "other", "fields": {"title": "Twin"}} for n in range(12)])
+    [(_, _, message)] = warnings_of(client, {"title": "Absent"})
+    assert 'include "Case' in message and "Twin" not in message and "Absent" not in message
+
+
 def test_a_true_zero_has_no_warning(client):
     assert warnings_of(client, CA1, "unheard") == []
     assert warnings_of(client, CA1 | {"judge": "McLean"}) == []

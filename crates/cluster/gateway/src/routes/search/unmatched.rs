@@ -27,6 +27,9 @@ const SAMPLE_BYTES: u32 = 16 << 10;
 /// A warning quotes up to [`FIELD_NAMES`] names, from this many filings.
 const SAMPLE_FILINGS: u32 = 16;
 const FIELD_NAMES: usize = 12;
+/// A field with this many values in those filings may have millions in all, as a docket does. Counting them would take
+/// far longer than the search did, so the sample's own are quoted.
+const MANY_VALUES: usize = SAMPLE_FILINGS as usize / 2;
 const QUOTED_CHARACTERS: usize = 80;
 
 impl Attempt<'_> {
@@ -103,8 +106,13 @@ impl Attempt<'_> {
         let recased = Filter(vec![(field.clone(), Condition::AnyOf(other_cases(&values)))]);
         let mut alike = self.common_values(view, field, recased).await?;
         let mut examples = Vec::new();
+        let mut sample = BTreeMap::new();
         if alike.is_empty() {
-            examples = self.common_values(view, field, Filter::default()).await?;
+            sample = self.sample_fields(view).await?;
+            examples = match sample.get(field).filter(|values| values.len() >= MANY_VALUES) {
+                Some(values) => Vec::from_iter(values.iter().cloned()),
+                None => self.common_values(view, field, Filter::default()).await?,
+            };
             alike = differing_in_case(&examples, &values);
         }
         if !alike.is_empty() {
@@ -118,7 +126,7 @@ impl Attempt<'_> {
             return Ok(warning(WarningCode::UnmatchedValue, message));
         }
 
-        let names = self.some_field_names(view).await?;
+        let names = Vec::from_iter(sample.into_keys());
         let advice = match &differing_in_case(&names, std::slice::from_ref(field))[..] {
             [] if names.is_empty() => String::new(),
             [] => format!(" Filings have fields such as {}.", listed(&names, FIELD_NAMES)),
@@ -137,7 +145,8 @@ impl Attempt<'_> {
         Ok(values.into_iter().map(|(value, _)| value).collect())
     }
 
-    async fn some_field_names(&self, view: View) -> Result<Vec<String>, Failure> {
+    /// The values that a few filings have, by field.
+    async fn sample_fields(&self, view: View) -> Result<BTreeMap<String, BTreeSet<String>>, Failure> {
         let page = PageWanted {
             field: ORDER_OF_IDS.into(),
             is_descending: false,
@@ -146,13 +155,17 @@ impl Attempt<'_> {
         };
         let count = Count { page: Some(page), ..count(view, Arc::default()) };
         let Some(reply) = self.first_reply(&count, |reply| !reply.page.is_empty()).await? else {
-            return Ok(Vec::new());
+            return Ok(BTreeMap::new());
         };
         let keys = Vec::from_iter(reply.page.into_iter().map(|(_, key)| key));
         let filings =
             self.pin.ask_by_key(keys.into_iter(), |keys| Fetch { view, keys, snippets: None }).await?;
         let fields = filings.iter().flatten().flat_map(|filing| Filter::read_fields(&filing.fields));
-        Ok(Vec::from_iter(BTreeSet::from_iter(fields.map(|(name, _)| name))))
+        let mut sample = BTreeMap::<_, BTreeSet<_>>::new();
+        for (name, value) in fields {
+            sample.entry(name).or_default().extend(Scalar::all_of(&value).iter().map(Scalar::spelled));
+        }
+        Ok(sample)
     }
 }
 
