@@ -274,6 +274,9 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
     let has_digit = value.is_string() && written.contains(|c: char| c.is_ascii_digit());
     match kind {
         _ if input.is_null(&written) => Ok(Value::Null),
+        None if is_for_names(column) && has_lost_digits(&value) => {
+            unclear("which has more digits than a float can hold; save the column as text")
+        }
         Some(CellKind::Text) => Ok(written.into()),
         Some(_) if written.is_empty() => Ok(Value::Null),
         Some(CellKind::Number) if value.is_number() => Ok(value),
@@ -329,6 +332,11 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
         }
         None => Ok(if value.is_string() { written.into() } else { value }),
     }
+}
+
+/// Whether it is a float too large for every whole number to have its own. A data frame makes floats of a column with a gap.
+fn has_lost_digits(value: &Value) -> bool {
+    value.is_f64() && value.as_f64().is_some_and(|it| it.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64)
 }
 
 /// Whether it is a date that has lost its form: days since 1900, seconds since 1970, `20190402` or `4/2019`.

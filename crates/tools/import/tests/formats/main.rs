@@ -533,3 +533,14 @@ fn a_zones_name_becomes_its_offset() {
     );
     assert!(filed("4/2/2019 21:30 Nowhere/Else").is_err());
 }
+
+#[test]
+fn a_docket_that_a_float_has_rounded_is_refused() {
+    assert_refused(
+        "f.jsonl",
+        json_lines("docket", &["2.01900123456789e+16"]),
+        "",
+        "more digits than a float",
+    );
+    assert_eq!(each("/fields/mass", "f.jsonl", json_lines("mass", &["2e+30"]), ""), json!([2e30]));
+}
