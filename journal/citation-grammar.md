@@ -74,6 +74,21 @@ Searches are for the best 100 of the 2,000 opinions, stored ten times over in fi
 The last is dearer because `Federal Rule of Civil Procedure` is made of common words. It finds 11 opinions for 7, so it stays. Having the sieve test the name's last word but one
 ([the patch](citation-grammar.patch)) left the ratio at 5.5, and was dropped. A stored term for each citation would remove this cost.
 
+## What an independent test found
+
+The counts are of 2,000 real opinions.
+
+| Query | Found | Cause | Now |
+| --- | --- | --- | --- |
+| `pretext AND McDonnell Douglas v. Green` | 0 of 5 | People leave out `Corp.`, and the name was an exact phrase | A company's ending and `et al.` may stand before any `v.` |
+| `custody AND Miranda v. Arizona Fifth Amendment` | 0 | A party was every capitalised word | A name with the signs of a legal subject is refused |
+| `Libel & New York Times Co. v. Sullivan` | 1,990, where 30 have `libel` | The `&` was taken for part of the name, and dropped | It is `AND` between loose words, as in 0.3.0, which serves both readings |
+| `commerce NOT "Gibbons" v. Ogden` | 1,964 | The `v` stayed a word to find | Refused |
+| `speech NOT Fourteenth Amendment`, `tax NOT Proposition 13` | 434 and 658 | The second word became an alternative to `speech` or `tax` | These are provisions. Any other capitalised pair after `NOT` is refused |
+
+Requiring only the word on each side of the `v.` would have mended the second row without a refusal. It was rejected because `United States v. General Motors` would find `General Electric`.
+Of 30,000 more sentences, 7 are refused that 0.3.0 took.
+
 ## Wrong guesses
 
 - Names were first compared by their letters alone. That made `Pac.` and `Pa. C.` one ambiguous spelling, and lost the commonest old name of the Pacific Reporter.

@@ -287,21 +287,21 @@ mod tests {
     }
 
     #[test]
-    fn a_cursor_of_0_3_0_outlasts_new_spellings_but_not_a_new_reading() {
+    fn a_cursor_of_0_3_0_outlasts_new_spellings_and_readings() {
         const CLUSTER: u128 = 0x616d_c067_e482_2198_2890_7bf5_530d_03b9;
-        for (text, ranked, sorted, works) in [
-            ("Roe v. Wade, 410 U.S. 113 (1973)", "EPgC5R98AbG5izm70", "7vre0Ccry85KQdj0A", true),
-            ("312 F.3d 1052", "EJolV0Vr6lo7ny_UU", "2b4xqqn0zSGfEqKHw", true),
-            ("42 U.S.C. § 1983", "FIhMP3H335ZJBC90E", "1MeWW4N07GHOzZBXw", true),
-            ("Fed. R. Civ. P. 56", "GGFYgsFFN8F5HcKto", "4eQiWqEvU5ARipCAw", true),
-            ("immunity or tax /s court", "EldJM22ghnLtTQbco", "5QdCyrazHmsEVOEbQ", true),
-            ("immunity AND Roe v. Wade", "FNsvXvZc4gjoKrGeI", "8jgDbxBGa1UAyRj8Q", false),
+        for (text, ranked, sorted) in [
+            ("Roe v. Wade, 410 U.S. 113 (1973)", "EPgC5R98AbG5izm70", "7vre0Ccry85KQdj0A"),
+            ("312 F.3d 1052", "EJolV0Vr6lo7ny_UU", "2b4xqqn0zSGfEqKHw"),
+            ("42 U.S.C. § 1983", "FIhMP3H335ZJBC90E", "1MeWW4N07GHOzZBXw"),
+            ("Fed. R. Civ. P. 56", "GGFYgsFFN8F5HcKto", "4eQiWqEvU5ARipCAw"),
+            ("immunity or tax /s court", "EldJM22ghnLtTQbco", "5QdCyrazHmsEVOEbQ"),
+            ("immunity AND Roe v. Wade", "FNsvXvZc4gjoKrGeI", "8jgDbxBGa1UAyRj8Q"),
         ] {
             // The cursors differ only in their checksums.
             let ranked = format!("AQMEBAMEBA{ranked}");
             let sorted =
                 format!("AQMEBAMEBAAbAAIAAAAEMjAwMACAAAAAAAAAA2vhoUvUGwAAQPctWOWFUuvdGf5K09DAE{sorted}");
-            assert_eq!(resumes(CLUSTER, text, &ranked, &sorted), [works; 2], "{text}");
+            assert_eq!(resumes(CLUSTER, text, &ranked, &sorted), [true; 2], "{text}");
         }
     }
 
