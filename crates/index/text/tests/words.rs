@@ -127,7 +127,7 @@ fn earlier_rules_read_as_they_always_have() {
 /// Once they are released, any change to them takes new rules.
 #[test]
 fn the_sixth_rules_read_as_they_always_have() {
-    assert_eq!(digest_of_drawn_texts(Rules::Sixth), 16_949_884_743_727_085_618);
+    assert_eq!(digest_of_drawn_texts(Rules::Sixth), 4_962_196_952_928_928_479);
 }
 
 #[test]

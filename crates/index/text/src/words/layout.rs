@@ -9,7 +9,7 @@ use super::{
     calls::Calls,
     codes::edition_end,
     footnotes::{Footnotes, LineBreak},
-    lines::{FORM_FEED, MAX_SPACE_BYTES, is_line_end, plain_wrap},
+    lines::{FORM_FEED, MAX_SPACE_BYTES, is_in_column, is_line_end, plain_wrap},
     lists::{self, Lead},
     marks::is_aside,
     nominative::nominative_end,
@@ -248,6 +248,7 @@ impl Layout {
             && boundary::ends_sentence(text, &before, gap_end, word.start, self.calls.is_last(&before));
         let ends_paragraph = breaks_line
             && !before.is_empty()
+            && !is_in_column(text.as_bytes(), &word)
             && self.paragraphs.ends(text, before.end..gap_end, word.start, ends_sentence);
         marks = marks
             | if ends_paragraph {
@@ -317,6 +318,7 @@ impl Layout {
             let is_page_number = first.is_ascii_digit()
                 && to_feed > MAX_PAGE_BYTES
                 && !self.calls.may_answer(&text[word.clone()])
+                && !is_in_column(text.as_bytes(), word)
                 && pages::is_lone_number(text, word)
                 && Paragraphs::is_wrapped(text, from, word.end);
             is_page_number.then_some(word.end)

@@ -1,5 +1,7 @@
 //! A line of a text, and the shapes by which headers and footers are known.
 
+use std::ops::Range;
+
 use memchr::{memchr_iter, memchr2, memchr3, memrchr3};
 
 pub(super) const FORM_FEED: u8 = 0x0c;
@@ -42,6 +44,15 @@ pub(super) fn plain_wrap(text: &[u8]) -> Option<usize> {
     let rest =
         [b",", b" ", b"\r"].into_iter().fold(text, |rest, sign| rest.strip_prefix(sign).unwrap_or(rest));
     matches!(rest, [b'\n', b'a'..=b'z', ..]).then(|| text.len() - rest.len() + 1)
+}
+
+/// Whether the word and the line above it are each a bare number on a line of its own, as in a table's column.
+#[inline]
+pub(super) fn is_in_column(text: &[u8], word: &Range<usize>) -> bool {
+    let [above @ .., b'0'..=b'9', b'\n'] = &text[..word.start] else { return false };
+    text.get(word.end) == Some(&b'\n')
+        && text[word.clone()].iter().all(u8::is_ascii_digit)
+        && above.iter().rfind(|byte| !byte.is_ascii_digit()) == Some(&b'\n')
 }
 
 pub(super) fn leading_digits(text: &str) -> usize {
