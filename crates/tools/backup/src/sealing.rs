@@ -70,7 +70,7 @@ impl<'a> Sealing<'a> {
     /// Only an old cluster that has lost nothing can tell whether a filing has been corrected. Without one the veils stay as
     /// they are, and the new cluster is closed until its writers have caught up.
     async fn exported(&self, veils: Vec<Veil>) -> Result<Vec<Veil>> {
-        let Some(old_cluster) = self.old_cluster else { return Ok(veils) };
+        let Some(old_cluster) = self.old_cluster.filter(|_| !veils.is_empty()) else { return Ok(veils) };
         let standings = old_cluster.standings(veils.iter().map(|veil| veil.key)).await?;
         if old_cluster.closure().await?.is_some() {
             return Ok(veils);
