@@ -40,6 +40,7 @@ heeded no more barriers, so its status never showed the closure; it now keeps th
 - **Clocks that went back with the disks** can still make the gap too short, since nothing else tells how long the lost history ran. Shards still notice by their hashes, unless the log has left them behind.
   A second look found nothing better. A longer blind skip only moves the limit, and a clock that went back to just *after* the last commit looks like a quick restart.
   A random skip of millions would make a clash unlikely, but a few hundred restarts would then take the numbers past 32 bits.
+  Version 0.4.0 closed this for sessions and `at`, by [a jump in only the numbers that clients see](../commit-numbers-that-jump.md).
 
 ## Test
 In the simulation's `old_disks.rs`: `a_session_is_refused_once_most_voters_old_disks_have_lost_its_commit`, `a_shard_that_has_seen_a_lost_commit_closes_the_cluster` and

@@ -40,7 +40,11 @@ impl CommitFault {
 impl fmt::Display for CommitFault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         use CommitFaultKind::*;
-        write!(f, "{} commit {} ", self.index, self.commit)?;
+        // A lost commit may have had any of the numbers that a step passed over.
+        match self.kind {
+            Lost => write!(f, "a {} commit that the request names ", self.index)?,
+            _ => write!(f, "{} commit {} ", self.index, self.commit)?,
+        }
         match self.kind {
             Ahead { newest } => write!(f, "does not exist yet; the newest is {newest}"),
             Expired { oldest } => write!(f, "is no longer kept; the oldest is {oldest}"),

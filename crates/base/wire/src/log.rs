@@ -57,6 +57,16 @@ pub struct Submit {
     pub index: Index,
     pub order: Arc<Order>,
     pub leads: Leads,
+    /// The order is turned away if the index has taken a later [step](tidemark_core::Steps) than this one.
+    pub known_step: Option<Commit>,
+}
+
+/// What became of an order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    pub outcome: Result<CommitStamp, Rejection>,
+    /// Whoever tells a client of the commit must know of this [step](tidemark_core::Steps).
+    pub last_step: Commit,
 }
 
 /// Writers' names, each with the milliseconds by which its clock may be ahead of commit times.
@@ -64,7 +74,7 @@ pub type Leads = Vec<(String, u64)>;
 
 impl Call for Submit {
     const METHOD: u16 = 302;
-    type Reply = Result<CommitStamp, Rejection>;
+    type Reply = Decision;
 }
 
 /// One request to a sequencer. However often it is sent, it lands in at most one commit.

@@ -41,8 +41,7 @@ pub fn lost_view(index: Index, commit: Commit) -> ApiError {
 
 pub fn lost_session(index: Index, commit: Commit) -> ApiError {
     let fault = CommitFault { index, commit, kind: CommitFaultKind::Lost };
-    let advice =
-        "The session names it, so its last writes may be gone. Send those again, and start a new session";
+    let advice = "The session's last writes may be gone. Send those again, and start a new session";
     unknown_session(ApiError::about(ErrorCode::InvalidRequest, fault, advice))
 }
 

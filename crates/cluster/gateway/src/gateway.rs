@@ -6,8 +6,9 @@ use std::sync::{
 };
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, Index};
+use tidemark_core::Index;
 use tidemark_env::Env;
+use tidemark_log::LastCommit;
 use tidemark_map::MapClient;
 use tidemark_rpc::Rpc;
 
@@ -21,7 +22,7 @@ use crate::{
 pub struct Gateway {
     parts: Arc<Parts>,
     /// Bounds the change that one call makes. See [`Gateway::within`].
-    last_commit: Option<(Index, Commit)>,
+    last_commit: Option<(Index, LastCommit)>,
 }
 
 struct Parts {
@@ -77,11 +78,11 @@ impl Gateway {
         })
     }
 
-    pub(crate) fn landing_by(&self, last_commit: Option<(Index, Commit)>) -> Self {
+    pub(crate) fn landing_by(&self, last_commit: Option<(Index, LastCommit)>) -> Self {
         Self { parts: self.parts.clone(), last_commit }
     }
 
-    pub(crate) fn last_commit(&self) -> Option<(Index, Commit)> {
+    pub(crate) fn last_commit(&self) -> Option<(Index, LastCommit)> {
         self.last_commit
     }
 

@@ -6,7 +6,6 @@ use std::ops::Deref;
 use tidemark_api::{
     ApiError, DocumentQuery, DocumentResponse, ErrorCode, Hold, HoldList, HoldRequest, MissingQuery,
     MissingResponse, ReadRequest, ReadResponse, SearchRequest, SearchResponse, Session, Stages, Status,
-    WriteResponse,
 };
 use tidemark_core::{Commit, Commits, Index, Numbering};
 
@@ -23,8 +22,8 @@ impl Deref for Renumberer {
 
 impl Renumberer {
     /// A session of the old cluster asks nothing of this one.
-    pub fn inner_session(&self, session: Session) -> Session {
-        Session(Commits::from_fn(|index| self.inner(index, session.0[index])))
+    fn inner_session(&self, session: Session) -> Session {
+        Session(self.inner_commits(session.0))
     }
 
     fn inner_view(&self, index: Index, at: Commit) -> Result<Commit, ApiError> {
@@ -50,10 +49,17 @@ impl Renumberer {
 
 /// A request that names commits.
 pub trait Incoming: Sized {
+    /// The highest numbers that it names.
+    fn highest(&self) -> Commits;
+
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError>;
 }
 
 impl Incoming for SearchRequest {
+    fn highest(&self) -> Commits {
+        self.at.unwrap_or_default().merge(self.session.unwrap_or_default().0)
+    }
+
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
         let session = self.session.map(|session| numbering.inner_session(session));
         Ok(Self { at: numbering.inner_at(self.at)?, session, ..self })
@@ -61,6 +67,13 @@ impl Incoming for SearchRequest {
 }
 
 impl Incoming for (Index, ReadRequest) {
+    fn highest(&self) -> Commits {
+        let (index, request) = self;
+        let mut highest = request.session.unwrap_or_default().0;
+        highest[*index] = highest[*index].max(request.at.unwrap_or_default());
+        highest
+    }
+
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
         let (index, request) = self;
         let at = request.at.map(|at| numbering.inner_view(index, at)).transpose()?;
@@ -70,18 +83,30 @@ impl Incoming for (Index, ReadRequest) {
 }
 
 impl Incoming for DocumentQuery {
+    fn highest(&self) -> Commits {
+        self.session.unwrap_or_default().0
+    }
+
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
         Ok(Self { session: self.session.map(|session| numbering.inner_session(session)) })
     }
 }
 
 impl Incoming for MissingQuery {
+    fn highest(&self) -> Commits {
+        self.session.unwrap_or_default().0
+    }
+
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
         Ok(Self { session: self.session.map(|session| numbering.inner_session(session)), ..self })
     }
 }
 
 impl Incoming for HoldRequest {
+    fn highest(&self) -> Commits {
+        self.at.unwrap_or_default().merge(self.session.unwrap_or_default().0)
+    }
+
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
         let session = self.session.map(|session| numbering.inner_session(session));
         Ok(Self { at: numbering.inner_at(self.at)?, session, ..self })
@@ -135,14 +160,6 @@ impl Outgoing for (Index, ReadResponse) {
     }
 }
 
-impl Outgoing for (Index, WriteResponse) {
-    fn renumber(&mut self, numbering: &Numbering) {
-        let (index, response) = self;
-        response.commit = numbering.outer(*index, response.commit);
-        response.session.renumber(numbering);
-    }
-}
-
 impl Outgoing for MissingResponse {
     fn renumber(&mut self, _: &Numbering) {}
 }
@@ -170,13 +187,18 @@ impl Outgoing for Status {
 
 impl<T: Outgoing> Outgoing for Result<T, ApiError> {
     fn renumber(&mut self, numbering: &Numbering) {
-        let error = match self {
-            Ok(answer) => return answer.renumber(numbering),
-            Err(error) => error,
-        };
-        if let Some(stages) = &mut error.stages {
+        match self {
+            Ok(answer) => answer.renumber(numbering),
+            Err(error) => error.renumber(numbering),
+        }
+    }
+}
+
+impl Outgoing for ApiError {
+    fn renumber(&mut self, numbering: &Numbering) {
+        if let Some(stages) = &mut self.stages {
             stages.renumber(numbering);
         }
-        error.renumber_message(numbering);
+        self.renumber_message(numbering);
     }
 }

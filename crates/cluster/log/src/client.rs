@@ -18,7 +18,7 @@ use std::sync::Arc;
 use futures::future;
 use parking_lot::Mutex;
 use tidemark_consensus::Barrier;
-use tidemark_core::{Commit, Index, PerIndex};
+use tidemark_core::{Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_rpc::{CallError, Detours, Rpc};
 use tidemark_seals::Orders;
@@ -29,6 +29,7 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
+pub use self::leader::LastCommit;
 pub use self::submit::Submission;
 use self::{leader::Leader, peers::Suspects, window::Window};
 use crate::placement::{self, COPIES};
@@ -76,7 +77,7 @@ pub struct LogClient {
     indexes: Arc<PerIndex<Knowledge>>,
     seal_orders: Arc<Mutex<Orders>>,
     /// See [`Self::landing_by`].
-    last_commit: Option<(Index, Commit)>,
+    last_commit: Option<(Index, LastCommit)>,
 }
 
 #[derive(Default)]
@@ -105,7 +106,7 @@ impl LogClient {
     }
 
     /// The same client, whose orders to that index land by that commit or never.
-    pub fn landing_by(&self, last_commit: Option<(Index, Commit)>) -> Self {
+    pub fn landing_by(&self, last_commit: Option<(Index, LastCommit)>) -> Self {
         Self { last_commit, ..self.clone() }
     }
 

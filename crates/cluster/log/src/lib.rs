@@ -17,7 +17,7 @@ mod readiness;
 mod sequencer;
 mod store;
 
-pub use client::{LogClient, LogError, Submission};
+pub use client::{LastCommit, LogClient, LogError, Submission};
 pub use for_leader::ForLeader;
 pub use force::force_recovery;
 pub use node::{LogNode, StartError};

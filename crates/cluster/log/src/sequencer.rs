@@ -22,7 +22,7 @@ use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
-    log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
+    log::{Action, Decision, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
 };
@@ -117,6 +117,7 @@ pub struct Sequencer {
 pub struct Waiting {
     order: Arc<Order>,
     leads: Leads,
+    known_step: Option<Commit>,
     done: oneshot::Sender<Result<Outcome, Refusal>>,
     room: OwnedSemaphorePermit,
 }
@@ -146,8 +147,8 @@ impl Sequencer {
     }
 
     /// Decides only by a tick that a majority has applied, also for an order that is already in a commit.
-    pub async fn submit(&self, submit: Submit) -> Result<Outcome, Refusal> {
-        let Submit { order, leads, .. } = submit;
+    pub async fn submit(&self, submit: Submit) -> Result<Decision, Refusal> {
+        let Submit { order, leads, known_step, .. } = submit;
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
         if let Action::Write(write) = &order.action
@@ -171,8 +172,10 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ = self.queue.send(Waiting { order, leads, done, room });
-        outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))
+        let _ = self.queue.send(Waiting { order, leads, known_step, done, room });
+        let outcome =
+            outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))?;
+        Ok(Decision { outcome, last_step: self.group.read(|state| state.last_step(self.index)) })
     }
 
     /// Waits for the records after `after`. The state holds only what Raft has committed.

@@ -22,6 +22,7 @@ use crate::{
 
 pub struct Ingest {
     pub env: Env,
+    log: LogClient,
     views: Arc<Views>,
     pub stamper: Arc<Stamper>,
     queues: PerIndex<Queues>,
@@ -39,7 +40,7 @@ impl Ingest {
     ) -> Self {
         let stamper = Stamper::start(env.clone(), views.clone());
         let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, metrics, index));
-        Self { env, views, stamper, queues, map, started: Instant::now() }
+        Self { env, log, views, stamper, queues, map, started: Instant::now() }
     }
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {
@@ -69,13 +70,24 @@ impl Ingest {
         save: impl Future<Output = Result<CommitStamp, Unsaved>>,
     ) -> Result<CommitStamp, Unsaved> {
         let audit = Audit::of_deletes(index, deletes);
-        let outcome = save.await;
+        let outcome = match save.await {
+            Ok(stamp) => self.learn_steps(index).await.map(|()| stamp).map_err(Unsaved::from),
+            unsaved => unsaved,
+        };
         audit.end(match &outcome {
             Ok(stamp) => format!("commit {}", self.views.numbering().outer(index, stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
             Err(Unsaved::Other(error)) => error.code.to_string(),
         });
         outcome
+    }
+
+    /// Makes sure that this gateway can number, as clients see them, the commits that it has had saved.
+    pub async fn learn_steps(&self, index: Index) -> Result<(), ApiError> {
+        let numbering = self.views.numbering_with(index, self.log.last_step(index)).await;
+        numbering
+            .map(drop)
+            .map_err(|error| crate::error::unavailable(format!("the change is saved, but {}", error.message)))
     }
 
     /// Why the index takes no puts at present, if it doesn't.

@@ -3,29 +3,32 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, ErrorCode, Landing};
-use tidemark_core::{Commit, Commits, Index};
-use tidemark_log::LogClient;
+use tidemark_core::{Commit, Index};
+use tidemark_log::{LastCommit, LogClient};
 
 use crate::{gateway::Gateway, view::Views};
 
 /// A change does not depend on other indexes. If their voters take longer, its session goes unchecked.
 const SESSION_PATIENCE: Duration = Duration::from_millis(250);
 
-/// The checked session in the log's own numbers, and the last commit of `index` that the change may land in.
-pub async fn resolve(
-    views: &Views,
-    index: Index,
-    landing: Landing,
-) -> Result<(Commits, Option<Commit>), ApiError> {
-    let session = views.known_numbering().await?.inner_session(landing.session.unwrap_or_default()).0;
-    if !views.barriers.saved().reaches(&session) {
-        views
-            .pass_within(SESSION_PATIENCE)
-            .await
-            .map_or(Ok(()), |seen| seen.check_exists(session, session))?;
+/// Checks the session, and returns the last commit of `index` that the change may land in.
+pub async fn resolve(views: &Views, index: Index, landing: Landing) -> Result<Option<LastCommit>, ApiError> {
+    let outer = landing.session.unwrap_or_default().0;
+    if !views.barriers.saved().reaches(&views.known_numbering().await?.inner_commits(outer))
+        && let Ok(seen) = views.pass_within(SESSION_PATIENCE).await
+    {
+        let session = seen.terms.numbering.inner_commits(outer);
+        seen.check_exists(session, session)?;
     }
+    let numbering = views.numbering();
+    let session = numbering.inner_commits(outer);
     views.barriers.seen().map_or(Ok(()), |seen| seen.check_session_kept(session))?;
-    Ok((session, landing.land_within.map(|commits| Commit(session[index].0.saturating_add(commits)))))
+    let last = landing.land_within.map(|commits| LastCommit {
+        commit: numbering
+            .inner(index, Commit(outer[index].0.max(numbering.offsets[index]).saturating_add(commits))),
+        known_step: numbering.steps[index].last(),
+    });
+    Ok(last)
 }
 
 /// The same request can never be saved once the index is past its last commit, and the log gives no other cause.
@@ -45,7 +48,8 @@ impl Gateway {
         change: impl FnOnce(Gateway) -> F,
     ) -> Result<T, ApiError> {
         landing.check()?;
-        let (_, last) = resolve(&self.services()?.views, index, landing).await?;
+        let views = &self.services()?.views;
+        let last = resolve(views, index, landing).await.map_err(|error| views.numbering().outward(error))?;
         let bounded = self.landing_by(last.map(|last| (index, last)));
         change(bounded).await.map_err(|error| with_session_advice(landing, error))
     }

@@ -25,9 +25,15 @@ use crate::{
 /// Several times the usual lag bound, yet within the time for which the commit stays readable.
 const SEARCHABLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
-    let session = session_after(session, index, stamp.commit);
-    WriteResponse { commit: stamp.commit, commit_time: stamp.time, session, superseded: None }
+/// The answer has the numbers that clients see, as `session` does.
+fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
+    let commit = views.numbering().outer(index, stamp.commit);
+    WriteResponse {
+        commit,
+        commit_time: stamp.time,
+        session: session_after(session, index, commit),
+        superseded: None,
+    }
 }
 
 impl Gateway {
@@ -55,8 +61,8 @@ impl Gateway {
     }
 
     async fn write_batch(&self, index: Index, batch: Batch, head: Head) -> Result<WriteResponse, ApiError> {
-        let saved = self.save_batch(index, batch, head).await;
-        self.services()?.views.numbering().outward(saved.map(|saved| (index, saved))).map(|(_, saved)| saved)
+        let views = &self.services()?.views;
+        self.save_batch(index, batch, head).await.map_err(|error| views.numbering().outward(error))
     }
 
     async fn save_batch(&self, index: Index, batch: Batch, head: Head) -> Result<WriteResponse, ApiError> {
@@ -78,8 +84,7 @@ impl Gateway {
                 None => batch.prepare(&target, throttle)?,
             };
         finished("prepare");
-        let (session, last_commit) = landing::resolve(views, index, landing).await?;
-        submission.last_commit = last_commit;
+        submission.last_commit = landing::resolve(views, index, landing).await?;
 
         let (put_stamp, held_up) = match stamp {
             _ if submission.puts.is_empty() => (PutStamp::ZERO, None),
@@ -123,23 +128,24 @@ impl Gateway {
             })?),
             None => None,
         };
-        Ok(WriteResponse { superseded, ..saved(index, stamp, session) })
+        Ok(WriteResponse { superseded, ..saved(views, index, stamp, landing.session.unwrap_or_default().0) })
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
         let audit = Audit::begin("remove writer", format!("{index}: {name:?}"));
-        let (log, views) = (self.log_for_change()?, &self.services()?.views);
+        let log = self.log_for_change()?;
+        let Services { views, ingest, .. } = self.services()?;
         let remove = async {
-            let numbering = views.known_numbering().await?;
-            numbering
-                .outward(match log.remove_writer(index, name, Instant::now() + SUBMIT_TIMEOUT).await {
-                    Ok(stamp) => Ok((index, saved(index, stamp, Commits::default()))),
-                    Err(LogError::Rejected(Rejection::NotFound)) => Err(not_found(format!(
-                        "the {index} index has no writer of that name; /v1/status lists its writers"
-                    ))),
-                    Err(error) => Err(from_log(error)),
-                })
-                .map(|(_, saved)| saved)
+            match log.remove_writer(index, name, Instant::now() + SUBMIT_TIMEOUT).await {
+                Ok(stamp) => {
+                    ingest.learn_steps(index).await?;
+                    Ok(saved(views, index, stamp, Commits::default()))
+                }
+                Err(LogError::Rejected(Rejection::NotFound)) => Err(not_found(format!(
+                    "the {index} index has no writer of that name; /v1/status lists its writers"
+                ))),
+                Err(error) => Err(from_log(error)),
+            }
         };
         audit.around(remove, |saved| format!("commit {}", saved.commit)).await
     }

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::Barrier;
-use tidemark_core::{Commit, Commits};
+use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::Env;
 use tokio::{
     sync::Semaphore,
@@ -35,6 +35,9 @@ const MAX_OPEN_REQUESTS: usize = 8192;
 /// Shards have often applied one step of a few commits more than this gateway has heard of, so a request for
 /// those goes ahead. One for later commits waits here, where waiting costs the shards nothing.
 const COMMITS_AHEAD: u64 = 6;
+
+/// A commit this far past the last barrier may follow a step in the numbers that this gateway has yet to hear of.
+const FAR_AHEAD: u64 = 1_000_000;
 
 /// The pauses between attempts double between these two.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -203,17 +206,36 @@ impl Views {
         Ok(self.numbering())
     }
 
-    /// Makes a call with the request's commits counted from 1, and gives its answer the numbers that clients see.
+    /// A numbering that has an index's `step`, and so is right for the commits from there on.
+    pub async fn numbering_with(&self, index: Index, step: Commit) -> Result<Renumberer, ApiError> {
+        if self.known_numbering().await?.steps[index].last() < step {
+            self.pass_within(FIRST_BARRIER_PATIENCE).await?;
+        }
+        Ok(self.numbering())
+    }
+
+    /// Makes a call with the request's commits as the log counts them, and gives its answer the numbers that clients see.
     pub async fn numbered<R: Incoming, T: Outgoing, F: Future<Output = Result<T, ApiError>>>(
         &self,
         request: R,
         call: impl FnOnce(R) -> F,
     ) -> Result<T, ApiError> {
+        let named = request.highest();
+        let mut before = self.numbering();
+        let near = self.barriers.saved().map(|saved| Commit(saved.0 + FAR_AHEAD));
+        if !near.reaches(&before.inner_commits(named)) {
+            Box::pin(self.pass_within(FIRST_BARRIER_PATIENCE)).await?;
+            before = self.numbering();
+        }
+        let answer = call(request.inward(&before)?).await;
+        // The call's own barrier may have been the first to bring a restore's offsets, or a step.
         let numbering = self.numbering();
-        let answer = call(request.inward(&numbering)?).await;
-        // The call's own barrier may have been the first to bring the offset.
-        if self.numbering() != numbering {
-            return Err(unavailable("this gateway has just learnt that the cluster was restored; try again"));
+        if numbering.offsets != before.offsets
+            || numbering.inner_commits(named) != before.inner_commits(named)
+        {
+            return Err(unavailable(
+                "this gateway has just learnt that the cluster was restored or restarted; try again",
+            ));
         }
         numbering.outward(answer)
     }

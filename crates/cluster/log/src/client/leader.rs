@@ -9,7 +9,7 @@ use tidemark_core::{Commit, CommitStamp, Index, Waiver};
 use tidemark_rpc::Detoured;
 use tidemark_wire::{
     Address, Call, Refusal,
-    log::{Action, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
+    log::{Action, Decision, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -32,6 +32,15 @@ pub struct Leader {
     address: Mutex<Option<Address>>,
     /// A commit, and a moment before it was replaced.
     recent: Mutex<Option<(Commit, Instant)>>,
+    last_step: Mutex<Commit>,
+}
+
+/// The last commit that an order may land in.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LastCommit {
+    pub commit: Commit,
+    /// The last [step](tidemark_core::Steps) that was known when a client's number was turned into `commit`.
+    pub known_step: Commit,
 }
 
 pub struct Asked<R> {
@@ -86,13 +95,23 @@ impl LogClient {
         action: Action,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
-        let expires = self.expiry(index, deadline).await?;
+        let last = self.last_commit.filter(|&(bounded, _)| bounded == index).map(|(_, last)| last);
+        let expires = self.expiry(index, last, deadline).await?;
         let order = Arc::new(Order { id: self.env.random_id(), expires, action });
-        self.send_order(Submit { index, order, leads: Leads::new() }, deadline).await
+        self.send_order(
+            Submit { index, order, leads: Leads::new(), known_step: last.map(|last| last.known_step) },
+            deadline,
+        )
+        .await
     }
 
     /// The expiry for an order that starts now.
-    pub(super) async fn expiry(&self, index: Index, deadline: Instant) -> Result<Commit, LogError> {
+    pub(super) async fn expiry(
+        &self,
+        index: Index,
+        last: Option<LastCommit>,
+        deadline: Instant,
+    ) -> Result<Commit, LogError> {
         let recent =
             self.indexes[index].leader.recent.lock().filter(|(_, at)| at.elapsed() < COMMIT_FRESH_FOR);
         let commit = match recent {
@@ -100,8 +119,12 @@ impl LogClient {
             None => self.status(index, deadline).await.map_err(LogError::NotSaved)?.saved.commit,
         };
         let expires = Commit(commit.0 + ORDER_LIFETIME_COMMITS);
-        let last = self.last_commit.filter(|&(bounded, _)| bounded == index);
-        Ok(last.map_or(expires, |(_, last)| last.min(expires)))
+        Ok(last.map_or(expires, |last| last.commit.min(expires)))
+    }
+
+    /// The index's last [step](tidemark_core::Steps), as of every order that this client has had saved.
+    pub fn last_step(&self, index: Index) -> Commit {
+        *self.indexes[index].leader.last_step.lock()
     }
 
     pub(super) async fn send_order(
@@ -118,11 +141,15 @@ impl LogClient {
     pub(super) fn settle(
         &self,
         index: Index,
-        Asked { reply, in_doubt }: Asked<Result<CommitStamp, Rejection>>,
+        Asked { reply, in_doubt }: Asked<Decision>,
         asked: Instant,
     ) -> Result<CommitStamp, LogError> {
-        let recent = &self.indexes[index].leader.recent;
-        let refusal = match reply {
+        let Leader { recent, last_step, .. } = &self.indexes[index].leader;
+        if let Ok(decision) = &reply {
+            let mut last_step = last_step.lock();
+            *last_step = decision.last_step.max(*last_step);
+        }
+        let refusal = match reply.map(|decision| decision.outcome) {
             Ok(Ok(stamp)) => {
                 *recent.lock() = Some((stamp.commit, asked));
                 return Ok(stamp);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidemark_core::{
-    Commit, CommitStamp, Index, Timestamp, Veil,
+    CommitStamp, Index, Timestamp, Veil,
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tidemark_env::warn_if_slow;
@@ -16,7 +16,7 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use super::{LogClient, LogError};
+use super::{LastCommit, LogClient, LogError};
 
 /// A batch that took all its time to cross a thin link still gets this long to be ordered.
 const LEAST_TIME_TO_ORDER: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub struct Submission {
     /// The seal rules that the puts were tested against. Keyword puts need it, once there are any.
     pub screened: Option<RulesVersion>,
     /// The last commit that they may land in, if their writer names one.
-    pub last_commit: Option<Commit>,
+    pub last_commit: Option<LastCommit>,
 }
 
 impl LogClient {
@@ -71,8 +71,8 @@ impl LogClient {
             screened,
             last_commit,
         } = submission;
-        let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
-        let expires = last_commit.map_or(expires, |last| last.min(expires));
+        let id = self.env.random_id();
+        let expires = self.expiry(index, last_commit, deadline).await?;
         let screening = Screening { version: screened, veils };
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
@@ -93,8 +93,12 @@ impl LogClient {
             write.copies = synced.len() as u8;
             write.batch = Some(BatchRef { id, holders: synced.into_iter().chain(pending).collect(), bytes });
         }
-        let submit =
-            Submit { index, order: Arc::new(Order { id, expires, action: Action::Write(write) }), leads };
+        let submit = Submit {
+            index,
+            order: Arc::new(Order { id, expires, action: Action::Write(write) }),
+            leads,
+            known_step: last_commit.map(|last| last.known_step),
+        };
         let ordering = self.send_order(submit, deadline);
         warn_if_slow("order a write", index, ordering).await.inspect(|_| finished("order"))
     }

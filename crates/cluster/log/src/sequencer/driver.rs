@@ -147,6 +147,7 @@ impl Driver {
                 held_over = Some(waiting);
                 continue;
             }
+            self.refuse_stepped_over(&mut waiting);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
@@ -168,7 +169,7 @@ impl Driver {
                 retention_ms: holdback.get_or_insert_default().retention_ms(now_ms, served, retention_ms),
                 trim,
                 orders: match resumption {
-                    Some(action) => sole_order(action),
+                    Some(action) => sole_order(self.env.random_id(), action),
                     None => waiting.iter().map(|waiting| waiting.order.clone()).collect(),
                 },
                 leads: waiting.iter().flat_map(|waiting| waiting.leads.clone()).collect(),
@@ -203,8 +204,21 @@ impl Driver {
     /// the commits that exist, so a majority must know of the skip before the commit that follows it is proposed.
     async fn announce_skip(&self, now: Timestamp) -> bool {
         let through = self.group.read(|state| state.reachable(now));
-        let tick = Tick { time: now, ..Tick::without_commit(self.index, Action::Skip(through)) };
+        let skip = sole_order(self.env.random_id(), Action::Skip(through));
+        let tick = Tick { time: now, ..Tick::without_commit(self.index, skip) };
         self.group.propose(&tick, Instant::now() + PROPOSAL_TIME).await.is_ok()
+    }
+
+    /// A client that sees the numbers pass its `land_within` takes its order for dead, and a step passes it at once.
+    fn refuse_stepped_over(&self, waiting: &mut Vec<Waiting>) {
+        let late = self.group.read(|state| {
+            let is_late = |it: &mut Waiting| {
+                it.known_step.is_some_and(|known| known < state.last_step(self.index))
+                    && !state.has_decided(&it.order)
+            };
+            waiting.extract_if(.., is_late).collect()
+        });
+        refuse(late, &Refusal::Invalid("the log has restarted, and its commit numbers have jumped".into()));
     }
 
     /// Answers once a majority has applied the tick, so that every later barrier covers it. The next tick need

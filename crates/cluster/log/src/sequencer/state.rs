@@ -459,6 +459,10 @@ impl State {
         Numbering { offsets: self.provenance.offsets, steps: self.provenance.steps.clone() }
     }
 
+    pub fn last_step(&self, index: Index) -> Commit {
+        self.provenance.steps[index].last()
+    }
+
     pub fn read_terms(&self) -> ReadTerms {
         ReadTerms {
             numbering: self.numbering(),

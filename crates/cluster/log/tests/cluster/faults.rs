@@ -9,7 +9,7 @@ use std::{
 use futures::future;
 use tidemark_core::{Commit, SlotRange};
 use tidemark_env::MemoryDisk;
-use tidemark_log::LogError;
+use tidemark_log::{LastCommit, LogError, Submission};
 use tidemark_wire::{Call, log::StoreBatch};
 use tokio::time::{Instant, sleep};
 
@@ -196,4 +196,19 @@ async fn one_disk_that_hangs_costs_writes_no_more_than_an_election() {
         }
         assert!(slowest < seconds(2), "node {hanging}: {slowest:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bounded_order_from_before_a_restart_never_lands_after_the_numbers_have_jumped() {
+    let cluster = Cluster::start(1, 1, 0).await;
+    let commit = Commit(cluster.submit(delete(0)).await.commit.0 + 1000);
+    let bounded =
+        |known_step| Submission { last_commit: Some(LastCommit { commit, known_step }), ..delete(1) };
+    let early = bounded(cluster.client.last_step(INDEX));
+    cluster.restart(&cluster.logs[0]).await;
+    cluster.until_ready().await;
+    assert!(cluster.client.submit(INDEX, early, soon()).await.is_err());
+
+    assert!(cluster.submit(delete(2)).await.commit < commit);
+    cluster.submit(bounded(cluster.client.last_step(INDEX))).await;
 }

@@ -119,9 +119,17 @@ async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept()
     let order = Order { id: 1, expires: Commit(1000), action }.into();
     cluster
         .rpc
-        .call(node, &ForLeader::of_any_log(INDEX, Submit { index: INDEX, order, leads: Vec::new() }), soon())
+        .call(
+            node,
+            &ForLeader::of_any_log(
+                INDEX,
+                Submit { index: INDEX, order, leads: Vec::new(), known_step: None },
+            ),
+            soon(),
+        )
         .await
         .unwrap()
+        .outcome
         .unwrap();
 
     let parts = async || {

@@ -51,8 +51,16 @@ impl CommitLog {
         self.unborn.range(..=commit.next()).next_back().map(|(_, unborn)| now.since(*unborn))
     }
 
-    pub fn newest(&self) -> Commit {
-        self.existed.last_key_value().map_or(Commit::ZERO, |(commit, _)| *commit)
+    /// A commit that is at least `count` commits before the newest, or 0. Numbers jump by far more than that after a
+    /// restart of the log, so such a jump counts for nothing.
+    pub fn before_newest(&self, count: u64) -> Commit {
+        let mut passed = 0;
+        let mut pairs = self.existed.keys().rev().zip(self.existed.keys().rev().skip(1));
+        let found = pairs.find(|(later, earlier)| {
+            passed += Some(later.0 - earlier.0).filter(|&gap| gap <= count).unwrap_or(0);
+            passed >= count
+        });
+        found.map_or(Commit::ZERO, |(_, &earlier)| earlier)
     }
 
     pub fn forget(&mut self, horizon: Commit) {

@@ -247,7 +247,7 @@ impl Oracle {
     }
 
     fn forget(&mut self) {
-        self.horizon = self.commits.map(|log| Commit(log.newest().0.saturating_sub(REMEMBERED_COMMITS)));
+        self.horizon = self.commits.map(|log| log.before_newest(REMEMBERED_COMMITS)).merge(self.horizon);
         // A repeated search is also judged as of its original, which came after its commits.
         let existed = Index::ALL.map(|index| self.commits[index].existed_by(self.horizon[index]));
         let oldest =

@@ -7,7 +7,7 @@ use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::Clock;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
-use tidemark_wire::{Address, map::Role};
+use tidemark_wire::{Address, map::Role, shard::GetProgress};
 use tokio::time::{Instant, sleep};
 
 use crate::{beyond_the_copies::force_recovery, support::*};
@@ -183,6 +183,24 @@ async fn a_lost_session_is_refused_though_the_clocks_went_back_with_the_disks() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hold_and_a_session_keep_their_numbers_through_more_restarts_than_barriers_list() {
+    let (cluster, client) = loaded(Shape { voters: 1, replicas: 1, ..shape() }).await;
+    let session = delete(&client, 0).await.unwrap();
+    let query = SearchRequest { session: Some(session), ..filings::query(0) };
+    let answer = client.search(query.clone()).await.unwrap();
+    let hold = HoldRequest { at: Some(answer.at()), ttl_seconds: 3600, ..HoldRequest::default() };
+    client.place_hold(hold).await.unwrap();
+    let log = &cluster.with_role(Role::Log)[0];
+    for _ in 0..35 {
+        cluster.cut_power(log);
+        cluster.boot(log);
+        sleep(seconds(4)).await;
+    }
+    assert!(client.search(query.clone()).await.unwrap().at().keyword.0 > 35 << 33);
+    assert_repeats(&client, &query, &answer).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn fast_clocks_are_skipped_over_only_once() {
     const DAY_MS: u64 = 86_400_000;
     let (cluster, client) = loaded(shape()).await;
@@ -193,7 +211,10 @@ async fn fast_clocks_are_skipped_over_only_once() {
         logs.iter().for_each(|log| cluster.boot(log));
         sleep(seconds(15)).await;
     }
-    let commit = delete(&client, 0).await.unwrap().0.keyword;
+    delete(&client, 0).await.unwrap();
+    let shard = &cluster.with_role(Role::Shard)[0];
+    let progress = cluster.operator.call(shard, &GetProgress, Instant::now() + seconds(1)).await.unwrap();
+    let commit = progress.applied.keyword.commit;
     assert_eq!(commit.0 / (DAY_MS / 20), 1, "{commit}");
 }
 
@@ -209,9 +230,7 @@ async fn old_disks_that_no_node_contradicts_resume_as_after_a_power_cut() {
     assert_eq!(count_held(&client, 1..FILINGS.end, Session::default()).await, FILINGS.count() - 1);
 }
 
-/// No fix exists: journal/bugs/old-disks-of-most-voters.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost session is answered")]
 async fn a_lost_session_is_refused_though_the_clocks_hide_a_long_loss() {
     let (cluster, client) = loaded(shape()).await;
     let logs = cluster.with_role(Role::Log);
@@ -227,7 +246,10 @@ async fn a_lost_session_is_refused_though_the_clocks_hide_a_long_loss() {
     cluster.all().iter().for_each(|node| cluster.boot(node));
     sleep(seconds(40)).await;
     let answer = client.search(SearchRequest { session: Some(lost), ..filings::query(0) }).await;
-    assert!(answer.is_err(), "the lost session is answered");
+    assert!(
+        matches!(answer, Err(Failure::Refused(error)) if error.unknown_session),
+        "the lost session is answered"
+    );
 }
 
 #[tokio::test(start_paused = true)]

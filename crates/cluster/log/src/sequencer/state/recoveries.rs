@@ -165,16 +165,16 @@ impl RecoveryBook {
 }
 
 /// An order for a tick of its own, which no client waits for.
-pub fn sole_order(action: Action) -> Vec<Arc<Order>> {
-    vec![Arc::new(Order { id: 0, expires: Commit::ZERO, action })]
+pub fn sole_order(id: u128, action: Action) -> Vec<Arc<Order>> {
+    vec![Arc::new(Order { id, expires: Commit::ZERO, action })]
 }
 
 impl Tick {
     pub fn interruption(index: Index, survivors: BTreeSet<Address>) -> Self {
-        Self::without_commit(index, Action::Interrupt(survivors))
+        Self::without_commit(index, sole_order(0, Action::Interrupt(survivors)))
     }
 
-    pub fn without_commit(index: Index, action: Action) -> Self {
+    pub fn without_commit(index: Index, orders: Vec<Arc<Order>>) -> Self {
         Self {
             rules: Rules::Format2,
             index,
@@ -182,7 +182,7 @@ impl Tick {
             since: None,
             retention_ms: 0,
             trim: Trim::default(),
-            orders: sole_order(action),
+            orders,
             leads: Vec::new(),
             readings: Readings::default(),
         }
