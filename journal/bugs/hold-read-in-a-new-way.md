@@ -22,8 +22,8 @@ The mark is on commits and not on holds, so a hold that is placed again at the s
 
 ## Test
 The old reading was compared with 0.3.0's own parser on 30,000 real sentences, and on 60,000 fragments with a number or a `v.`, alone, quoted or beside an operator. Every query that 0.3.0 took had the same bytes.
-`earlier_readings.rs` keeps sixteen digests in the text crate, and a file of that name among the cluster's tests searches 0.3.0's stored cluster.
+None of them had a PDF reader's hyphen, which made-up inputs then showed to differ. So the old reading also splits words by the old rules.
+`earlier_readings.rs` keeps some digests in the text crate, and a file of that name among the cluster's tests searches 0.3.0's stored cluster.
 
 ## What remains
-Both readings split a query into words by the newest rules, so one with a sign that only those rules know, such as PDFium's hyphen, may differ.
 A search that is answered at an old commit in the first moments after the upgrade has the new reading, and repeating it with `at` gives the old one, with the warning.

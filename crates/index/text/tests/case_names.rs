@@ -168,6 +168,7 @@ fn a_name_finds_a_first_party_whose_ending_was_left_out() {
         ("Acme Co. v. Bell", "Acme Company, Inc., et al. v. Bell", true),
         ("Erie v. Tompkins", "Erie R. Co. v. Tompkins", true),
         ("Erie Railroad Co. v. Tompkins", "Erie R. Co. v. Tompkins", true),
+        ("Erie v. Tompkins", "Erie Railroad v. Tompkins", true),
         ("Erie R.R. v. Tompkins", "Erie Railroad Co. v. Tompkins", true),
         ("New York v. Sullivan", "New York Times Co. v. Sullivan", false),
     ] {

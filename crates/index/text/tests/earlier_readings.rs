@@ -26,6 +26,7 @@ fn a_query_has_the_bytes_that_0_3_0_gave_it() {
         ("RICO NOT Puerto Rico", 3814500728),
         ("retaliation or Title VII /p First Amendment", 834988053),
         ("DISABILITY V. A. BENEFITS", 1297620621),
+        ("\"qualified immu¬ nity\"", 3601298421),
     ] {
         let query = parse(text);
         let bytes = postcard::to_allocvec(&query).unwrap();

@@ -51,6 +51,10 @@ const PARTY_ENDINGS: [&[&str]; 2] = [
         "ry co",
         "railroad co",
         "railway co",
+        "railroad",
+        "railway",
+        "rr",
+        "ry",
     ],
     &["et al", "et ux"],
 ];

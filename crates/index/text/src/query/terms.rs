@@ -40,7 +40,10 @@ impl Terms {
     /// The words at `place` in the query, which count toward its limit.
     pub fn read<'a>(&mut self, query: &'a str, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
         let text = &query[place.clone()];
-        let (mut words, mut all, mut previous_end) = (Words::of_query(text), Vec::<Written<'a>>::new(), 0);
+        let mut words =
+            if self.release.is_some() { Words::of_earlier_query(text) } else { Words::of_query(text) };
+        let mut all = Vec::<Written<'a>>::new();
+        let mut previous_end = 0;
         let mut broken_end = 0;
         while let Some((word, marks)) = words.next_with_marks() {
             let at = place.start + word.start;

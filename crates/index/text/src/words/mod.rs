@@ -90,6 +90,10 @@ impl<'a> Words<'a> {
         Self { newest: Reader::of_query(text), earlier: None }
     }
 
+    pub(crate) fn of_earlier_query(text: &'a str) -> Self {
+        Self { earlier: Some(Box::new(earlier::Reader::of_query(text))), ..Self::of_query(text) }
+    }
+
     pub fn under(rules: Rules, text: &'a str) -> Self {
         let earlier = (rules < Rules::NEWEST).then(|| Box::new(earlier::Reader::under(rules, text)));
         Self { newest: Reader::of_filing(text), earlier }

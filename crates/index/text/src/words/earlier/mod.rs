@@ -31,6 +31,8 @@ use super::{
 pub(super) struct Reader<'a> {
     text: &'a str,
     rules: Rules,
+    /// A query is taken as it is written: no sentence ends among its initials, and its ranges imply nothing.
+    is_query: bool,
     /// What the fast path may read: the text, or nothing while a rejoined or an implied word is due.
     quick: &'a [u8],
     /// Where the second half of the last broken word starts.
@@ -56,10 +58,16 @@ pub(super) struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    /// As version 0.3.0 read a query.
+    pub fn of_query(text: &'a str) -> Self {
+        Self { is_query: true, layout: Layout::plain(), ..Self::under(Rules::Fifth, text) }
+    }
+
     pub fn under(rules: Rules, text: &'a str) -> Self {
         Self {
             text,
             rules,
+            is_query: false,
             quick: text.as_bytes(),
             resumes: 0,
             break_end: 0,
@@ -136,7 +144,7 @@ impl<'a> Reader<'a> {
     }
 
     fn reads_sections(&self) -> bool {
-        self.rules >= Rules::Fourth
+        self.rules >= Rules::Fourth && !self.is_query
     }
 
     /// The marks of a word that the text writes out, from [`Rules::Third`]. Any words that it implies become due.
@@ -254,7 +262,7 @@ impl<'a> Reader<'a> {
     ///
     /// The text after them has no second half of it, and to look for one would read them all again for each hyphen.
     fn is_amid_headers(&self) -> bool {
-        self.rules >= Rules::Fifth && self.layout.has_line_aside_after(self.text, self.at)
+        self.rules >= Rules::Fifth && !self.is_query && self.layout.has_line_aside_after(self.text, self.at)
     }
 
     /// The pieces of the word that has been read from `start` so far, if it has several.
@@ -265,7 +273,7 @@ impl<'a> Reader<'a> {
         }
         let is_initial = first.is_ascii_alphabetic() && self.at == start + 1 && start >= self.break_end;
         pieces::of_word(self.text, self.at, &[])
-            .or_else(|| is_initial.then(|| pieces::of_initials(self.text, start, false))?)
+            .or_else(|| is_initial.then(|| pieces::of_initials(self.text, start, self.is_query))?)
     }
 
     /// The end of the page's number that starts at `start`, if it is a word by itself whatever follows.
