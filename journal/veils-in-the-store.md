@@ -26,12 +26,23 @@ The rules for deletes add only the gaps that an event is known to make. For veil
 each by the first event that surely ends it. The first version skipped the other indexes after a vector's put. A test of every view of short histories showed the
 fault at its 63rd history: the put closed a gap, since the newest view had a public text, but a view from before that text still hid the new vector.
 
+Going through every time after every event mended that, but one filing with 500 veils and 500 vectors, none of them expired, then did not finish in several minutes. Now a gap that ends is
+closed by the last event of every kind, and a vector adds only its new times. With 2,000 of each, all the commits take 2357 ms of CPU.
+
 A filing that comes back is dated by its public text. Otherwise a waiver of the sealed draft would cover its successor. A put therefore begins a new run of arrivals
 if the version that it replaces is plainly veiled. That test uses versions alone, since the verdict on fields may not be in yet when the next put is decided.
 
 ## The cache of sealed rows
 
 Leaving veiled vectors out of it would have each search weed a sealed docket anew. They are cached, and a set that has any is dropped when a veiled filing gets a new text.
+
+One store had 400,000 short filings, of which 300,000 were then sealed. These are CPU times from one run in the test profile, on a busy machine, before the change to gaps above.
+
+| Sealed by | Applying the seals | A search |
+| --- | --- | --- |
+| Nothing | | 19.6 ms |
+| Deletes in the token index | 1.6 s | 14.5 ms |
+| Veils, each of which needs its row's fields | 3.0 s | 13.6 ms |
 
 ## Erasure
 

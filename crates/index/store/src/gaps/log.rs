@@ -195,10 +195,11 @@ impl GapLog {
         self.0.write().open.insert((since, ordinal));
     }
 
-    pub fn close(&self, since: Timestamp, ordinal: Ordinal, by: Event) {
+    /// Only a view that includes all the events will pass over the gap.
+    pub fn close(&self, since: Timestamp, ordinal: Ordinal, by: &[Event]) {
         let mut state = self.0.write();
         state.open.remove(&(since, ordinal));
-        state.add_closed(since, ordinal, by);
+        by.iter().for_each(|&event| state.add_closed(since, ordinal, event));
     }
 
     pub fn add_closed(&self, since: Timestamp, ordinal: Ordinal, by: Event) {

@@ -133,7 +133,7 @@ impl Gaps {
         if document.has_veils() {
             return self.after_veiled_change(ordinal, document, before, Change::Put(index, version.born()));
         }
-        self.update_open(ordinal, document, before, Event::put(index, version.born()));
+        self.update_open(ordinal, document, before, &[Event::put(index, version.born())]);
         self.add(ordinal, document, index, new_times(document, index, replaced.as_ref(), version));
     }
 
@@ -149,7 +149,7 @@ impl Gaps {
         if document.has_veils() {
             return self.after_veiled_change(ordinal, document, before, Change::Seal(index, commit));
         }
-        self.update_open(ordinal, document, before, Event::delete(index, commit));
+        self.update_open(ordinal, document, before, &[Event::delete(index, commit)]);
         // The same delete in a second index can make nothing missing that the first could not.
         if document.tombstones().iter().filter(|other| other.revision.get() == revision).count() == 1 {
             for holder in Index::ALL {
@@ -181,7 +181,7 @@ impl Gaps {
         std::iter::once(&self.logs[lacking][holder]).chain(after_delete)
     }
 
-    fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
+    fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, events: &[Event]) {
         let after = OpenGaps::of(document);
         if after == *before {
             return;
@@ -190,7 +190,7 @@ impl Gaps {
             for holder in others(lacking) {
                 let (was, is) = (before.0[lacking][holder], after.0[lacking][holder]);
                 if let Some(since) = was.filter(|_| was != is) {
-                    self.logs_of(document, lacking, holder).for_each(|log| log.close(since, ordinal, event));
+                    self.logs_of(document, lacking, holder).for_each(|log| log.close(since, ordinal, events));
                 }
                 if let Some(since) = is.filter(|_| was != is) {
                     self.logs_of(document, lacking, holder).for_each(|log| log.open(since, ordinal));

@@ -2,12 +2,12 @@
 //!
 //! A delete only ever takes versions away, and the rules for other documents rest on that. Under a veil, a keyword put can
 //! also hide vectors or bring them back. So after each event, these rules go through every time since which a view that
-//! includes the event may find the document missing. Each gets an open gap if it is real now, and otherwise closed ones.
+//! includes the event may newly find the document missing. Each gets an open gap if it is real now, and otherwise closed ones.
 //! Views without the event keep the leads that they had.
 
 use itertools::Itertools;
 use smallvec::{SmallVec, smallvec};
-use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, View};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp, View};
 
 use super::{Gaps, OpenGaps, log::Event, others};
 use crate::table::{Document, Ordinal, Version};
@@ -45,34 +45,26 @@ impl Gaps {
         before: &OpenGaps,
         change: Change,
     ) {
-        let (event, index, commit) = match change {
-            Change::Put(index, commit) => (Event::put(index, commit), index, commit),
-            Change::Seal(index, commit) => (Event::delete(index, commit), index, commit),
-        };
-        self.update_open(ordinal, document, before, event);
+        let (Change::Put(index, commit) | Change::Seal(index, commit)) = change;
+        // A gap that ends now may still be real in a view that has this event and lacks an earlier one of another index.
+        self.update_open(ordinal, document, before, &last_events(document));
         let open = OpenGaps::of(document);
-        // A view that includes a keyword commit includes its veils too.
-        let veils_from = if index == Index::Keyword { commit } else { Commit::ZERO };
         for holder in Index::ALL {
-            let born_from = match change {
-                Change::Put(..) if holder == index => commit,
-                _ => Commit::ZERO,
+            let cuts = cuts(document, holder, index, commit);
+            let times = match change {
+                Change::Put(Index::Keyword, _) if holder == index => times(document, holder, &cuts, commit),
+                Change::Put(..) if holder == index => times_of_new_vector(document, holder, &cuts, commit),
+                // A vector makes no other index's version wait.
+                Change::Put(Index::Dense | Index::Token, _) => continue,
+                _ => times(document, holder, &cuts, Commit::ZERO),
             };
-            let cuts = cuts(document, holder, veils_from);
-            for lacking in others(holder) {
-                let gaps = cuts.iter().flat_map(|&cut| {
-                    let versions = document.versions_above(holder, cut).filter(|it| it.born() >= born_from);
-                    versions.map(move |version| {
-                        (version.since(cut), closing_events(document, lacking, holder, version))
-                    })
-                });
-                for (since, events) in gaps.dedup() {
-                    for log in self.logs_of(document, lacking, holder) {
-                        if open.0[lacking][holder] == Some(since) {
-                            log.open(since, ordinal);
-                        } else {
-                            events.iter().for_each(|&event| log.add_closed(since, ordinal, event));
-                        }
+            for (lacking, &(since, version)) in others(holder).cartesian_product(&times) {
+                for log in self.logs_of(document, lacking, holder) {
+                    if open.0[lacking][holder] == Some(since) {
+                        log.open(since, ordinal);
+                    } else {
+                        let events = closing_events(document, lacking, holder, version);
+                        events.into_iter().for_each(|event| log.add_closed(since, ordinal, event));
                     }
                 }
             }
@@ -80,16 +72,53 @@ impl Gaps {
     }
 }
 
-/// The revisions up to which a view may pass over `holder`'s arrivals, if it includes the veils up to `veils_from`.
-fn cuts(document: &Document, holder: Index, veils_from: Commit) -> Vec<Revision> {
-    let least = document.veiled_through(veils_from).of(holder);
+/// The times since which `holder`'s versions from `born_from` on may be waiting. Each comes with the last that has it.
+fn times<'a>(
+    document: &'a Document,
+    holder: Index,
+    cuts: &[Revision],
+    born_from: Commit,
+) -> Vec<(Timestamp, &'a Version)> {
+    let all = cuts.iter().flat_map(|&cut| {
+        let versions = document.versions_above(holder, cut).filter(|version| version.born() >= born_from);
+        let times = versions.map(move |version| (version.since(cut), version));
+        times.coalesce(|earlier, later| if earlier.0 == later.0 { Ok(later) } else { Err((earlier, later)) })
+    });
+    all.collect()
+}
+
+/// The same for one vector, less the times that it shares with the vector before. That one's gaps serve both.
+fn times_of_new_vector<'a>(
+    document: &'a Document,
+    holder: Index,
+    cuts: &[Revision],
+    born: Commit,
+) -> Vec<(Timestamp, &'a Version)> {
+    let new = document.latest(holder).expect("it has just been put");
+    let old = document.held(holder, Commit(born.0 - 1));
+    let is_shared = |cut| old.is_some_and(|old| old.revision() > cut && old.since(cut) == new.since(cut));
+    // A document may have thousands of veils, but a version has few arrivals.
+    let steps =
+        Vec::from_iter(old.into_iter().chain([new]).flat_map(Version::arrived_revisions).sorted_unstable());
+    let step = |cut: &Revision| steps.partition_point(|step| step <= cut);
+    let cuts = cuts
+        .iter()
+        .dedup_by(|a, b| step(a) == step(b))
+        .filter(|&&cut| cut < new.revision() && !is_shared(cut));
+    cuts.map(|&cut| new.since(cut)).dedup().map(|since| (since, new)).collect()
+}
+
+/// The revisions up to which a view may pass over `holder`'s arrivals, if its seals reach `commit` of `index`.
+fn cuts(document: &Document, holder: Index, index: Index, commit: Commit) -> Vec<Revision> {
+    let veils_from = if index == Index::Keyword { commit } else { Commit::ZERO };
+    let least = document.veiled_through(veils_from).of(holder).max(document.deleted(index, commit));
     let later_veils = &document.veils(Commit::NEVER)[document.veils(veils_from).len()..];
     let veiled = later_veils.iter().map(|noted| noted.through.of(holder));
     let deleted = document.tombstones().iter().map(|tombstone| tombstone.revision.get());
     veiled.chain(deleted).filter(|&cut| cut > least).chain([least]).sorted_unstable().dedup().collect()
 }
 
-/// A view that includes all of these events has no gap from `holder`'s `version`, unless that gap is open.
+/// A view that includes all of these events has no gap from `holder`'s `version` or an earlier one, unless that gap is open.
 fn closing_events(
     document: &Document,
     lacking: Index,
@@ -105,13 +134,15 @@ fn closing_events(
         return smallvec![Event::put(lacking, arrived.born())];
     }
     let veils = document.veils(Commit::NEVER);
-    let first_to_reach = veils.get(veils.partition_point(|noted| noted.through.vectors < version.revision()));
-    let veiled_at =
-        if is_text { document.veiled_at(version) } else { first_to_reach.map(|noted| noted.commit) };
-    if let Some(commit) = veiled_at {
-        return smallvec![Event::delete(Index::Keyword, commit)];
+    match veils.get(veils.partition_point(|noted| noted.through.vectors < version.revision())) {
+        Some(reaching) if !is_text => smallvec![Event::delete(Index::Keyword, reaching.commit)],
+        _ => last_events(document),
     }
-    // A view that includes the last event of every kind sees the document as it is now.
+}
+
+/// A view that includes the last event of every kind sees the document as it is now.
+fn last_events(document: &Document) -> SmallVec<[Event; 6]> {
+    let veils = document.veils(Commit::NEVER);
     let mut events = SmallVec::new();
     for index in Index::ALL {
         let deleted = document.tombstone_at(index, Commit::NEVER).map(|tombstone| tombstone.commit.get());

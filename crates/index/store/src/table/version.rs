@@ -201,6 +201,11 @@ impl Version {
         all
     }
 
+    /// Ascending. [`Self::since`] is the same for all the seals from one of these up to the next.
+    pub fn arrived_revisions(&self) -> impl Iterator<Item = Revision> {
+        self.arrivals().into_iter().map(|arrival| arrival.revision)
+    }
+
     /// Since when the index has had the document, if revisions up to `sealed` don't count.
     pub fn since(&self, sealed: Revision) -> Timestamp {
         if self.first_revision() > sealed {
