@@ -9,6 +9,15 @@ use tidemark_api::{
 };
 use tidemark_core::{Commit, Commits, Index, Numbering};
 
+use crate::Gateway;
+
+impl Gateway {
+    /// As of the latest barrier, for a caller that compares an answer's commits with the nodes' own.
+    pub fn numbering(&self) -> Result<Numbering, ApiError> {
+        Ok(self.services()?.views.numbering().0)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Renumberer(pub Numbering);
 

@@ -51,8 +51,10 @@ impl tidemark_check::Gateway for Client {
     }
 
     async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, Failure> {
-        let response = self.call(|gateway| async move { gateway.write(index, request).await }).await?;
-        self.cluster.note_acknowledged(index, response.commit);
+        let write = self
+            .call(|gateway| async move { Ok((gateway.write(index, request).await?, gateway.numbering()?)) });
+        let (response, numbering) = write.await?;
+        self.cluster.note_acknowledged(index, numbering.inner(index, response.commit));
         Ok(response)
     }
 
