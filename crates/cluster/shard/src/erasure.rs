@@ -1,4 +1,4 @@
-//! A shard's part in an erasure: rewriting its files, and saying whether its disk is clean.
+//! A shard's part in an erasure: having its files [rewritten](crate::rewriting), and saying whether its disk is clean.
 //!
 //! While an erasure runs, its leader gives the replicas of a partition turns, and they go on serving. A replica that
 //! has missed a finished one serves and lends nothing until it has cleaned itself.
@@ -6,10 +6,10 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Commits, Index};
+use tidemark_core::Commits;
 use tidemark_env::Lane;
 use tidemark_rpc::Router;
-use tidemark_store::{Erasing, Shelf, Store};
+use tidemark_store::{Shelf, Store};
 use tidemark_wire::{
     Refusal,
     erasure::{Clean, Cleanness, FINISH_TIME, Goal, HasCopy, Survey},
@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep};
 use crate::{
     recovery,
     replica::{Ended, Replica},
+    rewriting::{Cleaned, Rewriter},
     shard::Shard,
-    upkeep,
     usage::Work,
 };
 
@@ -51,7 +51,7 @@ struct Told {
 }
 
 #[derive(Clone, Copy)]
-enum Obstacle {
+pub(crate) enum Obstacle {
     NeedsBytes(u64),
     FailedWrite,
 }
@@ -98,10 +98,20 @@ impl Duty {
         self.0.lock().kept = cuts.into_iter().reduce(least);
     }
 
-    /// Whether a kept copy has missed an erasure. It can't be rewritten, so the shard serves nothing until it has gone.
+    /// Whether a kept copy has missed an erasure. The shard serves nothing until that copy is erased or gone.
     pub fn keeps_overdue_copy(&self) -> bool {
         let told = self.0.lock();
         told.keeps_copy_before(told.required)
+    }
+
+    /// The goal for a copy that has been through the cut `erased`, if it has missed an erasure.
+    pub fn overdue_goal(&self, erased: Commits) -> Option<Goal> {
+        let told = self.0.lock();
+        told.newest.filter(|_| !erased.reaches(&told.required))
+    }
+
+    pub fn note_obstacle(&self, obstacle: Option<Obstacle>) {
+        self.0.lock().obstacle = obstacle;
     }
 
     fn is_overdue(&self, store: &Store) -> bool {
@@ -159,10 +169,10 @@ pub(crate) async fn look_up(shard: &Shard, replica: &Replica) -> bool {
 }
 
 /// Keeps the replica's files up to the newest goal.
-pub(crate) async fn erase(shard: &Shard, replica: &Replica) -> Ended {
+pub(crate) async fn erase(shard: &Shard, replica: &Replica, cleaned: Option<Cleaned>) -> Ended {
     tokio::select! {
         biased;
-        ended = reach_goals(shard, replica) => ended,
+        ended = reach_goals(shard, replica, cleaned) => ended,
         never = watch_voters(shard, replica) => match never {},
     }
 }
@@ -196,14 +206,14 @@ pub(crate) async fn has_missed_one(shard: &Shard) -> bool {
     }
 }
 
-async fn reach_goals(shard: &Shard, replica: &Replica) -> Ended {
+async fn reach_goals(shard: &Shard, replica: &Replica, cleaned: Option<Cleaned>) -> Ended {
     while !look_up(shard, replica).await {
         sleep(PAUSE).await;
     }
     loop {
         let newest = shard.erasure.0.lock().newest;
         if let Some(goal) = newest.filter(|goal| !replica.store.erased().reaches(&goal.cut)) {
-            if let Err(ended) = reach(shard, replica, goal).await {
+            if let Err(ended) = (Rewriter { shard, replica, goal }).run(cleaned).await {
                 return ended;
             }
             tracing::info!(cut = %goal.cut, "sealed content has been erased");
@@ -213,42 +223,6 @@ async fn reach_goals(shard: &Shard, replica: &Replica) -> Ended {
         }
         sleep(PAUSE).await;
     }
-}
-
-async fn reach(shard: &Shard, replica: &Replica, goal: Goal) -> Result<(), Ended> {
-    while !replica.store.checkpointed().reaches(&goal.settled) {
-        sleep(PAUSE).await;
-    }
-    for index in Index::ALL {
-        let mut from = Commit::ZERO;
-        while replica.store.erased()[index] < goal.cut[index] {
-            while replica.is_ready() && !shard.erasure.has_turn() {
-                sleep(PAUSE).await;
-            }
-            let (step, began) = (
-                move |store: &Store| store.erase_step(index, goal.cut[index], goal.forced, from),
-                Instant::now(),
-            );
-            let outcome =
-                upkeep::attempt(shard, replica, Lane::Compact(index), Work::Compact(index), step).await?;
-            shard.erasure.0.lock().obstacle = match outcome {
-                Some(Erasing::NeedsRoom(bytes)) => Some(Obstacle::NeedsBytes(bytes)),
-                None => Some(Obstacle::FailedWrite),
-                Some(_) => None,
-            };
-            match outcome {
-                Some(Erasing::Next(next)) => from = next,
-                Some(Erasing::NeedsRoom(_)) => sleep(TURN).await,
-                Some(Erasing::Busy) => sleep(PAUSE).await,
-                Some(Erasing::Done) | None => {}
-            }
-            // Searches, and the ordinary merges that had to wait, get as long again.
-            if replica.is_ready() && matches!(outcome, Some(Erasing::Next(_))) {
-                sleep(began.elapsed()).await;
-            }
-        }
-    }
-    Ok(())
 }
 
 async fn cleanness(shard: &Shard, goal: Goal) -> Cleanness {

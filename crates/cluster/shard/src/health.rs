@@ -8,7 +8,7 @@ use tidemark_env::{Lane, disk};
 use tidemark_wire::shard::Room;
 use tokio::time::sleep;
 
-use crate::{shard::Shard, upkeep};
+use crate::{room::Needs, shard::Shard};
 
 const STEP: Duration = Duration::from_secs(1);
 /// Counted in steps, so that a pause of the whole process is not held against the disk.
@@ -106,11 +106,10 @@ async fn probe(shard: &Shard) -> Infallible {
         shard.health.set_stuck(Task::Probe, true);
         let disk = shard.env.disk();
         if let Ok(space) = shard.env.run(Lane::Raft, move || disk.space()).await {
-            shard.membership.update_report(|report| {
-                let reserve = upkeep::reserve_bytes(space, report.stored_bytes);
-                report.disk.room_bytes = Some(space.free_bytes.saturating_sub(reserve));
-                room = upkeep::room(space, report.stored_bytes);
-            });
+            let needs = shard.open_replica().map(|replica| Needs::of(&replica.store)).unwrap_or_default();
+            let room_bytes = space.free_bytes.saturating_sub(needs.reserve_bytes(space));
+            shard.membership.update_report(|report| report.disk.room_bytes = Some(room_bytes));
+            room = needs.room(space);
         }
         shard.health.set_stuck(Task::Probe, !works);
         // Before the first write too, so that a shard which refuses its folder leaves it unchanged.

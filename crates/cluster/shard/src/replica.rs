@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange};
 use tidemark_env::disk::is_unreadable;
-use tidemark_store::{Store, StoreError};
-use tidemark_wire::{Refusal, shard::Room};
+use tidemark_store::{Replacement, Store, StoreError};
+use tidemark_wire::{Refusal, erasure::Goal, shard::Room};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -55,6 +55,8 @@ pub(crate) enum Ended {
     Unreadable { file: String, source: std::io::Error },
     #[error("the shard was given another partition")]
     Reassigned,
+    #[error("the shard is replacing a file that its disk has no room to hold twice")]
+    Replacing(Arc<Replacement>, Goal),
     #[error("the log has had a forced recovery, which the shard must now pass")]
     Recovered,
     #[error("the shard has passed a forced recovery, and opens its files again")]

@@ -19,7 +19,7 @@ use tidemark_vector::{encode_dense, encode_tokens};
 use crate::{
     Shape, Store, StoreError,
     formats::IndexFormat,
-    index::{Erasing, IndexStore},
+    index::{Erasing, IndexStore, StepKind, room_to_write},
     segment::{Blanks, Segment},
     store::with_index,
     table::{Document, Version},
@@ -183,14 +183,56 @@ impl Store {
         forced: Commits,
         from: Commit,
     ) -> Result<Erasing, StoreError> {
+        self.take_step(StepKind::InOrder, index, cut, forced, from)
+    }
+
+    /// As [`Self::erase_step`], when an earlier file has been passed over. The last step then notes nothing.
+    pub fn erase_step_after_a_skip(
+        &self,
+        index: Index,
+        cut: Commit,
+        forced: Commits,
+        from: Commit,
+    ) -> Result<Erasing, StoreError> {
+        self.take_step(StepKind::AfterASkip, index, cut, forced, from)
+    }
+
+    /// As [`Self::erase_step`], but it builds the clean file in memory, if that takes at most half of what is available.
+    pub fn erase_step_in_memory(
+        &self,
+        index: Index,
+        cut: Commit,
+        forced: Commits,
+        from: Commit,
+    ) -> Result<Erasing, StoreError> {
+        self.take_step(StepKind::InMemory, index, cut, forced, from)
+    }
+
+    /// The free bytes that an erasure needs for the largest file.
+    pub fn room_to_rewrite_any_file(&self) -> u64 {
+        let largest = |index| {
+            with_index!(self, index, |store| store.snapshot().segments.iter().map(|it| it.bytes).max())
+        };
+        room_to_write(Index::ALL.into_iter().filter_map(largest).max().unwrap_or(0))
+    }
+
+    fn take_step(
+        &self,
+        kind: StepKind,
+        index: Index,
+        cut: Commit,
+        forced: Commits,
+        from: Commit,
+    ) -> Result<Erasing, StoreError> {
         let Shape { dense_dims, token_dims, .. } = self.config.shape;
         let valid = "zeros are a valid vector";
         self.checked(|| match index {
-            Index::Keyword => self.keyword.erase_step(cut, from, |_, _| Blanks::default(), |_| ()),
+            Index::Keyword => self.keyword.erase_step(kind, cut, from, |_, _| Blanks::default(), |_| ()),
             Index::Dense => {
                 let zeros = encode_dense(&vec![0.0; dense_dims], dense_dims, &[]).expect(valid).remove(0);
                 let warm = |merged: &_| self.refresh_projections(Some(merged));
                 self.dense.erase_step(
+                    kind,
                     cut,
                     from,
                     |segment, held| self.blanks(segment, held, forced, zeros),
@@ -200,6 +242,7 @@ impl Store {
             Index::Token => {
                 let zeros = encode_tokens(&vec![0.0; token_dims], token_dims).expect(valid);
                 self.token.erase_step(
+                    kind,
                     cut,
                     from,
                     |segment, held| self.blanks(segment, held, forced, zeros),

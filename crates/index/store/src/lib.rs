@@ -22,6 +22,7 @@ mod error;
 mod formats;
 mod gaps;
 mod index;
+mod kept_disk;
 mod projection;
 mod read;
 mod retention;
@@ -35,7 +36,7 @@ mod write;
 
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
-pub use index::{Erasing, FOLDER};
+pub use index::{Erasing, FOLDER, Replacement};
 pub use shelf::{Folders, Shelf};
 pub use store::{Layout, Store, Tier};
 pub use write::{Built, Decided, Resplit};

@@ -2,10 +2,12 @@
 //!
 //! Each move is one rename of a folder, so a power loss leaves a store whole in one place or the other.
 
+use std::sync::Arc;
+
 use tidemark_core::{Commits, Index, SlotRange};
 use tidemark_env::{Disk, disk::is_unreadable};
 
-use crate::{Store, StoreError, index};
+use crate::{Store, StoreConfig, StoreError, index, kept_disk::KeptDisk};
 
 const KEPT_PREFIX: &str = "kept-slots-";
 
@@ -75,6 +77,11 @@ impl Shelf {
             Some(slots) => rename(disk, index::FOLDER, &folder(slots)),
             None => Store::wipe(disk),
         }
+    }
+
+    /// Opens a kept store where it lies. It must be closed again before it is brought back or discarded.
+    pub fn open_kept(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Store, StoreError> {
+        Store::open(Arc::new(KeptDisk { disk, folder: folder(config.shape.slots) }), config)
     }
 
     /// As [`Store::erased`], of a kept store. An index whose manifest can't be read has been through none.

@@ -3,7 +3,7 @@
 //! The map knows a shard by its address, but disks move. So a shard that starts *claims* the partition that its
 //! disk holds, and opens nothing until the map agrees. When the map later moves the shard, the copy that it
 //! leaves is kept until that partition has all its replicas again, and is claimed back if it has none, or if the
-//! disk takes no copy of the new one.
+//! disk takes no copy of the new one. A kept copy that has missed an erasure is [erased where it lies](kept).
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
@@ -17,23 +17,29 @@ use tidemark_wire::{
     shard::Room,
 };
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, Notify},
     time::{Instant, sleep},
 };
 
-use super::refill;
-use crate::{health::Task, shard::Shard, upkeep};
+use super::{kept, refill};
+use crate::{health::Task, room::Needs, shard::Shard};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const CALL_TIME: Duration = Duration::from_secs(1);
 /// Longer than the map can show a stopped replica as ready.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
+/// Opening a store is dear, so a kept copy that could not be erased is left alone for this long.
+const ERASE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) struct Custody<'a> {
     shard: &'a Shard,
     /// Held while folders are moved or removed. The store in use is on it even before its first checkpoint.
     shelf: Mutex<Shelf>,
+    /// Held while a kept copy is open. It is taken only with `shelf` held.
+    kept_is_open: Mutex<()>,
+    /// Asks for the open kept copy to be closed.
+    kept_is_wanted: Notify,
 }
 
 impl<'a> Custody<'a> {
@@ -50,7 +56,12 @@ impl<'a> Custody<'a> {
             }
         }
         shard.claim(Claim::Nothing);
-        Ok(Self { shard, shelf: Mutex::new(shelf) })
+        Ok(Self {
+            shard,
+            shelf: Mutex::new(shelf),
+            kept_is_open: Mutex::new(()),
+            kept_is_wanted: Notify::new(),
+        })
     }
 
     pub async fn partition_in_use(&self) -> Option<u16> {
@@ -70,6 +81,9 @@ impl<'a> Custody<'a> {
     /// Makes way for the store of these slots.
     pub async fn switch_to(&self, slots: SlotRange) -> Result<(), StoreError> {
         let mut shelf = self.shelf.lock().await;
+        if shelf.kept.contains(&slots) {
+            self.close_kept_copy().await;
+        }
         let switch = move |disk: &dyn Disk| Shelf::switch_to(disk, slots).and_then(|()| Shelf::read(disk));
         *shelf = Shelf { in_use: Some(slots), ..until_done(self.shard, switch).await? };
         report_copies(self.shard, &shelf).await;
@@ -110,7 +124,7 @@ impl<'a> Custody<'a> {
                     replaced_since.remove(&partition);
                 } else if replaced_since.entry(partition).or_insert_with(Instant::now).elapsed()
                     >= DISCARD_AFTER
-                    && self.shard.on_disk(move |disk| Shelf::discard(disk, slots)).await.is_ok()
+                    && self.discard(slots).await.is_ok()
                 {
                     tracing::info!(partition, "removed a copy that other shards have replaced");
                     replaced_since.remove(&partition);
@@ -119,6 +133,53 @@ impl<'a> Custody<'a> {
                 }
             }
             self.shard.claim(claim);
+        }
+    }
+
+    async fn discard(&self, slots: SlotRange) -> Result<(), StoreError> {
+        self.close_kept_copy().await;
+        self.shard.on_disk(move |disk| Shelf::discard(disk, slots)).await
+    }
+
+    /// The caller holds `shelf`, and no kept copy is opened again until it lets go.
+    async fn close_kept_copy(&self) {
+        self.kept_is_wanted.notify_waiters();
+        drop(self.kept_is_open.lock().await);
+    }
+
+    pub async fn erase_kept_copies(&self) -> Infallible {
+        loop {
+            sleep(RETRY_PAUSE).await;
+            if self.shard.erasure.keeps_overdue_copy() {
+                let kept = self.shelf.lock().await.kept.clone();
+                for slots in kept {
+                    self.erase_if_overdue(slots).await;
+                }
+            }
+        }
+    }
+
+    async fn erase_if_overdue(&self, slots: SlotRange) {
+        let shard = self.shard;
+        let Some(partition) = partition_of(shard, slots) else { return };
+        let erased = shard.on_disk(move |disk| Shelf::erased(disk, slots)).await;
+        let Some(goal) = shard.erasure.overdue_goal(erased) else { return };
+        if self.is_left_behind(slots).await {
+            return;
+        }
+        let shelf = self.shelf.lock().await;
+        if !shelf.kept.contains(&slots) || shelf.in_use == Some(slots) {
+            return;
+        }
+        let is_open = self.kept_is_open.lock().await;
+        let is_wanted = self.kept_is_wanted.notified();
+        drop(shelf);
+        let outcome = kept::erase(shard, partition, slots, goal, is_wanted).await;
+        drop(is_open);
+        report_copies(shard, &*self.shelf.lock().await).await;
+        if let Err(reason) = outcome {
+            tracing::warn!(partition, %reason, "a kept copy could not be erased; trying again");
+            sleep(ERASE_AGAIN_AFTER).await;
         }
     }
 
@@ -155,7 +216,7 @@ impl<'a> Custody<'a> {
             return 1;
         }
         let space = self.shard.on_disk(|disk| disk.space()).await;
-        let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
+        let is_full = space.is_ok_and(|space| Needs::default().room(space) != Room::Holds);
         let is_urgent = is_full || self.shard.erasure.has_turn() || self.shard.erasure.keeps_overdue_copy();
         (self.replicas() - usize::from(is_urgent)).max(self.shard.map().settings.copies_needed())
     }

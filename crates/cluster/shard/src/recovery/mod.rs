@@ -8,6 +8,7 @@
 mod courier;
 mod custody;
 mod handover;
+mod kept;
 mod parcels;
 mod refill;
 
@@ -33,6 +34,7 @@ use crate::{
     peers::parents::Parents,
     replica::{Ended, Replica},
     resplit,
+    rewriting::{self, Cleaned},
     shard::Shard,
     training, upkeep,
 };
@@ -55,6 +57,7 @@ async fn use_disk(shard: &Shard) -> Result<Infallible, StoreError> {
         biased;
         outcome = keep_open(shard, &custody) => outcome,
         never = custody.tend_kept_copies() => match never {},
+        never = custody.erase_kept_copies() => match never {},
     }
 }
 
@@ -62,20 +65,21 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
     let (mut lender, mut must_rejoin) = (None, false);
     // The partition whose files may hold commits that the log has lost. The shard does not leave it until it knows.
     let mut unsettled = custody.partition_in_use().await;
+    let mut just_cleaned = None;
     loop {
+        // How far an erasure had got says nothing of any later store, which may be a peer's copy.
+        let cleaned = just_cleaned.take();
         let partition = match unsettled {
             Some(partition) => partition,
             None => wait_for_partition(shard, custody).await,
         };
         custody.claim_unless_served(partition).await;
         stand_down(shard, "the shard is opening its files".into());
-        let settings = shard.map().settings.clone();
-        let slots = SlotRange::of_partition(partition, settings.partitions);
+        let slots = SlotRange::of_partition(partition, shard.map().settings.partitions);
         custody.switch_to(slots).await?;
-        let config = StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into());
         // The shard has nothing else to do, so opening takes the cores that searches will have.
         let most_threads = shard.env.load(Lane::Search).threads;
-        let config = StoreConfig { most_threads, ..config.staggered(shard.env.random()) };
+        let config = StoreConfig { most_threads, ..store_config(shard, slots).staggered(shard.env.random()) };
         let disk = shard.env.disk();
         let opened = shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await;
         let opened = opened.map_err(Ended::from);
@@ -86,7 +90,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             }
             Ok(store) => {
                 let replica = Replica::new(store, partition, slots, Parents::new(lender.take()));
-                run_replica(shard, replica, must_rejoin || rejoin::is_unfinished(shard).await).await
+                run_replica(shard, replica, must_rejoin || rejoin::is_unfinished(shard).await, cleaned).await
             }
             Err(ended) => ended,
         };
@@ -97,11 +101,18 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         must_rejoin = matches!(ended, Ended::Recovered);
         let keeps_files = matches!(
             ended,
-            Ended::Recovered | Ended::Rejoined | Ended::Diverged(..) | Ended::Store(StoreError::Io { .. })
+            Ended::Recovered
+                | Ended::Rejoined
+                | Ended::Replacing(..)
+                | Ended::Diverged(..)
+                | Ended::Store(StoreError::Io { .. })
         );
         unsettled = keeps_files.then_some(partition);
         match ended {
             Ended::Reassigned | Ended::Recovered | Ended::Rejoined => {}
+            Ended::Replacing(file, goal) => {
+                just_cleaned = rewriting::replace_file(shard, partition, slots, file, goal).await
+            }
             Ended::Store(error @ (StoreError::Newer { .. } | StoreError::Mismatch(_))) => return Err(error),
             Ended::Store(StoreError::Io { .. }) => sleep(RETRY_PAUSE).await,
             Ended::Store(StoreError::Damaged { .. })
@@ -115,6 +126,11 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             Ended::Diverged(index, commit) => until_recovered(shard, index, commit).await,
         }
     }
+}
+
+fn store_config(shard: &Shard, slots: SlotRange) -> StoreConfig {
+    let settings = &shard.map().settings;
+    StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into())
 }
 
 /// The files may be the last copy of saved writes, so nothing is done with them until an operator forces a recovery.
@@ -166,14 +182,14 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
     }
 }
 
-async fn serve(shard: &Shard, replica: &Arc<Replica>) -> Ended {
+async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) -> Ended {
     let mut tasks = vec![
         // First, so that the replica has parents before it asks for anything.
         tree::keep_place(shard, replica).boxed(),
         become_ready(shard, replica).boxed(),
         upkeep::report(shard, replica).boxed(),
         upkeep::scrub(shard, replica).boxed(),
-        erasure::erase(shard, replica).boxed(),
+        erasure::erase(shard, replica, cleaned).boxed(),
         training::train(shard, replica).boxed(),
         resplit::resplit(shard, replica).boxed(),
         // A large merge lasts for many checkpoints, whose files would slow the gathering stages.
@@ -188,7 +204,7 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>) -> Ended {
     select_all(tasks).await.0
 }
 
-async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ended {
+async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool, cleaned: Option<Cleaned>) -> Ended {
     tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
     let replica = Arc::new(replica);
     // With parcels, the shard shows what they wait for instead.
@@ -200,7 +216,7 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
     } else if must_rejoin {
         rejoin::rejoin(shard, &replica).await
     } else {
-        serve(shard, &replica).await
+        serve(shard, &replica, cleaned).await
     };
 
     stand_down(shard, ended.to_string());
@@ -208,13 +224,17 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
     shard.erasure.note_closed(&replica.store);
     let ended = keep_last_copies(shard, &replica, ended).await.unwrap_or_else(|failed| failed);
     shard.health.forget_checkpoints();
-    // A merge or checkpoint that had started still runs. The files are not ours to change until it ends.
+    until_unused(replica).await;
+    ended
+}
+
+/// A merge or checkpoint that had started still runs. The store's files may not be changed or moved until it ends.
+async fn until_unused(replica: Arc<Replica>) {
     let store = Arc::downgrade(&replica.store);
     drop(replica);
     while store.strong_count() > 0 {
         sleep(PAUSE).await;
     }
-    ended
 }
 
 /// Makes safe what a stopped replica has and the log may have lost. Returns what is to become of its files.

@@ -20,7 +20,7 @@ use super::{
     soundness::checked_in_order,
 };
 use crate::{
-    StoreError,
+    StoreConfig, StoreError,
     assignments::Assignments,
     formats::IndexFormat,
     retention::Retention,
@@ -79,12 +79,18 @@ impl<F: IndexFormat> IndexStore<F> {
 
         let mut rest =
             &snapshot.segments[snapshot.segments.partition_point(|segment| segment.file.is_some())..];
+        let file_bytes = self.checkpoint_file_bytes(rest);
         while let Some(first) = rest.first() {
             // Skipped numbers can make them too far apart for one file.
             let is_near =
                 |segment: &Arc<Segment<F>>| segment.span().last.0 - first.span().first.0 <= Span::MAX_COMMITS;
+            let mut bytes = 0;
+            let in_one_file = rest.iter().take_while(|segment| {
+                bytes += segment.bytes;
+                is_near(segment) && bytes <= file_bytes
+            });
             let unsaved;
-            (unsaved, rest) = rest.split_at(rest.partition_point(is_near).max(1));
+            (unsaved, rest) = rest.split_at(in_one_file.count().max(1));
             let mut merge = Merge::new(unsaved, &snapshot.retention);
             // After a failure they go back to the merges in memory, or a full disk would pile them up.
             let thaw = |_: &StoreError| *self.frozen.lock() = Commit(unsaved[0].span().first.0 - 1);
@@ -109,6 +115,18 @@ impl<F: IndexFormat> IndexStore<F> {
         self.has_saved_old_codebook.store(has_old_codebook, Ordering::Release);
         self.checkpointed.store(commit.0, Ordering::Release);
         Ok(commit)
+    }
+
+    /// The size at which a checkpoint starts another file, so that the disk can rewrite each when it is full. A checkpoint
+    /// that may not fit stays one file, because its first parts would take up room that no merge could free.
+    fn checkpoint_file_bytes(&self, unsaved: &[Arc<Segment<F>>]) -> u64 {
+        let bytes: u64 = unsaved.iter().map(|segment| segment.bytes).sum();
+        match self.disk.space() {
+            Ok(space) if bytes + space.total_bytes / MOST_KEPT_FREE_ONE_IN <= space.free_bytes => {
+                StoreConfig::rewritable_bytes(space.total_bytes)
+            }
+            _ => u64::MAX,
+        }
     }
 
     /// Fails as a full disk would, if saving these rows would leave too little for the merge that is to free dead ones.
@@ -145,12 +163,15 @@ impl<F: IndexFormat> IndexStore<F> {
         Err(StoreError::io(&folder)(io::Error::new(io::ErrorKind::StorageFull, cause)))
     }
 
+    /// The check at a merge's end would find damage too, but nonsense might stop the process before then.
+    pub(super) fn verify_inputs(merge: &Merge<'_, F>) -> Result<(), StoreError> {
+        let mut files = merge.inputs.iter().filter_map(|input| input.mapped.as_ref());
+        files.try_for_each(|file| file.verify_before_use().map_err(StoreError::io(file.path())))
+    }
+
     /// Writes a merge's result to a durable file, which no manifest names yet.
     pub(super) fn write_file(&self, merge: &mut Merge<'_, F>) -> Result<Segment<F>, StoreError> {
-        // The check at the merge's end would find damage too, but nonsense might stop the process before then.
-        for input in merge.inputs.iter().filter_map(|input| input.mapped.as_ref()) {
-            input.verify_before_use().map_err(StoreError::io(input.path()))?;
-        }
+        Self::verify_inputs(merge)?;
         let number = self.next_file.fetch_add(1, Ordering::Relaxed);
         let path = files::segment_path(F::INDEX, number);
         let write = || {

@@ -7,25 +7,45 @@
 use std::sync::Arc;
 
 use tidemark_core::Commit;
+use tidemark_env::disk;
+use tidemark_segment::SectionWriter;
 
-use super::{IndexStore, files};
+use super::{IndexStore, Replacement, files, soundness::checked_in_order};
 use crate::{
     StoreError,
     formats::IndexFormat,
     retention::Retention,
-    segment::{Blanks, Segment},
+    segment::{Blanks, Merge, Segment},
 };
 
 /// What one step of erasing did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Erasing {
     /// One more file is clean. The next step starts at this commit.
     Next(Commit),
     /// A merge or a search is using the files, or the floor or the checkpoint has yet to reach the cut. Take the same step again shortly.
     Busy,
-    /// The disk needs this many free bytes for the step.
-    NeedsRoom(u64),
+    /// The disk needs this many free bytes to rewrite the file. The files after it start at the commit `next`.
+    NeedsRoom {
+        bytes: u64,
+        next: Commit,
+    },
+    /// The clean file is in memory, and the store is unchanged.
+    Built(Replacement),
     Done,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StepKind {
+    /// All files before this step's are clean, so the last step notes the cut in the manifest.
+    InOrder,
+    AfterASkip,
+    InMemory,
+}
+
+/// The free bytes that it takes to write a file. Like any merge that frees space, an erasure leaves an eighth of them for checkpoints.
+pub fn room_to_write(file_bytes: u64) -> u64 {
+    file_bytes.div_ceil(7) * 8
 }
 
 impl<F: IndexFormat> IndexStore<F> {
@@ -33,6 +53,7 @@ impl<F: IndexFormat> IndexStore<F> {
     /// only holds keep, and `warm` is as for a merge.
     pub fn erase_step(
         &self,
+        kind: StepKind,
         cut: Commit,
         from: Commit,
         blanks: impl FnOnce(&Segment<F>, &mut dyn Iterator<Item = u32>) -> Blanks,
@@ -52,7 +73,9 @@ impl<F: IndexFormat> IndexStore<F> {
             (snapshot.retention.keeping(checkpointed), next.filter(|it| it.span().first <= cut).cloned())
         };
         let Some(segment) = next else {
-            if state.replaced.iter().any(|segment| segment.span().first <= cut) {
+            if kind != StepKind::InOrder {
+                return Ok(Erasing::Done);
+            } else if state.replaced.iter().any(|segment| segment.span().first <= cut) {
                 return Ok(Erasing::Busy);
             }
             return self.save_as_erased(cut).map(|()| Erasing::Done);
@@ -63,14 +86,49 @@ impl<F: IndexFormat> IndexStore<F> {
             born <= cut && died <= retention.floor && retention.sees(born, died)
         };
         let blanks = blanks(&segment, &mut (0..segment.rows()).filter(is_only_held));
-        if !blanks.rows.is_empty() || self.has_sealed_garbage(&segment, cut, &retention)? {
-            // Like any merge that frees space, it leaves an eighth of the free space for checkpoints.
-            if self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes / 8 * 7 < segment.bytes {
-                return Ok(Erasing::NeedsRoom(segment.bytes / 7 * 8));
-            }
-            self.merge_files(state, Some(turn), (vec![segment], blanks), &retention, warm)?;
+        if blanks.rows.is_empty() && !self.has_sealed_garbage(&segment, cut, &retention)? {
+            return Ok(Erasing::Next(after));
         }
-        Ok(Erasing::Next(after))
+        let old_bytes = segment.bytes;
+        let kept_bytes = old_bytes.saturating_sub(segment.waste(&retention).garbage_bytes);
+        let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
+        let needs_room = Erasing::NeedsRoom { bytes: room_to_write(old_bytes), next: after };
+        if kind == StepKind::InMemory && old_bytes <= self.disk.cache_room() / 2 {
+            return self.build_in_memory(segment, blanks, &retention).map(Erasing::Built);
+        } else if kind == StepKind::InMemory || free_bytes < room_to_write(kept_bytes) {
+            return Ok(needs_room);
+        }
+        match self.merge_files(state, Some(turn), (vec![segment], blanks), &retention, warm) {
+            // What a file keeps is only an estimate.
+            Err(StoreError::Io { source, .. })
+                if disk::is_full(&source) && free_bytes < room_to_write(old_bytes) =>
+            {
+                Ok(needs_room)
+            }
+            merged => merged.map(|_| Erasing::Next(after)),
+        }
+    }
+
+    fn build_in_memory(
+        &self,
+        segment: Arc<Segment<F>>,
+        blanks: Blanks,
+        retention: &Retention,
+    ) -> Result<Replacement, StoreError> {
+        // The manifest on disk must promise no commit that the new file does not serve.
+        self.save(&mut self.saved.lock())?;
+        let mut merge = Merge::new(std::slice::from_ref(&segment), retention);
+        merge.blanks = blanks;
+        Self::verify_inputs(&merge)?;
+        let mut contents = Vec::with_capacity(segment.bytes as usize);
+        let write = || merge.write(SectionWriter::with_block_checksums(&mut contents));
+        checked_in_order(&self.guard, write)?.expect("writing to memory cannot fail");
+        Ok(Replacement {
+            index: F::INDEX,
+            next: segment.span().last.next(),
+            number: segment.file.expect("the cut has been checkpointed"),
+            contents: contents.into(),
+        })
     }
 
     fn has_sealed_garbage(

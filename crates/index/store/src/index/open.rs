@@ -89,7 +89,7 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 }
 
-fn load_manifest(disk: &dyn Disk, index: Index) -> Result<Option<Manifest>, StoreError> {
+pub(super) fn load_manifest(disk: &dyn Disk, index: Index) -> Result<Option<Manifest>, StoreError> {
     let path = files::manifest_path(index);
     state_file::load(disk, &path, files::VERSION).map_err(StoreError::state_file(&path))
 }

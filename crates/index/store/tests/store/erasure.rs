@@ -84,6 +84,57 @@ fn an_erasure_waits_for_the_floor_of_a_store_that_restarted_from_an_old_checkpoi
     assert!(matches!(step(), Erasing::Next(_)));
 }
 
+#[test]
+fn a_file_that_is_replaced_from_memory_loses_its_sealed_rows_and_keeps_a_holds_answer() {
+    const SEALED: u32 = 777;
+    let disk = MemoryDisk::new(0);
+    let mut history = History::new();
+    let mut store = open(&disk);
+    history.commit_to_all((0..20).chain([SEALED]).map(|document| put(document, 1)));
+    history.feed(&store);
+    compact(&store);
+    history.commit(Index::Keyword, [Op::Delete(SEALED, 1)]);
+    let held = history.view();
+    history.hold(held.at);
+    history.commit_to_all([Op::Delete(SEALED, 1), put(3, 2)]);
+    history.expire();
+    history.feed(&store);
+    Index::ALL.into_iter().for_each(|index| _ = store.checkpoint(index).unwrap());
+    let answers = |store: &Store| [held, history.view()].map(|view| Search::default().run(store, view));
+    let before = answers(&store);
+
+    let cut = history.newest();
+    for index in Index::ALL {
+        let Erasing::Built(file) = store.erase_step_in_memory(index, cut[index], cut, Commit::ZERO).unwrap()
+        else {
+            panic!("the first {index} file has a sealed row")
+        };
+        drop(store);
+        assert!(file.fits(&disk).unwrap());
+        file.install(&disk).unwrap();
+        disk.crash();
+        store = open(&disk);
+    }
+    assert_eq!(files_with(&disk, id(SEALED).as_bytes()), [""; 0]);
+    assert_eq!(answers(&store), before);
+}
+
+#[test]
+fn a_large_checkpoint_makes_files_that_its_disk_can_rewrite_when_full() {
+    let disk = MemoryDisk::new(0);
+    let mut history = History::new();
+    let store = open(&disk);
+    for first in (0..400).step_by(20) {
+        history.commit(Index::Keyword, (first..first + 20).map(|document| put(document, 1)));
+        history.feed(&store);
+    }
+    let disk_bytes = 2 * store.unsaved_bytes(Index::Keyword);
+    disk.set_capacity(disk_bytes);
+    store.checkpoint(Index::Keyword).unwrap();
+    assert!(store.room_to_rewrite_any_file() < disk_bytes / 10);
+    assert_eq!(restart(store, &disk).progress().documents.keyword, 400);
+}
+
 const LONE: [u8; DENSE_DIMS] = [127, 3, 90, 17, 64, 41, 8, 111];
 
 /// The vectors of the other filings, each of which has a cell: the axes, in both directions.

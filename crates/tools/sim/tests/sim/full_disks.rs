@@ -1,12 +1,12 @@
 //! A filling disk costs new holds and puts, and nothing else.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::StdRng};
 use tidemark_api::{ErasurePhase, ErrorCode, HoldRequest, Op, SearchRequest, Session, Tokens};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
-use tidemark_sim::{Client, DIMENSIONS, Shape, filings, within};
+use tidemark_sim::{Client, Cluster, DIMENSIONS, Secret, Shape, filings, within};
 use tidemark_wire::map::Role;
 use tokio::time::sleep;
 
@@ -14,6 +14,8 @@ use crate::support::*;
 
 const CAPACITY: u64 = 3 << 20;
 const FIRST_BIG: u64 = 1000;
+const IN_LARGE_FILE: Range<u64> = FIRST_BIG..FIRST_BIG + 40;
+const SECRET: Secret = Secret(5000);
 
 /// About 10 kB that does not compress.
 async fn put_big(client: &Client, number: u64) -> Result<Session, Failure> {
@@ -121,17 +123,111 @@ async fn a_small_disk_that_has_filled_itself_has_room_to_erase_and_to_free_rows_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "free bytes")]
 async fn a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_one() {
     let shape = Shape { voters: 1, partitions: 1, gateways: 1, retention: seconds(5), ..Shape::default() };
     let (cluster, client) = loaded(shape).await;
-    let large = FIRST_BIG..FIRST_BIG + 40;
-    for number in large.clone() {
+    for number in IN_LARGE_FILE {
         put_big(&client, number).await.unwrap();
     }
     sleep(seconds(7)).await;
     cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.disk(shard).set_capacity(CAPACITY));
-    put_until_full(&client, large.end).await;
+    put_until_full(&client, IN_LARGE_FILE.end).await;
+    erase_one(&client).await;
+}
+
+/// Shards whose disks already have too little room to rewrite their keyword file, which has a sealed filing.
+async fn already_too_full(replicas: u16) -> (Arc<Cluster>, Client) {
+    let shape =
+        Shape { voters: 1, partitions: 1, replicas, gateways: 1, retention: seconds(5), ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    for index in Index::ALL {
+        write(&client, index, SECRET.put(index)).await.unwrap();
+    }
+    for number in IN_LARGE_FILE {
+        put_big(&client, number).await.unwrap();
+    }
+    sleep(seconds(7)).await;
+    for disk in cluster.with_role(Role::Shard).iter().map(|shard| cluster.bed.disk(shard)) {
+        disk.set_capacity(disk.used_bytes() + 250_000);
+        assert!(SECRET.traces(&disk.snapshot()).iter().any(|trace| trace.contains("token")));
+    }
+    delete(&client, SECRET.0).await.unwrap();
+    (cluster, client)
+}
+
+/// Requires of each shard in turn that it has the large file's unsealed filings after a power cut.
+async fn assert_each_is_whole(cluster: &Arc<Cluster>, client: &Client) {
+    let shards = cluster.with_role(Role::Shard);
+    shards.iter().for_each(|shard| cluster.cut_power(shard));
+    for shard in &shards {
+        cluster.boot(shard);
+        sleep(seconds(8)).await;
+        assert_eq!(count_held(client, IN_LARGE_FILE, Session::default()).await, IN_LARGE_FILE.count() - 1);
+        cluster.cut_power(shard);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_replicas_that_are_already_too_full_replace_their_files_in_turn_while_searches_go_on() {
+    let (cluster, client) = already_too_full(3).await;
+    let search = async {
+        loop {
+            client.search(filings::query(0)).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = erase_one(&client) => {}
+        () = search => {}
+    }
+    SECRET.ensure_gone(&cluster).unwrap();
+    assert_each_is_whole(&cluster, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_loses_power_between_the_old_file_and_the_new_copies_a_peer() {
+    let (cluster, client) = already_too_full(3).await;
+    let shard = &cluster.with_role(Role::Shard)[0];
+    let disk = cluster.bed.disk(shard);
+    let has_large_file = || disk.snapshot().values().any(|bytes| bytes.len() > 250_000);
+    let strike = async {
+        while cluster.is_ready(shard) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        // The two changes are the removal of the old file and the sync of its folder.
+        disk.fail_after(2);
+        sleep(seconds(1)).await;
+        assert!(!has_large_file());
+        cluster.cut_power(shard);
+        disk.stop_failing();
+        cluster.boot(shard);
+    };
+    tokio::join!(erase_one(&client), strike);
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    SECRET.ensure_gone(&cluster).unwrap();
+    assert_each_is_whole(&cluster, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_replicas_never_gives_up_a_file_but_erases_all_that_it_has_room_for() {
+    let (cluster, client) = already_too_full(2).await;
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    sleep(seconds(100)).await;
+    for disk in cluster.with_role(Role::Shard).iter().map(|shard| cluster.bed.disk(shard)) {
+        let traces = SECRET.traces(&disk.snapshot());
+        assert!(!traces.is_empty() && traces.iter().all(|trace| trace.contains("keyword")), "{traces:?}");
+        disk.set_capacity(CAPACITY);
+    }
+    sleep(seconds(20)).await;
+    SECRET.ensure_gone(&cluster).unwrap();
+}
+
+/// A known issue: neither replica may be without its file, and no other node holds the new one for it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "free bytes")]
+async fn two_replicas_that_are_already_too_full_are_erased() {
+    let (_cluster, client) = already_too_full(2).await;
     erase_one(&client).await;
 }
 

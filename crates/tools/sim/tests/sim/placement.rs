@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use anyhow::ensure;
 use tidemark_api::{ErasurePhase, Session, ZoneShortfall};
 use tidemark_check::Gateway;
+use tidemark_core::Index;
 use tidemark_env::disk::DiskImage;
 use tidemark_map::NodeAction;
-use tidemark_sim::{Client, Cluster, Shape, filings, within};
+use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::sleep;
 
@@ -244,29 +245,63 @@ async fn an_unerased_copy_that_the_log_has_left_behind_goes_once_its_partition_h
     assert_all_held(&client).await;
 }
 
-/// A known issue: the copy may be needed, and no shard may serve with what an erasure should have removed.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "its own partition lacks it")]
-async fn a_shard_serves_though_its_unerased_copy_can_still_follow_the_log() {
-    let (cluster, client) = with_trimmed_log(0).await;
+/// Boots a trader whose kept copy of partition 0 has missed an erasure and can still follow the log. That partition has
+/// one other replica. Returns the trader, that replica, and a sealed filing that the copy has.
+async fn trader_with_unerased_copy(cluster: &Arc<Cluster>, client: &Client) -> (Address, Address, Secret) {
+    let secrets = Vec::from_iter((5000..5012).map(Secret));
+    for index in Index::ALL {
+        client.write(index, Vec::from_iter(secrets.iter().map(|it| it.put(index))).into()).await.unwrap();
+    }
+    sleep(seconds(7)).await;
+    let first_partition = cluster.bed.disk(&replicas(cluster, 0).await[0]).snapshot();
+    let secret = *secrets.iter().find(|it| !it.traces(&first_partition).is_empty()).unwrap();
+    delete(client, secret.0).await.unwrap();
+
     client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
     let phase = async || client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().phase;
     sleep(seconds(20)).await;
-    let (trader, staying) = stalled_trade(&cluster).await;
+    let (trader, staying) = stalled_trade(cluster).await;
     sleep(seconds(1)).await;
     assert_eq!(phase().await, ErasurePhase::Expiring);
     let old_disk = cluster.bed.disk(&trader).snapshot();
+    assert!(!secret.traces(&old_disk).is_empty());
     cluster.bed.network.heal();
     while phase().await != ErasurePhase::Finished {
         sleep(seconds(1)).await;
     }
 
     cluster.cut_power(&trader);
-    replicas(&cluster, 0).await.iter().filter(|it| **it != staying).for_each(|it| cluster.cut_power(it));
+    replicas(cluster, 0).await.iter().filter(|it| **it != staying).for_each(|it| cluster.cut_power(it));
     cluster.bed.disk(&trader).restore(&old_disk);
     cluster.boot(&trader);
+    (trader, staying, secret)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_serves_once_it_has_erased_a_kept_copy_that_can_still_follow_the_log() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    let (trader, staying, secret) = trader_with_unerased_copy(&cluster, &client).await;
+    let is_ready = async || cluster.is_ready(&trader).then_some(()).ok_or("its own partition lacks it");
+    within(seconds(20), is_ready).await.unwrap();
+    assert_eq!(secret.traces(&cluster.bed.disk(&trader).snapshot()), [""; 0]);
+
+    // The erased copy is whole: the partition can go on from it alone.
+    assert!(keeps_a_copy(&cluster, &trader));
+    cluster.cut_power(&staying);
     sleep(seconds(20)).await;
-    assert!(cluster.is_ready(&trader) || !keeps_a_copy(&cluster, &trader), "its own partition lacks it");
+    assert_eq!(partition_of(&cluster, &trader).await, Some(0));
+    assert_all_held(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_copy_that_is_claimed_back_on_its_way_through_an_erasure_is_whole_and_clean() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    let (trader, staying, secret) = trader_with_unerased_copy(&cluster, &client).await;
+    cluster.cut_power(&staying);
+    sleep(seconds(20)).await;
+    assert_eq!(partition_of(&cluster, &trader).await, Some(0));
+    assert_all_held(&client).await;
+    assert_eq!(secret.traces(&cluster.bed.disk(&trader).snapshot()), [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
