@@ -21,10 +21,26 @@ Blank rows no longer count. That leaves the codebooks of earlier versions.
 - 0.2.0's codebooks count only if they may have had blank rows. Those all go to the first cell and shorten it, so a codebook is cleared if that cell has over 0.85 of every other's length.
   For vectors of one length that is exact. Otherwise a copy could hide only as a lone row in the first cell, beside a few blank ones, and longer than the usual rows of every cell.
 
-**Why no rule can decide it.** Take two clusters in which filing X has the vector of a centroid and Y has another, or the other way round, and Y's was not sampled for training. X is sealed and Y is edited, both before the hold.
-Once the old rows are merged away, the two have the same files. In one the centroid is sealed content, and in the other it is not. Such holds are from before the upgrade, so no record could have been kept.
+## Why the refusal is right
 
-Nor can the centroid go while the hold answers as before. A search measures cells against the mean and the spread of its scores for all centroids, so whatever replays every search determines each centroid.
+The claim is that no design can keep every harmless hold on an old codebook and also report success only when no sealed vector is left.
+
+Take two filings, X and Y, and two vectors, c and d. The old trainer samples only the filing that has c, and makes a centroid of it. Later X is sealed, and Y is edited to a third vector. Merges drop both old rows, and then a hold is placed.
+
+| History | X had | Y had | The centroid c is |
+| --- | --- | --- | --- |
+| 1 | c | d | sealed content |
+| 2 | d | c | an earlier vector of a public filing |
+
+Both histories end with the same rows, tombstones and codebook. The log's hashes differ, but they can't be checked without the batches, which are gone. The hold is from before the upgrade, so no new record can help.
+An erasure must therefore do the same in both, and it has four choices.
+
+1. Keep the codebook and report success. That is false in history 1.
+2. End the hold. In history 2 that destroys a citation's view for good, for no reason.
+3. Change the centroid and keep the hold. A search measures cells against the mean and the spread of its scores for all centroids, so some held answers would change.
+4. Keep the hold, erase all else, and say so. The operator, who may know more, can release it.
+
+Only the last is wrong in neither history. So it is a [limit of erasure](../../docs/erasure.md#old-codebooks), and `no_trace` tests it as the right behaviour: the command fails, the hold repeats its hits, only the codebook has a trace, and none is left once the hold is released.
 
 ## Test
 

@@ -23,15 +23,32 @@ After a failed checkpoint it goes on to 192 MiB as before, since the deletes tha
 A store that takes over half its disk has smaller files: up to 15 large ones in place of 9, which searches each visit. A disk of under 1.5 GB checkpoints more often under heavy writes.
 On one of under 4.8 GB, applying waits for a checkpoint sooner.
 
-## What remains
-**Open.** A file keeps its size when it is copied from a peer with a larger disk, or was made by 0.2.0. The same test showed both on 300 MB disks. The steps in hand can also make a larger file,
-as can a checkpoint that had to wait for room. Such a disk needs more room, and an erasure says how much.
+## Files that were not made for their disk
+That fix left three ways to get a large file: a copy from a peer with a larger disk, a file of 0.2.0, and one large checkpoint. A replica that caught up on texts saved files of 27-41 MiB where a 16th
+of its disk was 9-18, because steps that are being built don't count towards the pause. In the simulation, a 3 MiB disk refused puts with 0.3 MB free, and its erasure then waited for 988,512 bytes.
 
-No fix was written. Merges only join files, so splitting one is a new kind of rewrite, and it needs the same free room while the old file stands. Refusing the copy would cost a replica.
-`a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_one` is expected to fail.
+0.4.0 makes four changes.
+
+| Change | What it covers | Test |
+| --- | --- | --- |
+| The reserve is at least the room to rewrite the largest file, plus a quarter of the usual margin | A disk that fills after it got the file. Resplitting waits for more room than puts do, so it is covered too | `a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_one` |
+| A checkpoint is split into files of a 16th of the disk | Catching up, and a checkpoint that had to wait | `a_large_checkpoint_makes_files_that_its_disk_can_rewrite_when_full` |
+| An erasure passes over a file that does not fit, and needs room only for what a file keeps | One large keyword file used to keep sealed content in all later files, and in both other indexes | `one_of_two_replicas_never_gives_up_a_file_but_erases_all_that_it_has_room_for` |
+| A file that still does not fit is built in memory, and takes the old one's place while the store is closed | A disk that is already too full, and a small third replica, whose lack of room stops no puts | `three_replicas_that_are_already_too_full_replace_their_files_in_turn_while_searches_go_on`, `a_shard_that_loses_power_between_the_old_file_and_the_new_copies_a_peer` |
+
+The quarter keeps the reserve of a full disk with its own files as it was: 8/7 of a 16th, plus a 40th, is 9.6% of the disk, against a margin of 10%. A store on a roomy disk, whose files reach 12% of it,
+now reserves up to 17% of its size in place of 12.5%.
 
 ## What failed
-Two designs were dropped before any code. Splitting a checkpoint into several files could fill the disk with pieces that no merge may touch yet. Keeping room for the largest file
-would refuse puts on a small disk that is half empty.
+- Keeping room for the largest file was at first dropped, because it refuses puts on a small disk that is half empty. That weighed the two wrongly: a refused put can be sent again, and the alternative is sealed content that stays.
+- Splitting a checkpoint was dropped too, because its pieces could fill the disk before any merge may touch them. It is safe if done only when the whole checkpoint fits.
+- Making checkpoints leave the room would be a circular wait, since an erasure starts only after its commits are saved.
+- Refusing a copy that leaves too little room would cost a replica.
+- Copying an erased peer's store in place of the rewrite needs a peer that could erase itself, and three equal disks have none. It also moves a whole store for one file.
 
-A further independent test found that a replica which catches up on texts still saves files of 27-41 MiB, where a 16th of its disk is 9-18. Steps that are being built don't count towards the pause. That is open.
+None of the last three was built.
+
+## What remains
+**Open.** With fewer than three ready replicas, a disk that is already too full still waits for room. So does one whose file takes over half of the available memory. Between the removal and the write, a power cut and one lost disk would
+lose a partition of two replicas, and an erasure may not risk that. A fix would first save the new file on a third node, such as a log node, and later erasures would have to reach that copy too. It has not been written.
+`two_replicas_that_are_already_too_full_are_erased` is expected to fail.

@@ -21,7 +21,13 @@ An unerased copy whose checkpoint is older than all that the log keeps goes once
 ## Cost
 While it keeps an unerased copy, a shard asks each index's leader for its status five times a second.
 
-## What remains
-A copy that can still follow the log is a true second copy, so the shard keeps it and is not ready. That takes a move after the erasure's cut, the shard's absence until the erasure ends,
-and a former partition that has had one replica ever since. Removing the copy could lose data, and serving would break the erasure's promise.
-The expected failure is `a_shard_serves_though_its_unerased_copy_can_still_follow_the_log`.
+## A copy that can still follow the log
+Such a copy is a true second copy, so 0.3.0 kept it and the shard was not ready. That took a move after the erasure's cut, the shard's absence until the erasure ended,
+and a former partition with one replica ever since. Removing the copy could lose data, and serving would break the erasure's promise.
+
+The wrong belief was that a kept copy can't be rewritten. Since 0.4.0 the shard opens it where it lies, through a view of the disk that renames its folder. The ordinary code then follows the log, saves and erases it.
+Swapping the two folders was considered: after a crash the shard would have claimed the wrong partition, and its own store would have fallen behind meanwhile.
+
+The cost is the memory of a second open store, while the shard is not serving. If the copy is claimed back or replaced meanwhile, it is closed first. A copy that meets a forced recovery, or has no room for a rewrite, waits to be replaced as before.
+
+The test is `a_shard_serves_once_it_has_erased_a_kept_copy_that_can_still_follow_the_log`. It decodes the disk when the shard is first ready, and then has the former partition go on from that copy alone.
