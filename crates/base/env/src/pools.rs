@@ -2,8 +2,8 @@
 //!
 //! Applying writes gets a share that is *guaranteed*, because its threads outrank the search threads and
 //! those are few, however many searches arrive. It is also *capped*: while searches are queueing, an apply
-//! lane that has overspent its [`Share`] rests, so a burst of writes raises lag before it raises search latency. When no
-//! search is waiting, as in a bulk load, the cap costs nothing.
+//! lane that has overspent its [`Share`] rests, so a burst of writes raises lag before it raises search latency. The cap
+//! never leaves a core idle: a resting lane starts a job whenever searches leave one, and that job is not charged.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,6 +22,9 @@ use crate::{
     share::Share,
     usage::thread_cpu_time,
 };
+
+/// How often a resting lane that has work looks for an idle core.
+const IDLE_POLL: Duration = Duration::from_millis(5);
 
 pub(crate) struct Lanes {
     /// Stands in for the pool of [`Lane::Search`].
@@ -122,17 +125,18 @@ impl Pool {
         let mut state = self.state.lock();
         while !state.closed {
             let rest = state.share.as_ref().map_or(Duration::ZERO, |share| share.rest(Instant::now()));
-            if !rest.is_zero() {
-                self.work.wait_for(&mut state, rest);
+            let is_resting = !rest.is_zero();
+            if is_resting && !state.queue.is_empty() && !self.scheduler.has_idle_core() {
+                self.work.wait_for(&mut state, rest.min(IDLE_POLL));
             } else if let Some((_, job)) = state.queue.pop_front() {
-                self.execute(&mut state, job);
+                self.execute(&mut state, job, is_resting);
             } else {
                 self.work.wait(&mut state);
             }
         }
     }
 
-    fn execute(&self, state: &mut MutexGuard<'_, PoolState>, job: Job) {
+    fn execute(&self, state: &mut MutexGuard<'_, PoolState>, job: Job, is_on_idle_core: bool) {
         let started = Instant::now();
         state.running += 1;
         let cpu_before = state.share.is_some().then(thread_cpu_time);
@@ -143,8 +147,32 @@ impl Pool {
         state.running -= 1;
         state.busy += started.elapsed();
         if let Some((share, cpu_before)) = state.share.as_mut().zip(cpu_before) {
-            let is_crowded = self.scheduler.load().is_crowded;
-            share.count(started, thread_cpu_time() - cpu_before, is_crowded, Instant::now());
+            let is_charged = !is_on_idle_core && self.scheduler.load().is_crowded;
+            share.count(started, thread_cpu_time() - cpu_before, is_charged, Instant::now());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tidemark_core::Index;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_resting_lane_applies_as_soon_as_searches_leave_a_core_idle() {
+        let (lanes, lane) = (Lanes::new(1), Lane::Apply(Index::Keyword));
+        let in_an_hour = Instant::now() + Duration::from_secs(3600);
+        lanes.pools[&lane].state.lock().share = Some(Share::new(1, in_an_hour));
+        let (release, released) = std::sync::mpsc::channel();
+        let mut search = Box::pin(lanes.run(Lane::Search, move || released.recv()));
+        assert!((&mut search).now_or_never().is_none());
+
+        let mut apply = Box::pin(lanes.run(lane, || ()));
+        assert!(timeout(Duration::from_millis(50), &mut apply).await.is_err());
+        release.send(()).unwrap();
+        assert!(timeout(Duration::from_secs(60), apply).await.is_ok());
     }
 }

@@ -38,11 +38,11 @@ impl Share {
         (self.paid_at - now).saturating_sub(CREDIT)
     }
 
-    /// Counts a job that has just ended.
-    pub fn count(&mut self, started: Instant, cpu: Duration, is_crowded: bool, now: Instant) {
+    /// Counts a job that has just ended. It `is_charged` if it took its time from searches.
+    pub fn count(&mut self, started: Instant, cpu: Duration, is_charged: bool, now: Instant) {
         let faded = (now - std::mem::replace(&mut self.counted_at, now)).div_duration_f64(REMEMBERED);
         self.usual = (self.usual * (-faded).exp() + cpu.div_duration_f64(REMEMBERED) / self.cores).min(MOST);
-        if is_crowded {
+        if is_charged {
             // The job's own time pays too, so waiting for a core can't push the lane below its share.
             let price = cpu.div_f64(self.cores * (HEADROOM * self.usual).clamp(LEAST, MOST));
             self.paid_at = (self.paid_at.max(started) + price).min(now + CREDIT + LONGEST_REST);

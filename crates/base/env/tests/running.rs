@@ -49,17 +49,18 @@ async fn a_panic_reaches_the_caller_and_the_lane_lives_on() {
     assert_eq!(env.run(Lane::Search, || 7).await, 7);
 }
 
-#[tokio::test]
-async fn applying_rests_after_a_job_during_which_searches_queued() {
-    let (env, apply) = (one_core(), Lane::Apply(Index::Keyword));
+const APPLY: Lane = Lane::Apply(Index::Keyword);
+
+/// Runs a job that applies for this much CPU time while searches queue. Returns when it began.
+async fn apply_while_searches_queue(env: &Env, cpu: Duration) -> Instant {
     let (started, has_started) = tokio::sync::oneshot::channel();
     let (release, released) = mpsc::channel();
     let clock = env.clone();
-    let first = env.run(apply, move || {
+    let first = env.run(APPLY, move || {
         let began = Instant::now();
         started.send(()).unwrap();
         released.recv().unwrap();
-        let until = clock.thread_cpu_time() + Duration::from_millis(135);
+        let until = clock.thread_cpu_time() + cpu;
         while clock.thread_cpu_time() < until {}
         began
     });
@@ -69,9 +70,38 @@ async fn applying_rests_after_a_job_during_which_searches_queued() {
         tokio::join!(search(), search(), search());
         release.send(()).unwrap();
     };
-    let (first_began, ()) = tokio::join!(first, crowd);
+    tokio::join!(first, crowd).0
+}
+
+/// Queues a search that holds its core until the sender is dropped.
+fn hold_a_core(env: &Env) -> (mpsc::Sender<()>, impl Future) {
+    let (release, released) = mpsc::channel();
+    let mut search = Box::pin(env.run(Lane::Search, move || released.recv()));
+    assert!((&mut search).now_or_never().is_none());
+    (release, search)
+}
+
+#[tokio::test]
+async fn applying_rests_after_a_job_during_which_searches_queued() {
+    let env = one_core();
+    let first_began = apply_while_searches_queue(&env, Duration::from_millis(135)).await;
+    let _search = hold_a_core(&env);
     // The job used 135 ms of the one core: its share of 900 ms, of which 500 are on credit.
-    assert!(env.run(apply, Instant::now).await - first_began >= Duration::from_millis(390));
+    assert!(env.run(APPLY, Instant::now).await - first_began >= Duration::from_millis(390));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn upkeep_outranks_searches_by_its_backlog_and_gives_way_again() {
+    let env = one_core();
+    let nice = |lane| env.run(lane, || rustix::process::getpriority_process(None).unwrap());
+    let (search, apply) = (nice(Lane::Search).await, nice(APPLY).await);
+    for usual in [Lane::Background, Lane::Compact(Index::Dense)] {
+        let at = |backlog| nice(usual.for_backlog(backlog));
+        let (calm, behind, far_behind) = (at(1.0).await, at(1.5).await, at(9.0).await);
+        assert!(calm > search && search > behind && behind > far_behind && far_behind >= apply);
+        assert_eq!(at(0.0).await, calm);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -64,11 +64,17 @@ async fn rewritable_bytes(shard: &Shard) -> u64 {
 }
 
 pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index, tier: Tier) -> Ended {
+    let mut lane = Lane::Compact(index);
     loop {
-        let job = move |store: &Store| store.maintain(index, tier);
-        match attempt(shard, replica, Lane::Compact(index), Work::Compact(index), job).await {
-            Ok(Some(true)) => {}
-            Ok(_) => sleep(5 * POLL).await,
+        let job = move |store: &Store| Ok((store.maintain(index, tier)?, store.merge_backlog(index)?));
+        match attempt(shard, replica, lane, Work::Compact(index), job).await {
+            Ok(Some((may_go_on, backlog))) => {
+                lane = Lane::Compact(index).for_backlog(backlog);
+                if !may_go_on {
+                    sleep(5 * POLL).await;
+                }
+            }
+            Ok(None) => sleep(5 * POLL).await,
             Err(ended) => return ended,
         }
     }

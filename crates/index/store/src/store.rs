@@ -190,7 +190,7 @@ impl Store {
         self.documents.table.length()
     }
 
-    fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.keyword.snapshot().bytes() + self.dense.snapshot().bytes() + self.token.snapshot().bytes()
     }
 

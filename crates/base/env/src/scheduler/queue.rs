@@ -166,6 +166,11 @@ impl<New, Parked> Queue<New, Parked> {
         self.running.iter().filter(|turn| now - turn.began < STALL).count()
     }
 
+    /// Whether a core would be left over if every job had one.
+    pub fn has_idle_core(&self) -> bool {
+        self.running.len() + self.waiting() < self.cores
+    }
+
     /// Begins the next turn, if a core is free and a job waits.
     pub fn next(&mut self, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
         if self.cores_in_use(now) >= self.cores || self.running.len() >= 2 * self.cores {

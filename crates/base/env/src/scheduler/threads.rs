@@ -101,6 +101,10 @@ impl Scheduler {
         }
     }
 
+    pub fn has_idle_core(&self) -> bool {
+        self.state.lock().queue.has_idle_core()
+    }
+
     /// Gives out free cores: one if any job waits, and more while they are worth waking a thread for.
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let (now, this) = (Instant::now(), Thread::current());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::MutexGuard;
-use tidemark_core::Commit;
+use tidemark_core::{Commit, Index};
 use tidemark_env::Space;
 use tidemark_segment::{SectionWriter, Sections};
 
@@ -15,10 +15,11 @@ use super::{
     policy::{self, Weight},
 };
 use crate::{
-    StoreConfig, StoreError,
+    Store, StoreConfig, StoreError,
     formats::IndexFormat,
     retention::Retention,
     segment::{Blanks, Merge, Segment},
+    store::with_index,
 };
 
 /// Replaced files take up room until the searches that hold them end, and the next call lets go of them.
@@ -38,7 +39,29 @@ impl<F> Default for Compacting<F> {
     }
 }
 
+impl Store {
+    /// How far an index's merges of files are behind. Above 1, they are not keeping up.
+    pub fn merge_backlog(&self, index: Index) -> Result<f64, StoreError> {
+        self.checked(|| with_index!(self, index, |store| store.merge_backlog(self.bytes())))?
+    }
+}
+
 impl<F: IndexFormat> IndexStore<F> {
+    fn merge_backlog(&self, store_bytes: u64) -> Result<f64, StoreError> {
+        let checkpointed = self.checkpointed();
+        let snapshot = self.snapshot.load_full();
+        let files = 0..snapshot.count_through(checkpointed);
+        let weights = self.weigh(&snapshot, files, &snapshot.retention.keeping(checkpointed));
+        let space = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
+        let cap_bytes = self.cap_bytes(store_bytes, space.total_bytes);
+        Ok(policy::backlog(&weights, F::GROWTH, cap_bytes, self.config.max_garbage_percent))
+    }
+
+    /// The size that files should not grow past.
+    fn cap_bytes(&self, store_bytes: u64, disk_bytes: u64) -> u64 {
+        self.config.file_cap_bytes(store_bytes).min(StoreConfig::rewritable_bytes(disk_bytes))
+    }
+
     /// Makes one merge in memory, if one is due.
     pub fn merge_in_memory(&self) -> bool {
         let frozen = self.frozen.lock();
@@ -108,8 +131,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let (weights, StoreConfig { large_merge_bytes, max_garbage_percent, .. }) =
             (&weights[first..], self.config);
         let Space { free_bytes, total_bytes } = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
-        let cap_bytes =
-            self.config.file_cap_bytes(store_bytes).min(StoreConfig::rewritable_bytes(total_bytes));
+        let cap_bytes = self.cap_bytes(store_bytes, total_bytes);
         let turn = self.large_merge_turn.try_lock();
         let run = match turn {
             Some(_) => policy::on_disk(weights, F::GROWTH, cap_bytes, free_bytes, max_garbage_percent),

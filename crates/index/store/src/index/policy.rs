@@ -66,6 +66,16 @@ pub fn in_memory(weights: &[Weight], most_growth: u64, cap_bytes: u64) -> Option
     longest_run(weights, most_growth, cap_bytes, |output, largest, growth| output >= growth * largest)
 }
 
+/// The files that are due to be merged for their sizes, into one of at most `limit` bytes.
+fn by_size(weights: &[Weight], most_growth: u64, cap_bytes: u64, limit: u64) -> Option<Range<usize>> {
+    // A file that ends up near the cap is not merged again, so a third of the growth, or 1.5, will do for that step.
+    let grows = |output: f64, largest: f64, growth: f64| {
+        let is_last = output > cap_bytes as f64 / 2.0;
+        output >= largest * if is_last { (growth / 3.0).max(1.5).min(growth) } else { growth }
+    };
+    longest_run(weights, most_growth, limit, grows)
+}
+
 /// `cap_bytes` is the size that files should not grow past.
 pub fn on_disk(
     weights: &[Weight],
@@ -74,14 +84,9 @@ pub fn on_disk(
     free_bytes: u64,
     max_garbage_percent: u64,
 ) -> Option<Range<usize>> {
-    // A file that ends up near the cap is not merged again, so a third of the growth, or 1.5, will do for that step.
-    let grows = |output: f64, largest: f64, growth: f64| {
-        let is_last = output > cap_bytes as f64 / 2.0;
-        output >= largest * if is_last { (growth / 3.0).max(1.5).min(growth) } else { growth }
-    };
     // Room is left for checkpoints and the other indexes; but little of it by a merge that frees space.
     let (limit, free_bytes) = (cap_bytes.min(free_bytes / 2), free_bytes / 8 * 7);
-    let by_size = longest_run(weights, most_growth, limit, grows);
+    let by_size = by_size(weights, most_growth, cap_bytes, limit);
     let by_garbage =
         most_wasteful(weights, free_bytes, max_garbage_percent).map(|place| widen(weights, place, limit));
     // The cheaper goes first, so that small files don't pile up while garbage is collected, nor the reverse.
@@ -90,6 +95,23 @@ pub fn on_disk(
         let is_due = |weight: &Weight| weight.is_outdated && weight.kept_bytes <= free_bytes / 2;
         weights.iter().rposition(is_due).map(|place| widen(weights, place, limit))
     })
+}
+
+/// How far merging is behind: 1 at the most that a store which keeps up should have waiting.
+///
+/// That is as many surplus files as `most_growth`, or half as much garbage again as the limit. A file is surplus if the
+/// merges that are due would do away with it. For example, with a limit of 10%, garbage of 20% is a backlog of 2.
+pub fn backlog(weights: &[Weight], most_growth: u64, cap_bytes: u64, max_garbage_percent: u64) -> f64 {
+    let mut merged = weights.to_vec();
+    while let Some(run) = by_size(&merged, most_growth, cap_bytes, cap_bytes) {
+        let kept_bytes = merged[run.clone()].iter().map(|weight| weight.kept_bytes).sum();
+        merged.splice(run.clone(), [Weight { kept_bytes, ..merged[run.start] }]);
+    }
+    let surplus_files = (weights.len() - merged.len()) as f64;
+    let sum = |part: fn(&Weight) -> u64| weights.iter().map(part).sum::<u64>() as f64;
+    let garbage = sum(|weight| weight.garbage_bytes);
+    let allowed = (sum(|weight| weight.kept_bytes) + garbage) * max_garbage_percent as f64 / 100.0;
+    f64::max(surplus_files / most_growth as f64, 2.0 * (garbage - allowed) / allowed.max(1.0))
 }
 
 /// What may not wait while another index makes a large merge: small merges, and garbage that is far over the limit.
@@ -229,6 +251,15 @@ mod tests {
         assert_eq!(meanwhile(&[large, large, large, small, small, small], 3, 50, u64::MAX, 15), Some(3..6));
         assert_eq!(meanwhile(&[large, large, weight(100, 60)], 3, 50, u64::MAX, 15), None);
         assert_eq!(meanwhile(&[large, large, weight(100, 90)], 3, 50, u64::MAX, 15), Some(2..3));
+    }
+
+    #[test]
+    fn the_backlog_rises_with_files_that_wait_for_a_merge_and_with_garbage() {
+        let with_small = |files| [vec![weight(900, 0); 10], vec![weight(10, 0); files]].concat();
+        assert_eq!([6, 8, 15].map(|files| backlog(&with_small(files), 7, 1000, 10)), [0.0, 1.0, 2.0]);
+        let with_garbage = |percent| backlog(&[weight(100 - percent, percent)], 7, 1000, 10);
+        assert_eq!([10, 15, 20].map(with_garbage), [0.0, 1.0, 2.0]);
+        assert_eq!(backlog(&[], 7, 1000, 0), 0.0);
     }
 
     #[test]
