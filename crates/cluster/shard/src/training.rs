@@ -6,12 +6,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_core::Index;
+use tidemark_core::{Commit, Index};
 use tidemark_env::Lane;
 use tidemark_log::Submission;
-use tidemark_store::Store;
-use tidemark_vector::{Assignment, Directive, Settler, Trainer};
-use tokio::time::{Instant, sleep};
+use tidemark_vector::{Assignment, Corpus, Directive, Policy, Settler, Trainer};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     replica::{Ended, Replica},
@@ -22,28 +21,26 @@ use crate::{
 const PAUSE: Duration = Duration::from_secs(1);
 /// A step that takes longer has waited behind a bulk load, which the move must outpace.
 const LONGEST_REST: Duration = Duration::from_millis(500);
+const FOLLOW_UP_PAUSE: Duration = Duration::from_millis(500);
 const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Strays are settled beside the trainer, as they would pile up during a long training.
 pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
     let dims = usize::from(shard.map().settings.dense_dims);
-    let threads = shard.env.load(Lane::CatchUp).threads;
-    let mut trainer = Trainer::new(dims, shard.env.random()).with_threads(threads);
-    let mut settler = Settler::new(dims, shard.env.random());
+    let threads = (3 * shard.env.load(Lane::Search).threads / 4).max(1);
+    let trainer = Trainer::new(dims, shard.env.random()).with_threads(threads).starting_from(&*replica.store);
+    let settler = Settler::new(dims, shard.env.random());
     tokio::select! {
         biased;
-        ended = direct(shard, replica, move |store, now, stop| trainer.step(store, now, stop)) => ended,
-        ended = direct(shard, replica, move |store, _, stop| settler.step(store, stop)) => ended,
+        ended = direct(shard, replica, trainer) => ended,
+        ended = direct(shard, replica, settler) => ended,
     }
 }
 
 /// Steps a policy while this replica has the job, and commits its directives.
-async fn direct(
-    shard: &Shard,
-    replica: &Replica,
-    mut policy: impl FnMut(&Store, Duration, &dyn Fn() -> bool) -> Option<Directive> + Send + 'static,
-) -> Ended {
+async fn direct(shard: &Shard, replica: &Replica, mut policy: impl Policy + Send + 'static) -> Ended {
     let started = Instant::now();
+    let mut documents = replica.store.documents();
     loop {
         if replica.partition != 0 || shard.ready_replicas(0).first() != Some(&shard.address) {
             sleep(PAUSE).await;
@@ -52,36 +49,82 @@ async fn direct(
         // The step stops if this future is dropped.
         let waiting = Arc::new(());
         let (store, waiter, now) = (replica.store.clone(), Arc::downgrade(&waiting), started.elapsed());
-        let step = move || (policy(&store, now, &|| waiter.strong_count() == 0), policy);
+        let lane;
+        (lane, policy) = lane_for(shard, replica, policy).await;
+        let step = move || (policy.decide(&*store, now, &|| waiter.strong_count() == 0), policy);
         let directive;
-        (directive, policy) = shard.meter.run(Lane::Background, Work::Train, step).await;
+        (directive, policy) = shard.meter.run(lane, Work::Train, step).await;
         if let Err(error) = replica.store.ensure_sound() {
             return error.into();
         }
+        let documents_before = std::mem::replace(&mut documents, replica.store.documents());
         let Some(directive) = directive else {
             sleep(PAUSE).await;
             continue;
         };
-        match directive {
-            Directive::Install { .. }
-            | Directive::Move { below: Assignment::SHARES.., .. }
-            | Directive::Tolerate { .. } => {
-                tracing::info!(%directive, "sending a codebook directive")
-            }
-            _ => tracing::debug!(%directive, "sending a codebook directive"),
+        let is_tolerance = matches!(directive, Directive::Tolerate { .. });
+        // If the index is not growing, the last step itself made the lag, and more at once would hold up writes.
+        let is_loading = replica.store.is_behind() && documents > documents_before + documents_before / 200;
+        let sends_ahead = lane != Lane::Background && is_loading;
+        let Some(mut commit) = send(shard, directive).await else {
+            sleep(PAUSE).await;
+            continue;
+        };
+        if sends_ahead {
+            commit = send_follow_ups(shard, replica, &mut policy, commit).await;
         }
-        let submission = Submission { directives: vec![directive.encode()], ..Submission::default() };
-        match shard.log.submit(Index::Dense, submission, Instant::now() + SUBMIT_PATIENCE).await {
-            // Resting as long as its own replica took leaves each shard time for writes.
-            Ok(stamp) => {
-                let saved = Instant::now();
-                replica.until(|state| state.applied.dense >= stamp.commit).await;
-                sleep(saved.elapsed().min(LONGEST_REST)).await;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "a codebook directive was not saved; trying again");
-                sleep(PAUSE).await;
-            }
+        // The trainer can decide its next step without a new tolerance in place.
+        if !is_tolerance {
+            rest_after(replica, commit).await;
         }
     }
+}
+
+/// Sends a policy's next steps while its `first` still waits behind a load's writes, as each would otherwise wait that
+/// long in turn. Returns the last commit.
+async fn send_follow_ups(
+    shard: &Shard,
+    replica: &Replica,
+    policy: &mut impl Policy,
+    first: Commit,
+) -> Commit {
+    let mut last = first;
+    while timeout(FOLLOW_UP_PAUSE, replica.until(|state| state.applied.dense >= first)).await.is_err()
+        && let Some(directive) = policy.follow_up()
+        && let Some(commit) = send(shard, directive).await
+    {
+        last = commit;
+    }
+    last
+}
+
+/// The lane that a policy's backlog calls for. Counting that may read files, so it does not wait among the upkeep.
+async fn lane_for<P: Policy + Send + 'static>(shard: &Shard, replica: &Replica, policy: P) -> (Lane, P) {
+    let store = replica.store.clone();
+    let choose = move || (Lane::Background.for_backlog(policy.backlog(&*store)), policy);
+    shard.meter.run(Lane::Io(Index::Dense), Work::Train, choose).await
+}
+
+/// Returns the directive's commit, if it was saved.
+async fn send(shard: &Shard, directive: Directive) -> Option<Commit> {
+    match directive {
+        Directive::Install { .. }
+        | Directive::Move { below: Assignment::SHARES.., .. }
+        | Directive::Tolerate { .. } => {
+            tracing::info!(%directive, "sending a codebook directive")
+        }
+        _ => tracing::debug!(%directive, "sending a codebook directive"),
+    }
+    let submission = Submission { directives: vec![directive.encode()], ..Submission::default() };
+    let saved = shard.log.submit(Index::Dense, submission, Instant::now() + SUBMIT_PATIENCE).await;
+    let saved =
+        saved.inspect_err(|error| tracing::warn!(%error, "a codebook directive was not saved; trying again"));
+    Some(saved.ok()?.commit)
+}
+
+/// Waits until this replica has applied a commit, and as long again, which leaves each shard time for writes.
+async fn rest_after(replica: &Replica, commit: Commit) {
+    let saved = Instant::now();
+    replica.until(|state| state.applied.dense >= commit).await;
+    sleep(saved.elapsed().min(LONGEST_REST)).await;
 }

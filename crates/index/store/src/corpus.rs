@@ -4,13 +4,15 @@
 
 use std::cmp::Reverse;
 
-use tidemark_core::SlotRange;
+use tidemark_core::{Commit, Index, SlotRange};
 use tidemark_vector::{Assignment, Codebooks, Corpus, DenseSegment, Sample};
 
-use crate::Store;
+use crate::{Store, segment::Segment};
 
 /// Rows shown to an audit at a time: about a millisecond of its work.
 const VISITED_ROWS: usize = 4096;
+/// A replica that keeps up with its writes trails the log by less than this.
+const BEHIND_MS: u64 = 500;
 
 impl Corpus for Store {
     fn assignment(&self) -> (Assignment, Codebooks) {
@@ -26,12 +28,22 @@ impl Corpus for Store {
         self.config.shape.slots
     }
 
+    fn is_behind(&self) -> bool {
+        self.sealed_stamp(Index::Dense).elapsed_ms > self.dense.snapshot().applied.elapsed_ms + BEHIND_MS
+    }
+
     fn sample(&self, rows: usize, into: &mut Sample) {
         tidemark_segment::checked(|| self.sample_evenly(rows, into));
     }
 
     fn newest(&self, rows: usize, into: &mut Sample) {
-        tidemark_segment::checked(|| self.sample_newest(rows, into));
+        tidemark_segment::checked(|| self.sample_newest(rows, |_, _| true, into));
+    }
+
+    fn newly_written(&self, rows: usize, into: &mut Sample) {
+        tidemark_segment::checked(|| {
+            self.sample_newest(rows, |segment, row| !self.was_refiled(segment, row), into)
+        });
     }
 
     fn strays(&self, rows: usize, into: &mut Sample) -> usize {
@@ -60,6 +72,14 @@ impl Corpus for Store {
 }
 
 impl Store {
+    /// Whether a row replaced one of its own version, as it does when it is moved or settled.
+    fn was_refiled(&self, segment: &Segment<DenseSegment>, row: u32) -> bool {
+        let born = segment.born(row);
+        let document = self.documents.table.lock(segment.ordinal(row));
+        let version = |commit| document.held(Index::Dense, commit).map(|held| held.put_version());
+        version(Commit(born.0 - 1)).is_some_and(|before| Some(before) == version(born))
+    }
+
     fn sample_evenly(&self, rows: usize, into: &mut Sample) {
         let snapshot = self.dense.snapshot();
         let mut credit = 0;
@@ -74,7 +94,13 @@ impl Store {
         }
     }
 
-    fn sample_newest(&self, rows: usize, into: &mut Sample) {
+    /// Adds those of the newest rows that it `keeps`.
+    fn sample_newest(
+        &self,
+        rows: usize,
+        keeps: impl Fn(&Segment<DenseSegment>, u32) -> bool,
+        into: &mut Sample,
+    ) {
         let snapshot = self.dense.snapshot();
         let mut wanted = rows;
         for segment in snapshot.segments.iter().rev() {
@@ -87,7 +113,7 @@ impl Store {
                 });
                 live.truncate(wanted);
             }
-            live.iter().for_each(|&row| into.push(&segment.format, row));
+            live.iter().filter(|&&row| keeps(segment, row)).for_each(|&row| into.push(&segment.format, row));
             wanted -= live.len();
             if is_enough {
                 break;

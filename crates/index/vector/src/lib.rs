@@ -22,7 +22,7 @@ pub use dense::{
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};
-pub use train::{Corpus, Sample, Settler, Trainer, train};
+pub use train::{Corpus, Policy, Sample, Settler, Trainer, filing_backlog, train};
 
 /// Reads bytes in place as a slice of little-endian entries.
 fn entries<T: zerocopy::FromBytes + zerocopy::Immutable + zerocopy::Unaligned>(bytes: &[u8]) -> &[T] {

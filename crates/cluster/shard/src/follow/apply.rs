@@ -21,6 +21,7 @@ use tidemark_core::{
 };
 use tidemark_env::Lane;
 use tidemark_store::{Built, Decided, Store, StoreError, Tier};
+use tidemark_vector::filing_backlog;
 use tokio::{
     sync::{Mutex, Semaphore, mpsc},
     time::sleep,
@@ -80,11 +81,27 @@ impl Applier<'_> {
             return self.apply_keyword(steps).await.expect_err("the steps end together").into();
         }
         loop {
-            let step = steps.next().await.expect("the steps end together");
-            self.until_there_is_room().await;
-            self.run(Lane::Apply(index), move |store| store.apply(index, &step)).await;
-            self.note_applied();
+            let mut rest = steps.next().await.expect("the steps end together");
+            while !rest.is_empty() {
+                // A directive may take seconds, so the commits before each are made readable first.
+                let length =
+                    1 + rest[1..].iter().take_while(|(_, changes)| changes.directives.is_empty()).count();
+                let step = Vec::from_iter(rest.drain(..length));
+                self.until_there_is_room().await;
+                self.run(self.lane_for(&step).await, move |store| store.apply(index, &step)).await;
+                self.note_applied();
+            }
         }
+    }
+
+    /// A step that moves or settles dense rows is upkeep, so a backlog of that frees it from the cap on applying.
+    async fn lane_for(&self, step: &Step) -> Lane {
+        let usual = Lane::Apply(self.index);
+        if self.index != Index::Dense || step.iter().all(|(_, changes)| changes.directives.is_empty()) {
+            return usual;
+        }
+        let dims = self.shard.map().settings.dense_dims.into();
+        usual.for_backlog(self.run(Lane::Io(self.index), move |store| filing_backlog(store, dims)).await)
     }
 
     async fn until_there_is_room(&self) {

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// A long step of a move is filed on several threads, each of which gets at least this many bytes of coarse planes.
-const SHARED_MOVE_BYTES: usize = 2 << 20;
+const SHARED_MOVE_BYTES: usize = 1 << 20;
 
 impl Store {
     /// Notes the deletes of the index's next commit, which then bind every view whose seals reach it.
@@ -91,7 +91,7 @@ impl Store {
 
     /// Does `work` on each part of a move's puts: the first on this thread, and any others on threads of their own.
     fn share_among_threads(&self, puts: &mut [Put], work: impl Fn(&mut [Put]) + Sync) {
-        let threads = self.config.most_threads.div_ceil(2).max(1);
+        let threads = (3 * self.config.most_threads / 4).max(1);
         let least_puts = SHARED_MOVE_BYTES / self.config.shape.dense_dims;
         let mut parts = puts.chunks_mut(puts.len().div_ceil(threads).max(least_puts));
         thread::scope(|scope| {

@@ -1,5 +1,6 @@
 //! The store, through its public calls alone.
 
+mod audits;
 mod crashes;
 mod crowds;
 mod erasure;

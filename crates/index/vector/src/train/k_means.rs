@@ -15,7 +15,7 @@ pub(super) struct Plan {
     memory: f32,
     /// In this many rounds, a cell that gets too few rows is started again elsewhere.
     restarting_rounds: usize,
-    threads: usize,
+    pub threads: usize,
 }
 
 impl Plan {

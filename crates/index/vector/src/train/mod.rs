@@ -1,6 +1,7 @@
 //! Training codebooks, measuring their recall, adding cells for strays, and deciding when to do each.
 
 mod fit;
+mod install;
 mod k_means;
 mod lone_rows;
 mod new_cells;
@@ -9,9 +10,32 @@ mod settler;
 mod trainer;
 mod trial;
 
+use std::time::Duration;
+
+pub use install::train;
 pub use sample::{Corpus, Sample};
 pub use settler::Settler;
-pub use trainer::{Trainer, train};
+pub use trainer::Trainer;
+
+use crate::Directive;
+
+/// Work that keeps a dense index cheap to search, by directives that go through the log.
+pub trait Policy {
+    /// Does the work that is due at `now`, by any monotonic clock, which can take 15 seconds. Commit the directive, if
+    /// there is one, and call this again once it is applied. Otherwise wait a second or so.
+    fn decide(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive>;
+
+    /// A directive that may be committed after the last one without waiting until that is applied.
+    fn follow_up(&mut self) -> Option<Directive>;
+
+    /// How far this work is behind. Above 1, searches are markedly dearer for want of it.
+    fn backlog(&self, corpus: &dyn Corpus) -> f64;
+}
+
+/// How far the moving and settling of rows is behind, as any replica can tell. See [`Policy::backlog`].
+pub fn filing_backlog(corpus: &dyn Corpus, dims: usize) -> f64 {
+    trainer::cell_backlog(corpus, dims).max(settler::stray_backlog(corpus, dims))
+}
 
 /// Asked between short steps of long work, which gives up and returns nothing once it says yes.
 type Stop<'a> = &'a dyn Fn() -> bool;

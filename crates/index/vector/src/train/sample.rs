@@ -22,11 +22,17 @@ pub trait Corpus {
 
     fn slots(&self) -> SlotRange;
 
+    /// Whether so many writes wait to be applied that a directive would take long to come into effect.
+    fn is_behind(&self) -> bool;
+
     /// Adds about this many live rows, evenly spread.
     fn sample(&self, rows: usize, into: &mut Sample);
 
     /// Adds about this many of the live rows that were born last.
     fn newest(&self, rows: usize, into: &mut Sample);
+
+    /// Adds those of the [`Self::newest`] rows that a writer put, and not those that were moved or settled.
+    fn newly_written(&self, rows: usize, into: &mut Sample);
 
     /// Adds up to about this many live strays, evenly spread. Returns how many there are in all.
     fn strays(&self, rows: usize, into: &mut Sample) -> usize;
@@ -154,17 +160,30 @@ impl Sample {
 
     /// The same, on so many threads, of which this is one.
     pub(super) fn assign_on(&mut self, threads: usize, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
+        self.cells = self.map_on(threads, |rows| centroids.nearest(rows), stop)?;
+        Some(())
+    }
+
+    /// What `work` makes of each row. It is given some rows at a time, on so many threads, of which this is one.
+    pub(super) fn map_on<T: Copy + Default + Send>(
+        &self,
+        threads: usize,
+        work: impl Fn(&[&[u8]]) -> Vec<T> + Sync,
+        stop: Stop<'_>,
+    ) -> Option<Vec<T>> {
         let rows: Vec<&[u8]> = self.plane.chunks(self.width()).collect();
-        let pieces = Mutex::new(rows.chunks(ASSIGN_ROWS).zip(self.cells.chunks_mut(ASSIGN_ROWS)));
+        let mut results = vec![T::default(); rows.len()];
+        let pieces = Mutex::new(rows.chunks(ASSIGN_ROWS).zip(results.chunks_mut(ASSIGN_ROWS)));
         let next = || pieces.lock().expect("taking the next piece cannot panic").next();
-        let fill = |(rows, cells): (_, &mut [u16])| cells.copy_from_slice(&centroids.nearest(rows));
+        let fill = |(rows, results): (_, &mut [T])| results.copy_from_slice(&work(rows));
         thread::scope(|scope| {
             (1..threads).for_each(|_| _ = scope.spawn(|| iter::from_fn(next).for_each(fill)));
             let outcome = iter::from_fn(next).try_for_each(|piece| (!stop()).then(|| fill(piece)));
             // After a stop, this leaves the other threads nothing to do.
             iter::from_fn(next).for_each(drop);
             outcome
-        })
+        })?;
+        Some(results)
     }
 
     /// The rows of each cell that has any.

@@ -2,11 +2,14 @@
 //!
 //! It works apart from the [`super::Trainer`], so that a long training never holds it up.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::{Corpus, DRIFT, MOVE_BYTES, Sample, Stop, k_means, new_cells::NewCells, quantile};
+use super::{
+    Corpus, DRIFT, MOVE_BYTES, Policy, Sample, Stop, k_means, new_cells::NewCells, quantile,
+    trainer::is_outgrown,
+};
 use crate::{
     Assignment, Directive, Generation,
     dense::{Leaders, row_width},
@@ -14,9 +17,15 @@ use crate::{
 };
 
 /// How many strays there may be: `rows`, or one row in `one_in` if that is more.
-struct Allowance {
-    rows: usize,
-    one_in: usize,
+pub(super) struct Allowance {
+    pub rows: usize,
+    pub one_in: usize,
+}
+
+impl Allowance {
+    pub fn among(self, documents: usize) -> usize {
+        self.rows.max(documents / self.one_in)
+    }
 }
 
 /// Every search scans the strays, so they are kept few.
@@ -67,11 +76,12 @@ impl Settler {
     fn plan(&mut self, corpus: &dyn Corpus, stop: Stop<'_>) -> Option<()> {
         let ((assignment, codebooks), documents) = (corpus.assignment(), corpus.documents() as usize);
         let (generation, width) = (assignment.newest(), row_width(self.dims));
-        let codebook = codebooks.get(&generation)?;
+        // Rows that settled in an outgrown codebook's cells would be harder to find, and would soon move again.
+        let codebook = codebooks.get(&generation).filter(|codebook| !is_outgrown(codebook, corpus))?;
         let rules = codebook.rules()?;
         // A move makes strays of a small subject's rows one by one, and they need room to gather.
         let moving = assignment.moved().map_or(0, |_| documents / MOVING_STRAYS);
-        let limit = |Allowance { rows, one_in }| rows.max(documents / one_in) + moving;
+        let limit = |allowance: Allowance| allowance.among(documents) + moving;
         // Rows that are too long for their cells do not settle, so they do not count. The trainer sees to it that they stay few.
         let all = corpus.strays(0, &mut Sample::new(self.dims));
         let known_long = if self.long.0 == generation.trained() { self.long.1.min(all) } else { 0 };
@@ -127,4 +137,24 @@ impl Settler {
         }));
         Some(())
     }
+}
+
+impl Policy for Settler {
+    fn decide(&mut self, corpus: &dyn Corpus, _: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
+        self.step(corpus, stop)
+    }
+
+    fn follow_up(&mut self) -> Option<Directive> {
+        self.planned.pop_front()
+    }
+
+    fn backlog(&self, corpus: &dyn Corpus) -> f64 {
+        stray_backlog(corpus, self.dims)
+    }
+}
+
+/// The strays, as a multiple of what even a drift may leave.
+pub(super) fn stray_backlog(corpus: &dyn Corpus, dims: usize) -> f64 {
+    corpus.strays(0, &mut Sample::new(dims)) as f64
+        / DRIFTING_STRAYS.among(corpus.documents() as usize) as f64
 }

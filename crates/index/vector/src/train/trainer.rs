@@ -2,18 +2,21 @@
 //!
 //! It reads all that matters from the partition at each step, so any replica can take over at any moment.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
-    Corpus, DRIFT, MOVE_BYTES, Sample, Stop, fit::WORTHWHILE_SAVING, k_means, mean, new_cells::NewCells,
-    quantile, trial::Trial,
+    Corpus, DRIFT, MOVE_BYTES, Policy, Sample, Stop,
+    fit::WORTHWHILE_SAVING,
+    install::{FirstTolerance, install},
+    k_means,
+    new_cells::NewCells,
+    settler::Allowance,
+    trial::Trial,
 };
 use crate::{
-    Assignment, Codebook, CodebookVersion, Codebooks, Directive, Generation, Reach,
-    cells::{Centroids, Rules},
-    dense::row_width,
+    Assignment, Codebook, CodebookVersion, Directive, Generation, Reach, cells::Rules, dense::row_width,
     kernel::BLOCK_CELLS,
 };
 
@@ -25,7 +28,7 @@ const ROWS_A_CELL: usize = 32;
 /// A larger partition lends each cell up to this many.
 const SAMPLED_ROWS_A_CELL: usize = 64;
 /// For 64 dimensions. Beyond this, choosing cells costs more than smaller cells save.
-const MOST_CELLS: usize = 16_384;
+pub(super) const MOST_CELLS: usize = 16_384;
 /// Bounds the memory of the rows that a codebook is trained and measured on.
 const TRAINING_BYTES: usize = 320 << 20;
 /// An audit's queries are made from about this many bytes of rows.
@@ -41,31 +44,20 @@ const OUTGROWN: usize = 4;
 /// In an index with more bytes of coarse planes than this, it is then replaced in haste, by steps of so many usual ones.
 const URGENT_BYTES: usize = 16 << 20;
 const URGENT_STEP: usize = 8;
+/// The backlog of such an index.
+const URGENT_BACKLOG: f64 = 2.0;
+/// The backlog of an index of that size whose codebook waits for its first audit, which about halves a search's scanning.
+const UNAUDITED_BACKLOG: f64 = 2.0;
 /// If a load will bring enough rows for the largest codebook within this time, a smaller one would only
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
-/// Until its first audit, a codebook has this part of the last one's tolerance. A first one has none: some data need a
-/// tenth of the usual.
-const UNAUDITED_TOLERANCE: f32 = 0.5;
-/// That of a codebook which no trainer audits.
-const USUAL_TOLERANCE: f32 = 0.04;
-/// Rows that fit worse than this share of the trained ones are strays.
-const DOUBTED_SHARE: f64 = 0.04;
-/// In a small index the share is larger, up to this many rows' worth, since there few rows fit well and a new subject
-/// does not stand out.
-const DOUBTED_ROWS: f64 = 65_536.0;
-/// Scores grow with length, and a cell's level supposes that of the rows which trained it. So the limit on a row's length,
-/// over its cell's, is one that only this share of the rows pass at training.
-const LONG_SHARE: f64 = 0.04;
-/// Lengths are measured in the coarse plane, so equal ones differ a little, and the limit is raised clear of them. Where
-/// all vectors point much the same way, a row that is a hundredth longer outscores those of far nearer cells.
-const LENGTH_ERROR: f32 = 1.002;
-/// Rows among that share which are this many times as long as the middle one do not count towards their cell's length.
-const OUTLYING_LENGTH: f32 = 1.25;
+/// While applying is behind, a load counts as going on for this long after a step found the index a hundredth larger.
+const LOAD_MEMORY: Duration = Duration::from_secs(10);
+/// An audit raises no tolerance while over this many rows are strays, and over one in this many. No search misses a
+/// stray, so recall would fall as they settle.
+const FLATTERING_STRAYS: Allowance = Allowance { rows: 100_000, one_in: 5 };
 /// Once this share of all rows are that long, the limit is out of date.
 const MOST_LONG_SHARE: f64 = 0.1;
-/// This share of the rows get a second cell. The rest fit their first best, and are seldom missed there.
-const SECOND_SHARE: f64 = 0.85;
 /// A codebook is trained again once this many times its own cells have been added, or after this many amendments.
 const MOST_ADDED_TIMES: usize = 2;
 const MOST_AMENDMENTS: u32 = 2048;
@@ -77,7 +69,7 @@ const SLIGHT_DRIFT: f32 = 1.03;
 const REMEASURED_GROWTH: f64 = 1.4;
 /// The trainer looks at the newest rows this often.
 const LOOK_PAUSE: Duration = Duration::from_secs(2);
-/// An audit reads every row. The next waits a second for this many bytes of them, so audits take 5% of a core at most,
+/// An audit reads every row. The next waits a second for this many bytes of them, so a drift's audits take a fifth of a core or so,
 const AUDITED_BYTES_A_SECOND: f64 = 16e6;
 /// and it waits this many times as long, and this long at least, unless the newest rows show a slight drift.
 const CALM_PAUSE_TIMES: u32 = 8;
@@ -92,8 +84,12 @@ pub struct Trainer {
     random: StdRng,
     /// The documents at the last step, and its time.
     last_step: Option<(usize, Duration)>,
+    /// When a step last found the index growing fast.
+    grew_at: Option<Duration>,
     /// The generation that rows were last seen moving to, and the documents at the time.
     moving: Option<(Generation, usize)>,
+    /// The steps of a move that come after the last directive, the last of them first.
+    later_steps: Vec<Directive>,
     next_look: Duration,
     /// The number of documents and the newest rows at the last look.
     seen: Option<(usize, Sample)>,
@@ -113,7 +109,9 @@ impl Trainer {
             threads: 1,
             random: StdRng::seed_from_u64(seed),
             last_step: None,
+            grew_at: None,
             moving: None,
+            later_steps: Vec::new(),
             next_look: Duration::ZERO,
             seen: None,
             measured: None,
@@ -129,15 +127,24 @@ impl Trainer {
         Self { threads, ..self }
     }
 
-    /// Does the work that is due at `now`, by any monotonic clock; training can take 15 seconds. Commit
-    /// the directive, if there is one, and step again once it is applied. Otherwise wait a second or so.
+    /// Notes the size of the corpus at time zero, so that even the first step can tell that a load is going on.
+    pub fn starting_from(self, corpus: &dyn Corpus) -> Self {
+        Self { last_step: Some((corpus.documents() as usize, Duration::ZERO)), ..self }
+    }
+
+    /// See [`Policy::decide`].
     pub fn step(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
         let ((assignment, codebooks), documents) = (corpus.assignment(), corpus.documents() as usize);
         let generation = assignment.newest();
         let (before, then) = self.last_step.replace((documents, now)).unwrap_or((documents, now));
         let added = documents.saturating_sub(before);
+        if 100 * added > documents {
+            self.grew_at = Some(now);
+        }
+        self.later_steps.clear();
         if let Some(moved) = assignment.moved() {
-            return Some(self.move_on((&assignment, &codebooks), moved, (documents, added)));
+            self.plan_move(corpus, generation.trained(), moved, added);
+            return self.follow_up();
         }
         let codebook = codebooks.get(&generation);
         let rules = codebook.and_then(|codebook| codebook.rules());
@@ -149,12 +156,13 @@ impl Trainer {
             }
             return scan_everything(&assignment, rules);
         }
-        let (cells, most_cells) = (self.cells_for(documents), self.cells_for(usize::MAX));
+        let (cells, most_cells) = (cells_for(self.dims, documents), cells_for(self.dims, usize::MAX));
         let since = now.saturating_sub(then).max(Duration::from_secs(1));
         let coming = (added as f64 * LOAD_PATIENCE.div_duration_f64(since)) as usize;
-        // A load that began since the last step is faster than it seems.
-        let expected = if 2 * added > documents { usize::MAX } else { documents + coming };
-        let is_premature = (documents + 1..expected).contains(&self.sampled_rows(most_cells));
+        // A load that began since the last step is faster than it seems, and so is one that waits to be applied.
+        let is_loading = corpus.is_behind() && self.grew_at.is_some_and(|then| now < then + LOAD_MEMORY);
+        let expected = if is_loading || 2 * added > documents { usize::MAX } else { documents + coming };
+        let is_premature = (documents + 1..expected).contains(&sampled_rows(self.dims, most_cells));
         if generation == Generation(0) && is_premature {
             return None;
         }
@@ -183,52 +191,28 @@ impl Trainer {
         }
         // During a load, a codebook for the present size would be outgrown as soon as it was in place.
         let growing = self.seen.as_ref().is_none_or(|(before, _)| documents > before + before / 50);
-        if 2 * cells >= 3 * rules.trained_cells && !growing {
+        if 2 * cells >= 3 * rules.trained_cells && !growing && !is_loading {
             return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
         self.audit(corpus, codebook, rules, now, stop)
     }
 
-    /// The next step of a move, of which so many shares are done.
-    fn move_on(
-        &mut self,
-        (assignment, codebooks): (&Assignment, &Codebooks),
-        moved: u16,
-        (documents, added): (usize, usize),
-    ) -> Directive {
+    /// Plans the rest of a move, of which so many shares are done. `added` documents have come since the last step.
+    fn plan_move(&mut self, corpus: &dyn Corpus, generation: Generation, moved: u16, added: usize) {
+        let documents = corpus.documents() as usize;
         // New puts go to the new generation, so only the rows that were there at first have to move.
-        let generation = assignment.newest().trained();
-        let moving = self.moving.filter(|&(own, _)| own == generation).map_or(documents, |(_, rows)| rows);
+        let known = self.moving.filter(|&(own, _)| own == generation && moved > 0);
+        let moving = known.map_or(documents, |(_, rows)| rows);
         self.moving = Some((generation, moving));
         let usual = MOVE_BYTES / row_width(self.dims);
-        let is_urgent = self.is_outgrown(codebooks.get(&assignment.generations()[0]), documents);
+        let is_urgent = cell_backlog(corpus, self.dims) >= URGENT_BACKLOG;
         let least = if is_urgent { URGENT_STEP * usual } else { usual };
         // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
         let rows = (4 * added).clamp(least, LONGEST_STEP * usual);
-        let (all, shares) =
-            (usize::from(Assignment::SHARES), rows * usize::from(Assignment::SHARES) / moving.max(1));
-        Directive::Move { generation, below: (usize::from(moved) + shares.max(1)).min(all) as u16 }
-    }
-
-    /// Whether a codebook, or the lack of one, makes searches so dear that they matter more than a short wait for writes.
-    fn is_outgrown(&self, codebook: Option<&Arc<Codebook>>, documents: usize) -> bool {
-        documents * row_width(self.dims) > URGENT_BYTES
-            && codebook.is_none_or(|codebook| OUTGROWN * codebook.cells() <= self.cells_for(documents))
-    }
-
-    /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only
-    /// a few fewer: with more clusters than cells, a search of wide vectors has to scan nearly every row.
-    fn cells_for(&self, documents: usize) -> usize {
-        let width = row_width(self.dims).max(64);
-        let most = (MOST_CELLS.pow(4) * 64 / width).isqrt().isqrt().min(TRAINING_BYTES / width / ROWS_A_CELL);
-        let most = most.next_multiple_of(BLOCK_CELLS);
-        // Only a full sample makes the largest codebook, since that one is kept however the index grows.
-        let limit = if documents < self.sampled_rows(most) { most - BLOCK_CELLS } else { most };
-        (documents / ROWS_A_CELL).max(1).next_multiple_of(BLOCK_CELLS).min(limit)
-    }
-
-    fn sampled_rows(&self, cells: usize) -> usize {
-        (cells * SAMPLED_ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims))
+        let all = usize::from(Assignment::SHARES);
+        let shares = (rows * all / moving.max(1)).max(1);
+        let step = |first: usize| Directive::Move { generation, below: (first + shares).min(all) as u16 };
+        self.later_steps = (usize::from(moved)..all).step_by(shares).rev().map(step).collect();
     }
 
     fn retrain(
@@ -240,19 +224,28 @@ impl Trainer {
         stop: Stop<'_>,
     ) -> Option<Directive> {
         let documents = corpus.documents() as usize;
-        let cells = self.cells_for(documents);
-        let (mut sample, rows) = (Sample::new(self.dims), self.sampled_rows(cells));
+        let cells = cells_for(self.dims, documents);
+        let (mut sample, rows) = (Sample::new(self.dims), sampled_rows(self.dims, cells));
         corpus.sample(rows, &mut sample);
         corpus.newest(rows / FRESH_SHARE, &mut sample);
         if documents == 0 {
             sample.push_blank();
         }
-        let is_urgent = self.is_outgrown(corpus.assignment().1.get(&last), documents);
+        let is_urgent = cell_backlog(corpus, self.dims) >= URGENT_BACKLOG;
         let plan = k_means::QUICK.on(if is_urgent { self.threads } else { 1 });
-        let tolerance = UNAUDITED_TOLERANCE * tolerance;
+        // An outgrown codebook may never have been audited. With its tolerance of 0, the new cells would save nothing.
+        let tolerance = if is_urgent {
+            FirstTolerance::Measured(corpus.slots())
+        } else {
+            FirstTolerance::Inherited(tolerance)
+        };
+        // A smaller codebook is given up once a load has brought enough rows for the largest.
+        let full_sample = sampled_rows(self.dims, cells_for(self.dims, usize::MAX));
+        let stop = &|| stop() || (documents + 1..=corpus.documents() as usize).contains(&full_sample);
         let directive =
             install(last.retrained(), sample, (cells, plan), (documents, tolerance), &mut self.random, stop)?;
         (self.drifted, self.trained_at, self.next_look) = (false, Some(now), now);
+        self.plan_move(corpus, last.retrained(), 0, 0);
         Some(directive)
     }
 
@@ -290,12 +283,17 @@ impl Trainer {
             if !self.unmeasured || now < then + pause {
                 return None;
             }
-            fresh.assign(codebook.centroids(), stop)?;
-            if now < then + SHORTEST_CALM_PAUSE.max(pause * CALM_PAUSE_TIMES)
-                && !fresh.has_drifted(codebook, SLIGHT_DRIFT)
-            {
-                return None;
+            if now < then + SHORTEST_CALM_PAUSE.max(pause * CALM_PAUSE_TIMES) {
+                // Settled rows are the ones that fit worst, so they would pass for a drift.
+                let mut written = Sample::new(self.dims);
+                corpus.newly_written(rows / FRESH_SHARE, &mut written);
+                let mut written = written.split().1;
+                written.assign(codebook.centroids(), stop)?;
+                if !written.has_drifted(codebook, SLIGHT_DRIFT) {
+                    return None;
+                }
             }
+            fresh.assign(codebook.centroids(), stop)?;
         }
         let mut sources = Sample::new(self.dims);
         corpus.sample(rows, &mut sources);
@@ -310,7 +308,8 @@ impl Trainer {
         if sources.is_empty() {
             return None;
         }
-        let unseen_only = (documents as f64) < SEEN_MATTERS * self.sampled_rows(rules.trained_cells) as f64;
+        let unseen_only =
+            (documents as f64) < SEEN_MATTERS * sampled_rows(self.dims, rules.trained_cells) as f64;
         let trial =
             Trial::run(corpus, codebook, (&sources, fresh.len()), unseen_only, &mut self.random, stop)?;
         // Another trainer may have begun a move, and then the rows' cells were not all this codebook's.
@@ -319,10 +318,68 @@ impl Trainer {
         }
         (self.measured, self.unmeasured) = (Some((generation, now, documents)), false);
         let tolerance = trial.fit();
+        let may_rise = corpus.strays(0, &mut Sample::new(self.dims)) <= FLATTERING_STRAYS.among(documents);
         let is_off = trial.worst_shortfall(rules.tolerance) > ALARM_SHORTFALL
-            || trial.cost(tolerance) < (1.0 - WORTHWHILE_SAVING) * trial.cost(rules.tolerance);
+            || may_rise && trial.cost(tolerance) < (1.0 - WORTHWHILE_SAVING) * trial.cost(rules.tolerance);
         is_off.then_some(Directive::Tolerate { generation, tolerance })
     }
+}
+
+impl Policy for Trainer {
+    fn decide(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
+        self.step(corpus, now, stop)
+    }
+
+    fn follow_up(&mut self) -> Option<Directive> {
+        self.later_steps.pop()
+    }
+
+    fn backlog(&self, corpus: &dyn Corpus) -> f64 {
+        let newest = corpus.assignment().0.newest().trained();
+        let is_audited = self.measured.is_some_and(|(measured, ..)| measured == newest);
+        let of_audit = if is_audited { 0.0 } else { UNAUDITED_BACKLOG.min(scan_backlog(corpus, self.dims)) };
+        cell_backlog(corpus, self.dims).max(of_audit)
+    }
+}
+
+/// The backlog of an index if every search scans all its rows.
+fn scan_backlog(corpus: &dyn Corpus, dims: usize) -> f64 {
+    URGENT_BACKLOG * corpus.documents() as f64 * row_width(dims) as f64 / URGENT_BYTES as f64
+}
+
+/// How far an index has outgrown the oldest codebook that still has rows.
+pub(super) fn cell_backlog(corpus: &dyn Corpus, dims: usize) -> f64 {
+    let (assignment, codebooks) = corpus.assignment();
+    backlog_under(codebooks.get(&assignment.generations()[0]).map(AsRef::as_ref), corpus, dims)
+}
+
+/// Whether a codebook is so small for its index that it will be replaced in haste.
+pub(super) fn is_outgrown(codebook: &Codebook, corpus: &dyn Corpus) -> bool {
+    backlog_under(Some(codebook), corpus, codebook.dims()) >= URGENT_BACKLOG
+}
+
+fn backlog_under(codebook: Option<&Codebook>, corpus: &dyn Corpus, dims: usize) -> f64 {
+    // Added cells do not count, since only the strays of their time were filed in them.
+    let trained_cells =
+        |codebook: &Codebook| codebook.rules().map_or(codebook.cells(), |it| it.trained_cells);
+    let cells = codebook.map_or(1, trained_cells);
+    let wanted = cells_for(dims, corpus.documents() as usize);
+    (URGENT_BACKLOG * wanted as f64 / (OUTGROWN * cells) as f64).min(scan_backlog(corpus, dims))
+}
+
+/// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only
+/// a few fewer: with more clusters than cells, a search of wide vectors has to scan nearly every row.
+fn cells_for(dims: usize, documents: usize) -> usize {
+    let width = row_width(dims).max(64);
+    let most = (MOST_CELLS.pow(4) * 64 / width).isqrt().isqrt().min(TRAINING_BYTES / width / ROWS_A_CELL);
+    let most = most.next_multiple_of(BLOCK_CELLS);
+    // Only a full sample makes the largest codebook, since that one is kept however the index grows.
+    let limit = if documents < sampled_rows(dims, most) { most - BLOCK_CELLS } else { most };
+    (documents / ROWS_A_CELL).max(1).next_multiple_of(BLOCK_CELLS).min(limit)
+}
+
+fn sampled_rows(dims: usize, cells: usize) -> usize {
+    (cells * SAMPLED_ROWS_A_CELL).min(TRAINING_BYTES / row_width(dims))
 }
 
 /// The directive that has a small index scanned whole, unless it is already.
@@ -337,67 +394,4 @@ fn scan_everything(assignment: &Assignment, rules: Option<Rules>) -> Option<Dire
             .any(|used| used.reach != reach)
             .then_some(Directive::Tune { generation, reach }),
     }
-}
-
-/// Trains a codebook of about `cells` cells on a sample of an index, and returns the directive that installs it.
-/// Returns nothing if it is stopped or the sample is empty.
-pub fn train(
-    generation: Generation,
-    sample: &Sample,
-    cells: usize,
-    seed: u64,
-    stop: &dyn Fn() -> bool,
-) -> Option<Directive> {
-    let cells = cells.clamp(1, MOST_CELLS).next_multiple_of(BLOCK_CELLS);
-    let random = &mut StdRng::seed_from_u64(seed);
-    install(generation, sample.clone(), (cells, k_means::QUICK), (usize::MAX, USUAL_TOLERANCE), random, stop)
-}
-
-/// How long each cell's usual rows are.
-fn usual_lengths(training: &Sample, cells: usize) -> Vec<f32> {
-    let mut lengths = Vec::from_iter(training.real_rows().map(|row| training.length(row)));
-    let most =
-        (OUTLYING_LENGTH * quantile(&mut lengths, 0.5)).max(1.02 * quantile(&mut lengths, 1.0 - LONG_SHARE));
-    let mut usual = Sample::new(training.dims);
-    usual.extend(training, training.real_rows().filter(|&row| training.length(row) <= most));
-    k_means::lengths(&usual, cells)
-}
-
-/// Trains on most of a sample of so many documents, and measures on the rest.
-fn install(
-    generation: Generation,
-    sample: Sample,
-    (cells, plan): (usize, k_means::Plan),
-    (documents, tolerance): (usize, f32),
-    random: &mut StdRng,
-    stop: Stop<'_>,
-) -> Option<Directive> {
-    /// Enough for a mean and a quantile.
-    const MEASURED_ROWS: usize = 1 << 15;
-    let (mut training, unseen) = sample.split();
-    if training.is_empty() {
-        return None;
-    }
-    let rows = k_means::centroids(&mut training, cells, plan, random, stop)?;
-    let (centroids, mut measured) = (Centroids::new(&rows, training.width()), Sample::new(training.dims));
-    measured.extend(&unseen, (0..unseen.len()).step_by(unseen.len().div_ceil(MEASURED_ROWS)));
-    measured.assign(&centroids, stop)?;
-    let mut fits = measured.fits(&centroids);
-    let fit = mean(fits.iter().copied());
-    // A row's own direction is only partly its centroid's.
-    let lengths =
-        Vec::from_iter(usual_lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)));
-    let stretch = |row| measured.length(row) / lengths[usize::from(measured.cells[row])];
-    let mut stretches = Vec::from_iter(measured.real_rows().map(stretch).filter(|it| it.is_finite()));
-    let rules = Rules {
-        tolerance,
-        least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
-        second_below: quantile(&mut fits, SECOND_SHARE),
-        most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
-        is_deep: true,
-        trained_cells: cells,
-    };
-    let codebook = Codebook::new(generation, training.dims, (&rows, &lengths), fit, rules);
-    let codebook = codebook.expect("training makes whole blocks of cells").bytes().clone();
-    Some(Directive::Install { codebook, reach: Reach::EVERYTHING })
 }

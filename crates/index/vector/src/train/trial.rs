@@ -5,16 +5,19 @@
 //! would find at any tolerance. Each kind must reach its target on its own, so that easy queries cannot hide hard ones.
 
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
+use tidemark_core::SlotRange;
 use zerocopy::IntoBytes;
 
 use super::{Corpus, Sample, Stop, mean, quantile, sample::may_train};
 use crate::{
-    Codebook, DenseSegment, Vectors,
+    Codebook, Vectors,
     cells::{Centroids, LEVELS, count_levels, stopping},
     dense::{Leaders, Place},
     quantize::narrowed,
 };
 
+/// A step of the coarse plane, in multiples of a row's stored scale.
+const COARSE_UNIT: f32 = 256.0;
 const QUERIES_OF_A_KIND: usize = 192;
 /// Each query is followed among one row in each of these many.
 const FILTERS: [usize; 4] = [1, 4, 16, 64];
@@ -29,7 +32,7 @@ const LIST_DEPTH: usize = 3;
 const LEAST_MEASURED: usize = 16;
 /// A partition of under this many rows needs this much more recall, which costs it little. Many of its cells were added
 /// for the very rows that are measured, and fit those of other partitions less well.
-const SMALL_ROWS: u64 = 400_000;
+const SMALL_ROWS: usize = 400_000;
 const SMALL_RECALL_MARGIN: f32 = 0.008;
 /// A cell is crowded if it has this many times the mean number of rows.
 const CROWDED: f64 = 3.0;
@@ -128,22 +131,52 @@ impl Trial {
         random: &mut StdRng,
         stop: Stop<'_>,
     ) -> Option<Self> {
+        let search = |lists: &mut Lists<'_>| {
+            let mut is_stopped = false;
+            corpus.visit(&mut |segment, rows| {
+                let planes = Vec::from_iter(rows.iter().map(|&row| segment.coarse_row(row)));
+                lists.add(&planes, |at| segment.scale(rows[at]), |at| segment.places(rows[at]), unseen_only);
+                is_stopped = stop();
+                !is_stopped
+            });
+            (!is_stopped).then_some(())
+        };
+        Self::new(corpus.slots(), codebook, (sources, fresh), random, search)
+    }
+
+    /// Searches `rows`, as if they were all of a partition and had been filed and settled under `codebook`.
+    pub fn on_sample(
+        (rows, slots): (&Sample, SlotRange),
+        codebook: &Codebook,
+        sources: &Sample,
+        threads: usize,
+        random: &mut StdRng,
+        stop: Stop<'_>,
+    ) -> Option<Self> {
+        let places = rows.map_on(threads, |planes| codebook.places(planes).collect(), stop)?;
+        let planes = Vec::from_iter(rows.plane.chunks(rows.width()));
+        Self::new(slots, codebook, (sources, 0), random, |lists| {
+            lists.add(&planes, |row| rows.scales[row] / COARSE_UNIT, |row| places[row], false);
+            Some(())
+        })
+    }
+
+    /// `search` adds every row to the lists, unless it is stopped.
+    fn new(
+        slots: SlotRange,
+        codebook: &Codebook,
+        (sources, fresh): (&Sample, usize),
+        random: &mut StdRng,
+        search: impl FnOnce(&mut Lists<'_>) -> Option<()>,
+    ) -> Option<Self> {
         let weights = source_weights(sources, codebook.cells());
         let kinds = KINDS.into_iter().flat_map(|kind| [kind; QUERIES_OF_A_KIND]);
         let queries: Vec<Query> =
             kinds.map(|kind| Query::new(kind, codebook, sources, fresh, &weights, random)).collect();
-        let (measured, followed) = Leaders::promised(corpus.slots());
+        let (measured, followed) = Leaders::promised(slots);
         let filters = filters(sources);
         let mut lists = Lists::new(&queries, &filters, sources, LIST_DEPTH * followed);
-        let mut is_stopped = false;
-        corpus.visit(&mut |segment, rows| {
-            lists.add(segment, rows, unseen_only);
-            is_stopped = stop();
-            !is_stopped
-        });
-        if is_stopped {
-            return None;
-        }
+        search(&mut lists)?;
 
         let length =
             mean((0..sources.len()).map(|row| Centroids::length(sources.row(row)) * sources.scales[row]));
@@ -151,7 +184,7 @@ impl Trial {
             best.extend(query.new_documents(codebook, measured * 6 / 5, length, random));
         }
 
-        let margin = if corpus.documents() < SMALL_ROWS { SMALL_RECALL_MARGIN } else { 0.0 };
+        let margin = if lists.rows_seen < SMALL_ROWS { SMALL_RECALL_MARGIN } else { 0.0 };
         let mut classes: Vec<_> = KINDS
             .into_iter()
             .flat_map(|kind| vec![(kind.target_recall(sources.dims) + margin, Vec::new()); filters.len()])
@@ -293,7 +326,7 @@ impl Query {
         let file = |(row, places): (&&[u8], [Place; 2])| {
             let cosine: f32 = Centroids::direction(row).zip(&own).map(|(a, b)| a * b).sum();
             let is_stray = centroids.cosine(row, places[0].cell()) < least_fit;
-            (cosine * length / 256.0, if is_stray { [Place::STRAY; 2] } else { places }, true)
+            (cosine * length / COARSE_UNIT, if is_stray { [Place::STRAY; 2] } else { places }, true)
         };
         rows.iter().zip(codebook.places(&rows)).map(file).collect()
     }
@@ -332,15 +365,21 @@ impl<'a> Lists<'a> {
         }
     }
 
-    fn add(&mut self, segment: &DenseSegment, rows: &[u32], unseen_only: bool) {
-        let planes: Vec<&[u8]> = rows.iter().map(|&row| segment.coarse_row(row)).collect();
+    /// Takes some rows' coarse planes, and functions that give the scale and the places of each by its number among them.
+    fn add(
+        &mut self,
+        planes: &[&[u8]],
+        scale_of: impl Fn(usize) -> f32,
+        places_of: impl Fn(usize) -> [Place; 2],
+        unseen_only: bool,
+    ) {
         self.scorer.for_each_scores(
-            &planes,
+            planes,
             #[inline(always)]
             |number, scores| {
-                let (row, scale) = (rows[number], segment.scale(rows[number]));
+                let scale = scale_of(number);
                 self.rows_seen += 1;
-                let length = Centroids::length(planes[number]) * segment.row(row).coarse_scale();
+                let length = Centroids::length(planes[number]) * (scale * COARSE_UNIT);
                 for ((filter, bars), lists) in self.filters.iter().zip(&mut self.bars).zip(&mut self.best) {
                     if !self.rows_seen.is_multiple_of(filter.every) || length > filter.longest {
                         continue;
@@ -360,7 +399,7 @@ impl<'a> Lists<'a> {
                             let best = &mut lists[first + place];
                             best.push((
                                 scores[place] * scale,
-                                segment.places(row),
+                                places_of(number),
                                 !unseen_only || !may_train(planes[number]),
                             ));
                             if best.len() >= 2 * self.depth {

@@ -1,5 +1,6 @@
 //! The vector indexes against plain float code and brute force.
 
+mod bulk_load;
 mod lone_rows;
 mod partition;
 mod released;

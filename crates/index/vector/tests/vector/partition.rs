@@ -33,6 +33,7 @@ fn line_aligned(file: &[u8]) -> Bytes {
 pub struct Partition {
     /// How many the trainer is told that the cluster has. A search may take it to have fewer.
     pub partitions: u16,
+    pub is_behind: bool,
     dims: usize,
     assignment: Assignment,
     codebooks: Codebooks,
@@ -79,6 +80,7 @@ impl Partition {
     pub fn new(dims: usize) -> Self {
         Self {
             partitions: 8,
+            is_behind: false,
             dims,
             assignment: Assignment::default(),
             codebooks: Codebooks::new(),
@@ -256,6 +258,10 @@ impl Corpus for Partition {
         SlotRange::of_partition(0, self.partitions)
     }
 
+    fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
     fn sample(&self, rows: usize, into: &mut Sample) {
         let rows = rows.min(self.homes.len());
         self.take((0..rows).map(|place| self.homes[place * self.homes.len() / rows]), into);
@@ -263,6 +269,10 @@ impl Corpus for Partition {
 
     fn newest(&self, rows: usize, into: &mut Sample) {
         self.take(self.homes.iter().rev().take(rows).copied(), into);
+    }
+
+    fn newly_written(&self, rows: usize, into: &mut Sample) {
+        self.newest(rows, into);
     }
 
     fn strays(&self, rows: usize, into: &mut Sample) -> usize {
