@@ -3,6 +3,7 @@
 //! The nodes are the real ones. A [`Cluster`] starts and stops them, [`faults`] harms them, and the clients
 //! and oracle of `tidemark check` judge their answers. [`simulate`] draws all of that from one seed.
 
+mod callers;
 mod client;
 mod cluster;
 mod erasures;
@@ -16,6 +17,7 @@ mod rules;
 mod run;
 mod secrets;
 mod shape;
+mod stories;
 pub mod trace;
 
 pub use client::Client;

@@ -7,25 +7,22 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
     sync::Arc,
-    time::Duration,
 };
 
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 use tidemark_api::{ErrorCode, Fields, Op, SealRuleRequest, SearchRequest, SearchResponse, Session};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Client, Cluster, filings, run::RECOVERY_PATIENCE, trace};
+use crate::{Client, Cluster, callers::Callers, filings, trace};
 
 /// No rule matches it.
 const OPEN_DOCKET: u64 = 0;
 const WRITERS: usize = 3;
 /// With this many at most, one search lists every filing.
 const MAX_FILINGS: u64 = 1000;
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// When one revision was first sent to the keyword index, and when it was acknowledged.
 struct Filed {
@@ -43,16 +40,13 @@ struct Rule {
 }
 
 struct Load {
-    clients: Vec<Client>,
-    random: RefCell<StdRng>,
+    callers: Callers,
     /// By id and revision.
     filed: RefCell<BTreeMap<(String, Revision), Filed>>,
     filings: Cell<u64>,
     /// The rule for docket 1 is first.
     rules: RefCell<Vec<Rule>>,
     session: Cell<Session>,
-    /// When the faults ended.
-    calm_since: Cell<Option<Instant>>,
     failures: RefCell<Vec<String>>,
     digest: RefCell<Xxh3>,
 }
@@ -60,19 +54,17 @@ struct Load {
 /// Runs for as long as `faults` does, and returns what went wrong and a digest of the answers.
 pub async fn run(cluster: &Arc<Cluster>, seed: u64, faults: impl Future<Output = ()>) -> (Vec<String>, u64) {
     let load = Load {
-        clients: cluster.clients(),
-        random: RefCell::new(StdRng::seed_from_u64(!seed)),
+        callers: Callers::new(cluster, seed),
         filed: RefCell::default(),
         filings: Cell::default(),
         rules: RefCell::default(),
         session: Cell::default(),
-        calm_since: Cell::default(),
         failures: RefCell::default(),
         digest: RefCell::default(),
     };
     let faults = async {
         faults.await;
-        load.calm_since.set(Some(Instant::now()));
+        load.callers.note_calm();
         Ok(())
     };
     let writers = futures::future::try_join_all((0..WRITERS).map(|_| load.file()));
@@ -94,30 +86,9 @@ fn in_docket(docket: u64) -> Value {
 }
 
 impl Load {
-    /// Waits a random time, and says whether the load goes on.
-    async fn pause(&self, longest_ms: u64) -> bool {
-        let pause_ms = self.random.borrow_mut().random_range(0..longest_ms);
-        sleep(Duration::from_millis(pause_ms)).await;
-        self.calm_since.get().is_none()
-    }
-
-    fn any_client(&self) -> &Client {
-        self.clients.choose(&mut self.random.borrow_mut()).expect("a cluster has a gateway")
-    }
-
-    async fn insist<T>(&self, call: impl AsyncFn(&Client) -> Result<T, Failure>) -> Result<T, Failure> {
-        loop {
-            let outcome = call(self.any_client()).await;
-            if outcome.is_ok() || self.calm_since.get().is_some_and(|calm| calm.elapsed() > RECOVERY_PATIENCE)
-            {
-                return outcome;
-            }
-            sleep(RETRY_PAUSE).await;
-        }
-    }
-
     async fn write(&self, index: Index, op: Op) -> Result<(), Failure> {
-        let saved = self.insist(async |client| client.write(index, vec![op.clone()].into()).await).await?;
+        let saved =
+            self.callers.insist(async |client| client.write(index, vec![op.clone()].into()).await).await?;
         self.session.set(self.session.get().merge(saved.session));
         Ok(())
     }
@@ -131,14 +102,14 @@ impl Load {
     }
 
     async fn file(&self) -> Result<(), Failure> {
-        while self.pause(200).await && self.filings.get() < MAX_FILINGS {
+        while self.callers.pause(200).await && self.filings.get() < MAX_FILINGS {
             let number = self.filings.replace(self.filings.get() + 1);
             let (id, newest) = (filings::id(number), self.rules.borrow().len() as u64);
             // The other indexes get it first, so that only the rule stands between it and a search.
             let vectors =
                 [Index::Dense, Index::Token].map(|index| self.write(index, filings::put(index, number, 1)));
             futures::future::try_join_all(vectors).await?;
-            let docket = self.random.borrow_mut().random_range(newest.saturating_sub(1)..=newest + 1);
+            let docket = self.callers.draw(newest.saturating_sub(1)..newest + 2);
             self.put(&id, Revision(1), docket).await?;
             if number.is_multiple_of(3) {
                 self.put(&id, Revision(2), OPEN_DOCKET).await?;
@@ -152,7 +123,7 @@ impl Load {
     }
 
     async fn seal(&self) -> Result<(), Failure> {
-        while self.pause(600).await {
+        while self.callers.pause(600).await {
             let place = self.rules.borrow().len();
             self.rules.borrow_mut().push(Rule {
                 begun: Instant::now(),
@@ -167,13 +138,13 @@ impl Load {
                     serde_json::from_value(json!({"filter": filter})).expect("it is a request");
                 client.call(|gateway| async move { gateway.add_seal_rule(request).await }).await
             };
-            let rule = self.insist(add).await?.rule;
+            let rule = self.callers.insist(add).await?.rule;
             assert!(rule.swept, "one request sweeps more filings than a run has");
             self.rules.borrow_mut()[place].swept = Some(Instant::now());
             trace::add("seal rules made".into(), 1);
-            if place % 2 == 1 && self.pause(600).await {
+            if place % 2 == 1 && self.callers.pause(600).await {
                 self.rules.borrow_mut()[place].lift_begun = Some(Instant::now());
-                self.insist(async |client| lift(client, rule.id.clone()).await).await?;
+                self.callers.insist(async |client| lift(client, rule.id.clone()).await).await?;
                 self.rules.borrow_mut()[place].gone = (attempts.get() == 1).then(Instant::now);
                 trace::add("seal rules lifted".into(), 1);
             }
@@ -184,13 +155,10 @@ impl Load {
     /// Half of the searches look back at the commits of an earlier one, which a rule binds just the same.
     async fn search(&self) -> Result<(), Failure> {
         let mut earlier = Vec::new();
-        while self.pause(100).await {
-            let at = {
-                let mut random = self.random.borrow_mut();
-                earlier.choose(&mut random).copied().filter(|_| random.random())
-            };
+        while self.callers.pause(100).await {
+            let at = self.callers.pick(&earlier).filter(|_| self.callers.one_in(2));
             let began = Instant::now();
-            if let Ok(answer) = self.any_client().search(SearchRequest { at, ..everything() }).await {
+            if let Ok(answer) = self.callers.any_client().search(SearchRequest { at, ..everything() }).await {
                 self.check_nothing_sealed(&answer, began);
                 earlier.extend(at.is_none().then(|| answer.at()));
             }
@@ -219,10 +187,10 @@ impl Load {
     async fn check_the_end(&self) -> Result<(), Failure> {
         let (request, began) =
             (SearchRequest { session: Some(self.session.get()), ..everything() }, Instant::now());
-        let answer = self.insist(async |client| client.search(request.clone()).await).await?;
+        let answer = self.callers.insist(async |client| client.search(request.clone()).await).await?;
         let list =
             async |client: &Client| client.call(|gateway| async move { gateway.seal_rules().await }).await;
-        let listed = self.insist(list).await?.rules;
+        let listed = self.callers.insist(list).await?.rules;
         self.check_nothing_sealed(&answer, began);
 
         let (filed, rules) = (self.filed.borrow(), self.rules.borrow());
@@ -256,7 +224,7 @@ fn rule_for<'a>(rules: &'a [Rule], put: &Filed) -> Option<&'a Rule> {
 }
 
 /// A rule that is not found was lifted by an earlier attempt.
-async fn lift(client: &Client, id: String) -> Result<(), Failure> {
+pub(crate) async fn lift(client: &Client, id: String) -> Result<(), Failure> {
     match client.call(|gateway| async move { gateway.lift_seal_rule(&id).await }).await {
         Err(failure) if failure.code() != Some(ErrorCode::NotFound) => Err(failure),
         _ => Ok(()),

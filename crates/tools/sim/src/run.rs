@@ -5,7 +5,10 @@ use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use tidemark_check::{Options, Oracle, drive, history::Entry};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
@@ -13,7 +16,7 @@ use crate::{
     faults::{Faults, Mishap},
     holdings,
     ledger::{self, Losses},
-    rules,
+    rules, stories,
     trace::{self, Counts},
     within,
 };
@@ -50,6 +53,8 @@ pub enum Load {
     Erasure,
     /// A stray command, a disk from an earlier roster, a forced recovery, a bad sector, a trade or a lost zone, before the faults
     Mishaps,
+    /// Corrections, late copies and seals by filter, seen through holds, cursors and receipts while replicas lag
+    Stories,
 }
 
 pub async fn simulate(seed: u64, load: Load) -> Outcome {
@@ -74,6 +79,7 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
         ..Options::new(seed, DIMENSIONS, DIMENSIONS)
     };
     let failures = RefCell::new(Vec::new());
+    let (cues, cued) = watch::channel(None);
     let faults = async {
         sleep(WARM_UP).await;
         let faults = Faults::new(cluster.clone(), random);
@@ -81,7 +87,10 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
             if let Some(mishap) = mishap {
                 Box::pin(faults.bring_about(mishap, &losses)).await?;
             }
-            faults.inflict().await?;
+            match load {
+                Load::Stories => futures::join!(faults.inflict(), faults.crash_on_cue(cued)).0?,
+                _ => faults.inflict().await?,
+            }
             tracing::info!("the faults are over");
             cluster.until_healthy(RECOVERY_PATIENCE).await?;
             within(RECOVERY_PATIENCE, async || faults.check_zones().await).await
@@ -106,6 +115,7 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
         Load::Check => check(&cluster, &options, faults).await,
         Load::Rules => rules::run(&cluster, seed, faults).await,
         Load::Erasure => erasures::run(&cluster, seed, faults).await,
+        Load::Stories => Box::pin(stories::run(&cluster, seed, cues, Box::pin(faults))).await,
         Load::Mishaps => match Mishap::of(seed) {
             Mishap::StrayCommands | Mishap::EarlierRoster => check(&cluster, &options, faults).await,
             _ => ledger::run(&cluster, seed, &losses, faults).await,

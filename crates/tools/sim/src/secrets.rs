@@ -31,11 +31,11 @@ impl Secret {
         filings::id(self.0)
     }
 
-    fn word(self) -> String {
+    pub(crate) fn word(self) -> String {
         format!("informant{}x", self.0)
     }
 
-    fn field_value(self) -> String {
+    pub(crate) fn field_value(self) -> String {
         format!("address {} of the witness", self.0)
     }
 

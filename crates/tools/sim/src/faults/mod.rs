@@ -3,6 +3,7 @@
 //! A run uses a random few of the kinds, so that some runs have many of a rare one. Up to three faults overlap,
 //! and together they may stop the service. What they never do is lose more than the copies cover: see [`disks`].
 
+mod cues;
 mod disks;
 mod members;
 mod mishaps;

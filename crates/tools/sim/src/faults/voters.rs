@@ -134,7 +134,7 @@ impl Faults {
         }
     }
 
-    async fn sequencer(&self, index: Index) -> Option<SequencerStatus> {
+    pub(super) async fn sequencer(&self, index: Index) -> Option<SequencerStatus> {
         self.sequencers(index).await.into_iter().next()
     }
 

@@ -33,6 +33,22 @@ fn seal_rules_hold_under_the_faults() {
 }
 
 #[test]
+fn stories_of_seals_and_corrections_end_rightly() {
+    let summary = simulator(&["seeds", "0..6", "--load", "stories"]);
+    for path in [
+        "story hits that had to be shown",
+        "story hits withheld from receipts",
+        "story cursors followed",
+        "story late copies",
+        "story replicas that lag",
+        "story sweeps left to the cluster",
+        "story imports of seals",
+    ] {
+        assert!(summary.contains(path), "no seed reached {path:?}:\n{summary}");
+    }
+}
+
+#[test]
 fn the_cluster_comes_through_each_mishap() {
     let summary = simulator(&["seeds", "0..7", "--load", "mishaps"]);
     assert_eq!(summary.matches(" mishap ").count(), 7 * 2, "each should begin and end:\n{summary}");
