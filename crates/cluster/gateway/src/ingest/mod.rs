@@ -2,13 +2,13 @@
 
 mod arrival;
 mod batch;
+mod bounds;
 mod fields;
 mod prepare;
 mod pulse;
 mod queue;
 mod rivals;
 mod save;
-mod sightings;
 mod stamping;
 
 pub use arrival::{Head, Moment};

@@ -57,6 +57,10 @@ impl Pulse {
         beats.last_pause
     }
 
+    pub fn has_paused_since(&self, instant: Instant) -> bool {
+        self.beat().is_some_and(|pause| pause.ended > instant)
+    }
+
     /// Dates a head from before the last pause, if it may have waited through that.
     pub fn allow_for_pause(&self, head: Head) -> Head {
         let covers = |pause: &Pause| {

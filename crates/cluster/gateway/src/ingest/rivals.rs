@@ -13,9 +13,9 @@ use tidemark_core::{Commit, DocKey, Index, PutStamp, Revision, record::Put};
 use tidemark_wire::shard::{ExportPuts, GetStandings};
 
 use super::queue::SUBMIT_TIMEOUT;
-use crate::view::{Failure, Pin, Views, Wanted};
+use crate::view::{Failure, Pin, Seen, Views, Wanted};
 
-/// Longer than an index may lag before its puts are throttled.
+/// A look-up gives up once the shards have applied nothing for this long.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
 fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
@@ -83,8 +83,9 @@ impl Suspects {
     fn include_put(self, held: PutStamp, born: Commit) -> bool {
         match self {
             Self::Since(stamp) => born > stamp.commit(),
+            // Batches whose stamps have run out of steps can tie in one commit, so the put there may be another's.
             Self::Beating { stamp, saved, high } => {
-                (stamp..=high).contains(&held) && (held, born) != (stamp, saved)
+                (stamp..=high).contains(&held) && (stamp == high || (held, born) != (stamp, saved))
             }
         }
     }
@@ -106,9 +107,29 @@ pub async fn is_rival_saved(
     suspects: Suspects,
 ) -> Result<bool, ApiError> {
     let seen = &views.pass_within(SUBMIT_TIMEOUT).await?;
+    let applied = || views.waves.latest().survey.watermark[index];
+    loop {
+        let before = applied();
+        match look_up(views, seen, index, puts, suspects).await {
+            Err(_) if before < seen.newest[index].commit && before < applied() => {}
+            Err(error) if applied() < seen.newest[index].commit => {
+                return Err(ApiError::new(ErrorCode::IndexLagging, error.message));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn look_up(
+    views: &Views,
+    seen: &Seen,
+    index: Index,
+    puts: &[Put],
+    suspects: Suspects,
+) -> Result<bool, ApiError> {
     let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
     wanted.session[index] = seen.newest[index].commit;
-    let look_up = views.pinned(&wanted, |pin| async move {
+    let attempts = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
         let standings =
             pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
@@ -128,10 +149,7 @@ pub async fn is_rival_saved(
         }
         holds_other_content(&pin, index, put_meanwhile).await
     });
-    look_up.await.map_err(|error| {
-        let is_lagging = views.waves.latest().survey.watermark[index] < wanted.session[index];
-        if is_lagging { ApiError::new(ErrorCode::IndexLagging, error.message) } else { error }
-    })
+    attempts.await
 }
 
 /// Compares the puts with the rows that the index holds of their documents.

@@ -1,7 +1,7 @@
 //! Gives the puts of a batch their [`PutStamp`].
 //!
 //! A writer that sends `stamp` has said when it first sent the batch, and the gateway only checks that the commit exists.
-//! Any other batch is stamped by when its head reached this gateway, which [`Sightings`] gives as two bounds.
+//! Any other batch is stamped by when its head reached this gateway, which the voters give as two [`Bounds`].
 //!
 //! Usually the bounds are close, and the batch takes the higher. But a batch may have been held up, say in a socket while
 //! the gateway was paused. The higher stamp could then undo a correction, and the lower could make a correction lose. So
@@ -14,18 +14,24 @@ use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_core::{Commit, Index, PerIndex, PutStamp, record::Put};
 use tidemark_env::Env;
+use tokio::time::Instant;
 
 use super::{
     arrival::{Head, Moment},
+    bounds::{Bounds, Dater},
     pulse::Pulse,
     queue::SUBMIT_TIMEOUT,
     rivals::{self, Claim, Claims, Suspects},
-    sightings::{Bounds, Sightings},
 };
 use crate::{error::unavailable, view::Views};
 
 /// A body that comes this long after its head was held up, and whatever held it may have held the head too.
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
+
+/// A batch that waits this long for the voters was held up too.
+const SLOW_DATING: Duration = Duration::from_millis(250);
+/// If the wall clock gains this much on the monotonic one, the machine may have been suspended.
+const LEAST_SUSPENSION: Duration = Duration::from_millis(100);
 
 /// What a gateway knows of when a batch without `stamp` was sent.
 #[derive(Clone, Copy)]
@@ -41,7 +47,9 @@ pub struct Stamper {
     env: Env,
     views: Arc<Views>,
     pulse: Arc<Pulse>,
-    sightings: Mutex<PerIndex<Sightings>>,
+    daters: PerIndex<Dater>,
+    /// The newest commits that this gateway has told writers of, as they see them.
+    acknowledged: Mutex<PerIndex<Commit>>,
     claims: PerIndex<Claims>,
 }
 
@@ -63,48 +71,34 @@ pub fn apply_stamp(puts: &mut [Put], stamp: PutStamp) {
 impl Stamper {
     pub fn start(env: Env, views: Arc<Views>) -> Arc<Self> {
         let pulse = Pulse::start(&env);
-        let mut barriers = views.barriers.subscribe();
-        let stamper =
-            Arc::new(Self { env, views, pulse, sightings: Mutex::default(), claims: PerIndex::default() });
-        let watcher = stamper.clone();
-        stamper.env.spawn(async move {
-            watcher.note_latest_barrier();
-            while barriers.changed().await.is_ok() {
-                watcher.note_latest_barrier();
-            }
-        });
-        stamper
-    }
-
-    fn note_latest_barrier(&self) {
-        let Some(seen) = self.views.barriers.seen() else { return };
-        let mut sightings = self.sightings.lock();
-        let now = Moment::now(&self.env);
-        for (index, newest) in seen.newest.iter() {
-            sightings[index].note_barrier(
-                seen.terms.numbering.outer(index, newest.commit),
-                seen.started,
-                now,
-            );
-        }
+        let daters = PerIndex::from_fn(|index| Dater::new(index, views.clone()));
+        Arc::new(Self {
+            env,
+            views,
+            pulse,
+            daters,
+            acknowledged: Mutex::default(),
+            claims: PerIndex::default(),
+        })
     }
 
     /// Notes a commit that a writer is about to be told of, which the latest barrier may trail.
     pub fn note_acknowledged(&self, index: Index, commit: Commit) {
-        self.sightings.lock()[index].note_commit(commit, Moment::now(&self.env));
+        let newest = &mut self.acknowledged.lock()[index];
+        *newest = commit.max(*newest);
     }
 
-    async fn pass_barrier(&self) -> Result<(), ApiError> {
-        self.views.pass_within(SUBMIT_TIMEOUT).await?;
-        self.note_latest_barrier();
-        Ok(())
+    fn newest(&self, index: Index) -> Commit {
+        let seen = self.views.barriers.seen();
+        let seen = seen.map(|seen| seen.terms.numbering.outer(index, seen.newest[index].commit));
+        seen.unwrap_or_default().max(self.acknowledged.lock()[index])
     }
 
     /// The stamp of a batch whose writer names a commit. One from the future would beat every correction until then.
     pub async fn given(&self, index: Index, commit: Commit) -> Result<PutStamp, ApiError> {
-        let newest = || self.sightings.lock()[index].newest();
+        let newest = || self.newest(index);
         if commit > newest() {
-            self.pass_barrier().await?;
+            self.views.pass_within(SUBMIT_TIMEOUT).await?;
         }
         if commit > newest() {
             return Err(ApiError::invalid(format!(
@@ -123,12 +117,22 @@ impl Stamper {
         upload: Upload,
         puts: &[Put],
     ) -> Result<(PutStamp, Option<HeldUp<'_>>), ApiError> {
-        let Bounds { low, high, are_close } =
-            self.bounds(index, self.pulse.allow_for_pause(upload.head)).await?;
-        if are_close && upload.ended.since(upload.head.read) < SLOW_UPLOAD {
+        let head = self.pulse.allow_for_pause(upload.head);
+        let asked = Instant::now();
+        let Bounds { low, high, are_close } = self.daters[index].bounds(head).await?;
+        let now = Moment::now(&self.env);
+        if now.since(head.earliest) >= now.instant - head.earliest.instant + LEAST_SUSPENSION {
+            return Err(held_up("this gateway was suspended meanwhile, or its clock was set"));
+        }
+        // A stamp that is exact can still beat a correction which has been saved meanwhile with one that is too low.
+        let is_late = upload.ended.since(head.read) >= SLOW_UPLOAD
+            || now.instant - asked >= SLOW_DATING
+            || self.pulse.has_paused_since(head.read.instant);
+        if are_close && !is_late {
             return Ok((high, None));
         }
-        let stamp = low.ok_or_else(|| held_up("this gateway was out of touch with the log when it came"))?;
+        let stamp = if are_close { Some(high) } else { low };
+        let stamp = stamp.ok_or_else(|| held_up("this gateway can't tell when it came"))?;
         let stamp = stamp.max(PutStamp::after(upload.known)).min(high);
 
         let puts = Vec::from_iter(winners(puts).into_iter().map(|place| puts[place].clone()));
@@ -149,32 +153,30 @@ impl Stamper {
         if has_rival {
             return Err(held_up("other content was put at the same revision meanwhile"));
         }
-        Ok((stamp, Some(HeldUp { views: &self.views, index, puts, stamp, high, _claim: claim })))
-    }
-
-    async fn bounds(&self, index: Index, head: Head) -> Result<Bounds, ApiError> {
-        loop {
-            if let Some(bounds) = self.sightings.lock()[index].bounds(head) {
-                return Ok(bounds);
-            }
-            self.pass_barrier().await?;
-        }
+        Ok((
+            stamp,
+            Some(HeldUp { views: &self.views, index, puts, stamp, high, is_exact: are_close, _claim: claim }),
+        ))
     }
 }
 
-/// A batch that was held up, and is being saved with a stamp that may be too low.
+/// A batch that was held up, and is being saved. Unless its stamp is exact, that may be too low.
 pub struct HeldUp<'a> {
     views: &'a Views,
     index: Index,
     puts: Vec<Put>,
     stamp: PutStamp,
     high: PutStamp,
+    is_exact: bool,
     _claim: Claim<'a>,
 }
 
 impl HeldUp<'_> {
     /// Fails if the batch, now `saved` in that commit, has lost to a put that may have been sent before it.
     pub async fn confirm(self, saved: Commit) -> Result<(), ApiError> {
+        if self.is_exact {
+            return Ok(());
+        }
         let suspects = Suspects::Beating { stamp: self.stamp, saved, high: self.high };
         let cause = match rivals::is_rival_saved(self.views, self.index, &self.puts, suspects).await {
             Ok(false) => return Ok(()),

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode};
-use tidemark_consensus::{Barrier, Passed};
+use tidemark_consensus::{Awaited, Barrier, Dating, Passed};
 use tidemark_core::{
     Closure, Commit, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
 };
@@ -233,9 +233,9 @@ impl Barriers {
         Some((closure?, whole))
     }
 
-    /// Tells of each barrier that becomes the latest.
-    pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Seen>>> {
-        self.passed.subscribe()
+    /// See [`Barrier::date`]. This barrier belongs to no wave.
+    pub async fn date(&self, index: Index, span: Duration, awaited: Awaited) -> Option<Dating> {
+        self.barrier.date(index, span, awaited, Instant::now() + BARRIER_TIMEOUT).await.ok()
     }
 
     /// The newest commits that a barrier has shown.

@@ -8,6 +8,7 @@ mod stages;
 mod views;
 mod wanted;
 
+pub use barriers::Seen;
 pub use documents::stored_fields;
 pub use pin::{Failure, Pin};
 pub use views::Views;

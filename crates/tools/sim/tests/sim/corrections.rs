@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tidemark_api::{Op, ReadRequest, WriteRequest};
 use tidemark_check::Gateway;
-use tidemark_core::{Index, Revision};
+use tidemark_core::{Index, Revision, Timestamp};
+use tidemark_gateway::{Head, Moment};
 use tidemark_sim::{Client, Cluster, Shape, within};
 use tidemark_wire::map::Role;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -89,6 +90,117 @@ async fn a_draft_that_waits_for_all_the_voters_undoes_no_correction() {
     for lasts in [Duration::from_millis(400), seconds(3)] {
         correct_during(lasts, cut_off_log).await;
     }
+}
+
+/// Sends a batch without a stamp. Its head lies `unread` in a socket, and its body then takes `upload` to come.
+async fn send_slowly(client: &Client, write: WriteRequest, unread: Duration, upload: Duration) -> bool {
+    // A wall clock that is ahead shows no suspension, so only the instants count.
+    let now = || Moment { instant: Instant::now(), time: Timestamp(i64::MAX) };
+    let earliest = now();
+    sleep(unread).await;
+    let head = Head { earliest, read: now() };
+    sleep(upload).await;
+    let body = serde_json::to_vec(&write).unwrap().into();
+    client.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await.is_ok()
+}
+
+/// The rounds begin at every phase of the commits and of the gateways' barriers, on an idle index and then on a busy one.
+#[tokio::test(start_paused = true)]
+async fn a_correction_that_comes_20_ms_after_its_unanswered_draft_wins() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let clients = cluster.clients();
+    for round in 0..100 {
+        if round == 50 {
+            let busy = first.clone();
+            tokio::spawn(async move { while busy.write(INDEX, WriteRequest::default()).await.is_ok() {} });
+        }
+        let (id, second) = (format!("corrected-{round}"), &clients[round as usize % 2]);
+        sleep(Duration::from_millis(round % 50 * 3)).await;
+        let draft = send_slowly(&first, put(&id, "draft"), Duration::ZERO, Duration::from_millis(200));
+        let correction = async {
+            sleep(Duration::from_millis(20)).await;
+            second.write(INDEX, put(&id, "corrected")).await.unwrap();
+        };
+        tokio::join!(draft, correction);
+        assert_eq!(text_of(second, &id).await.as_deref(), Some("corrected"), "round {round}");
+    }
+}
+
+/// The second gateway has not heard of the commit that stamps the draft, which lands after the correction is answered.
+#[tokio::test(start_paused = true)]
+async fn a_correction_whose_gateway_was_cut_off_before_the_draft_came_wins() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let (second, network) = (cluster.clients().remove(1), &cluster.bed.network);
+    for round in 0..12 {
+        let id = format!("corrected-{round}");
+        network.isolate(&second.address);
+        sleep(Duration::from_millis(200)).await;
+        let faults = async {
+            sleep(Duration::from_millis(round)).await;
+            network.isolate(&first.address);
+            sleep(Duration::from_millis(200)).await;
+            network.reconnect(&second.address);
+        };
+        let correction = async {
+            sleep(Duration::from_millis(100)).await;
+            within(seconds(5), async || second.write(INDEX, put(&id, "corrected")).await).await.unwrap();
+            network.heal();
+        };
+        let _ = tokio::join!(first.write(INDEX, put(&id, "draft")), faults, correction);
+        assert_eq!(text_of(&second, &id).await.as_deref(), Some("corrected"), "round {round}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the draft won")]
+async fn a_correction_that_lay_unread_when_the_draft_came_wins() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let (second, network) = (cluster.clients().remove(1), &cluster.bed.network);
+    for round in 0..12 {
+        let id = format!("corrected-{round}");
+        let draft = async {
+            sleep(Duration::from_millis(200)).await;
+            first.write(INDEX, put(&id, "draft")).await
+        };
+        let cut = async {
+            sleep(Duration::from_millis(200 + round)).await;
+            network.isolate(&first.address);
+        };
+        // It is sent near the end of its gateway's pause, but may have come at any time in it.
+        let correction = async {
+            if !send_slowly(&second, put(&id, "corrected"), Duration::from_millis(500), Duration::ZERO).await
+            {
+                second.write(INDEX, put(&id, "corrected")).await.unwrap();
+            }
+            network.heal();
+        };
+        let _ = tokio::join!(draft, cut, correction);
+        assert_eq!(
+            text_of(&second, &id).await.as_deref(),
+            Some("corrected"),
+            "the draft won in round {round}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_filing_that_comes_during_an_outage_is_saved_when_that_ends() {
+    let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    cluster.bed.network.isolate(&client.address);
+    let heal = async {
+        sleep(seconds(4)).await;
+        cluster.bed.network.heal();
+    };
+    tokio::join!(client.write(INDEX, put("a", "new")), heal).0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_up_batch_waits_out_any_lag_that_is_within_the_bound() {
+    let shape = Shape { partitions: 1, replicas: 1, lag_bound: seconds(60), ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(18));
+    sleep(seconds(25)).await;
+    assert!(send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,119 @@
+//! Finds the stamp that a request is due, by asking the voters how far its index had got when it came.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_api::ApiError;
+use tidemark_consensus::{Awaited, Dating, LogTime};
+use tidemark_core::{Index, PutStamp};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{arrival::Head, queue::SUBMIT_TIMEOUT};
+use crate::view::Views;
+
+/// Bounds that are this near count as exact. They are a round trip apart, and the truth is about half way, so requests
+/// that come 20 ms apart keep their order.
+const CLOSE: Duration = Duration::from_millis(40);
+/// A request gets no lower bound if the time at which it came is in doubt by this much.
+const LONGEST_DOUBT: Duration = Duration::from_secs(2);
+/// While an index has no leader, a draft and its correction may both come after the same commit. A stamp's steps keep them
+/// in order, for ten seconds.
+const STEP: Duration = Duration::from_millis(5);
+/// The least time between two shared datings, which bounds the calls that many small batches make.
+const PACE: Duration = Duration::from_millis(5);
+
+/// The bounds of the stamp that a request is due.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// No higher than the stamp that any later request is due. It is absent if the time is too uncertain.
+    pub low: Option<PutStamp>,
+    /// Higher than the stamp of any write that was acknowledged before the request came.
+    pub high: PutStamp,
+    /// Whether only simultaneous requests can have stamps between the two.
+    pub are_close: bool,
+}
+
+impl Bounds {
+    fn of(index: Index, Head { earliest, read }: Head, dating: &Dating) -> Self {
+        let stamp = |LogTime { commit, age }| {
+            PutStamp::steps_after(dating.numbering.outer(index, commit), age.div_duration_f64(STEP) as u64)
+        };
+        let at_least = |instant| dating.at_least(instant).map(stamp);
+        let high = stamp(dating.at_most(read.instant));
+        let has_steps_left = high < PutStamp::before(high.commit().next());
+        Self {
+            low: at_least(earliest.instant).filter(|_| read.since(earliest) < LONGEST_DOUBT),
+            high,
+            are_close: has_steps_left && Some(high) <= at_least(earliest.instant + CLOSE),
+        }
+    }
+}
+
+/// Dates the requests for one index. Those that wait together share their calls to the voters.
+pub struct Dater {
+    index: Index,
+    views: Arc<Views>,
+    /// How far back the next shared dating must reach.
+    wanted_from: Mutex<Option<Instant>>,
+    /// The latest shared dating, and how far back it reaches. It is locked while the next is under way.
+    latest: tokio::sync::Mutex<Option<(Arc<Dating>, Instant)>>,
+}
+
+impl Dater {
+    pub fn new(index: Index, views: Arc<Views>) -> Self {
+        Self { index, views, wanted_from: Mutex::default(), latest: Default::default() }
+    }
+
+    pub async fn bounds(&self, head: Head) -> Result<Bounds, ApiError> {
+        let barriers = &self.views.barriers;
+        let bounds = timeout(SUBMIT_TIMEOUT, self.closest_bounds(head)).await;
+        barriers.check_history()?;
+        bounds.map_err(|_| barriers.no_barrier())
+    }
+
+    async fn closest_bounds(&self, head: Head) -> Bounds {
+        // One call may be slow, or a commit may be on its way to the followers, so it is worth asking again.
+        let mut after = head.read.instant;
+        while after < head.earliest.instant + CLOSE {
+            let dating = self.shared_dating(head.earliest.instant, after).await;
+            let bounds = Bounds::of(self.index, head, &dating);
+            if bounds.are_close {
+                return bounds;
+            }
+            after = dating.started;
+        }
+        let dating = self.dating(head.earliest.instant, LONGEST_DOUBT, Awaited::All).await;
+        Bounds::of(self.index, head, &dating)
+    }
+
+    /// A dating that reaches back to `from`, and was started after `after`.
+    async fn shared_dating(&self, from: Instant, after: Instant) -> Arc<Dating> {
+        {
+            let mut wanted = self.wanted_from.lock();
+            *wanted = Some(wanted.map_or(from, |wanted| wanted.min(from)));
+        }
+        let mut latest = self.latest.lock().await;
+        if let Some((dating, reaches)) = &*latest {
+            if dating.started > after && *reaches <= from {
+                return dating.clone();
+            }
+            if dating.started.elapsed() < PACE {
+                sleep_until(dating.started + PACE).await;
+            }
+        }
+        let from = self.wanted_from.lock().take().map_or(from, |wanted| wanted.min(from));
+        let dating = Arc::new(self.dating(from, CLOSE, Awaited::Quorum).await);
+        *latest = Some((dating.clone(), from));
+        dating
+    }
+
+    /// Tries until the voters answer. The dating reaches back to `from` if their answers take no more than `round_trip`.
+    async fn dating(&self, from: Instant, round_trip: Duration, awaited: Awaited) -> Dating {
+        loop {
+            let span = from.elapsed() + round_trip;
+            if let Some(dating) = self.views.barriers.date(self.index, span, awaited).await {
+                return dating;
+            }
+        }
+    }
+}
