@@ -14,8 +14,8 @@ use crate::view::Views;
 /// Bounds that are this near count as exact. They are a round trip apart, and the truth is about half way, so requests
 /// that come 20 ms apart keep their order.
 const CLOSE: Duration = Duration::from_millis(40);
-/// A request gets no lower bound if the time at which it came is in doubt by this much.
-const LONGEST_DOUBT: Duration = Duration::from_secs(2);
+/// A barrier fails after this long.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// While an index has no leader, a draft and its correction may both come after the same commit. A stamp's steps keep them
 /// in order, for ten seconds.
 const STEP: Duration = Duration::from_millis(5);
@@ -25,8 +25,8 @@ const PACE: Duration = Duration::from_millis(5);
 /// The bounds of the stamp that a request is due.
 #[derive(Clone, Copy)]
 pub struct Bounds {
-    /// No higher than the stamp that any later request is due. It is absent if the time is too uncertain.
-    pub low: Option<PutStamp>,
+    /// No higher than the stamp that any later request is due.
+    pub low: PutStamp,
     /// Higher than the stamp of any write that was acknowledged before the request came.
     pub high: PutStamp,
     /// Whether only simultaneous requests can have stamps between the two.
@@ -34,18 +34,18 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    fn of(index: Index, Head { earliest, read }: Head, dating: &Dating) -> Self {
+    /// Gives nothing if the voters have forgotten the time, as in a restart. Nor if the commit numbers have jumped since:
+    /// the log may then have lost earlier puts with higher stamps, which shards can still hand over.
+    fn of(index: Index, Head { earliest, read }: Head, dating: &Dating) -> Option<Self> {
+        dating.at_least(read.instant).filter(|time| time.commit >= dating.numbering.steps[index].last())?;
         let stamp = |LogTime { commit, age }| {
             PutStamp::steps_after(dating.numbering.outer(index, commit), age.div_duration_f64(STEP) as u64)
         };
-        let at_least = |instant| dating.at_least(instant).map(stamp);
+        let at_least = |instant| dating.at_least(instant).map_or(PutStamp::ZERO, stamp);
         let high = stamp(dating.at_most(read.instant));
         let has_steps_left = high < PutStamp::before(high.commit().next());
-        Self {
-            low: at_least(earliest.instant).filter(|_| read.since(earliest) < LONGEST_DOUBT),
-            high,
-            are_close: has_steps_left && Some(high) <= at_least(earliest.instant + CLOSE),
-        }
+        let are_close = has_steps_left && high <= at_least(earliest.instant + CLOSE);
+        Some(Self { low: at_least(earliest.instant), high, are_close })
     }
 }
 
@@ -64,25 +64,25 @@ impl Dater {
         Self { index, views, wanted_from: Mutex::default(), latest: Default::default() }
     }
 
-    pub async fn bounds(&self, head: Head) -> Result<Bounds, ApiError> {
+    pub async fn bounds(&self, head: Head) -> Result<Option<Bounds>, ApiError> {
         let barriers = &self.views.barriers;
         let bounds = timeout(SUBMIT_TIMEOUT, self.closest_bounds(head)).await;
         barriers.check_history()?;
         bounds.map_err(|_| barriers.no_barrier())
     }
 
-    async fn closest_bounds(&self, head: Head) -> Bounds {
+    async fn closest_bounds(&self, head: Head) -> Option<Bounds> {
         // One call may be slow, or a commit may be on its way to the followers, so it is worth asking again.
         let mut after = head.read.instant;
         while after < head.earliest.instant + CLOSE {
             let dating = self.shared_dating(head.earliest.instant, after).await;
             let bounds = Bounds::of(self.index, head, &dating);
-            if bounds.are_close {
+            if bounds.is_some_and(|it| it.are_close) {
                 return bounds;
             }
             after = dating.started;
         }
-        let dating = self.dating(head.earliest.instant, LONGEST_DOUBT, Awaited::All).await;
+        let dating = self.dating(head.earliest.instant, LONGEST_ROUND_TRIP, Awaited::All).await;
         Bounds::of(self.index, head, &dating)
     }
 

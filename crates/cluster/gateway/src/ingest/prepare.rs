@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use tidemark_api::{ApiError, MadeBy, Op, OpKind, WriteRequest};
 use tidemark_core::{
-    DocKey, Index, Models, PutStamp, Timestamp,
+    Commit, DocKey, Index, Models, PutStamp, Timestamp,
     limits::{
         MAX_BATCH_FIELD_NAMES, MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES,
         MAX_REVISION, MAX_TEXT_BYTES,
@@ -64,6 +64,13 @@ impl Target {
         }
         if request.clock_lead_ms.is_some() && request.complete_through.is_none() {
             return Err(ApiError::invalid("`clock_lead_ms` needs `complete_through`, which it qualifies"));
+        }
+        // Many languages send 0 for a field that was never set.
+        if request.stamp == Some(Commit::ZERO) && request.has_puts() {
+            return Err(ApiError::invalid(
+                "`stamp` is 0, so no put could correct anything. Send the `commit` of an empty write to this index, or \
+                 leave `stamp` out",
+            ));
         }
         request.landing().check()?;
         if let Some(time) =

@@ -57,8 +57,10 @@ impl Pulse {
         beats.last_pause
     }
 
-    pub fn has_paused_since(&self, instant: Instant) -> bool {
-        self.beat().is_some_and(|pause| pause.ended > instant)
+    /// The length of the last pause, if it ended after `instant`.
+    pub fn pause_since(&self, instant: Instant) -> Option<Duration> {
+        let pause = self.beat().filter(|pause| pause.ended > instant)?;
+        Some(pause.ended - pause.began.instant)
     }
 
     /// Dates a head from before the last pause, if it may have waited through that.

@@ -2,7 +2,7 @@
 //! either before it or after it. No stamp is safe for a batch that has a rival.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 
@@ -147,13 +147,18 @@ async fn look_up(
                 put_meanwhile.push(put);
             }
         }
-        holds_other_content(&pin, index, put_meanwhile).await
+        Ok(!with_other_content(&pin, index, put_meanwhile).await?.is_empty())
     });
     attempts.await
 }
 
-/// Compares the puts with the rows that the index holds of their documents.
-async fn holds_other_content(pin: &Pin<'_>, index: Index, mut puts: Vec<&Put>) -> Result<bool, Failure> {
+/// The documents among these puts of which the index holds other content. It must hold a row of each.
+pub async fn with_other_content(
+    pin: &Pin<'_>,
+    index: Index,
+    mut puts: Vec<&Put>,
+) -> Result<BTreeSet<DocKey>, Failure> {
+    let mut found = BTreeSet::new();
     let at = pin.view().await?.at[index];
     let partition = |put: &Put| put.key.partition(pin.partitions());
     puts.sort_unstable_by_key(|put| put.key);
@@ -161,11 +166,11 @@ async fn holds_other_content(pin: &Pin<'_>, index: Index, mut puts: Vec<&Put>) -
         while !rest.is_empty() {
             let keys = rest.iter().map(|put| put.key).collect();
             let held = pin.ask(partition(rest[0]), &ExportPuts { index, at, keys }).await?;
-            if !held.iter().zip(rest).all(|(held, put)| is_same_content(index, &held.content, &put.content)) {
-                return Ok(true);
-            }
+            let pairs = held.iter().zip(rest);
+            let others = pairs.filter(|(held, put)| !is_same_content(index, &held.content, &put.content));
+            found.extend(others.map(|(_, put)| put.key));
             rest = &rest[held.len()..];
         }
     }
-    Ok(false)
+    Ok(found)
 }

@@ -30,6 +30,8 @@ const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 
 /// A batch that waits this long for the voters was held up too.
 const SLOW_DATING: Duration = Duration::from_millis(250);
+/// In this long, a writer can send a draft elsewhere, give it up and send a correction here.
+const LONG_PAUSE: Duration = Duration::from_secs(2);
 /// If the wall clock gains this much on the monotonic one, the machine may have been suspended.
 const LEAST_SUSPENSION: Duration = Duration::from_millis(100);
 
@@ -119,7 +121,9 @@ impl Stamper {
     ) -> Result<(PutStamp, Option<HeldUp<'_>>), ApiError> {
         let head = self.pulse.allow_for_pause(upload.head);
         let asked = Instant::now();
-        let Bounds { low, high, are_close } = self.daters[index].bounds(head).await?;
+        let bounds = self.daters[index].bounds(head).await?;
+        let Bounds { low, high, are_close } =
+            bounds.ok_or_else(|| held_up("the log's voters can't tell when it came"))?;
         let now = Moment::now(&self.env);
         if now.since(head.earliest) >= now.instant - head.earliest.instant + LEAST_SUSPENSION {
             return Err(held_up("this gateway was suspended meanwhile, or its clock was set"));
@@ -127,13 +131,14 @@ impl Stamper {
         // A stamp that is exact can still beat a correction which has been saved meanwhile with one that is too low.
         let is_late = upload.ended.since(head.read) >= SLOW_UPLOAD
             || now.instant - asked >= SLOW_DATING
-            || self.pulse.has_paused_since(head.read.instant);
+            || self.pulse.pause_since(head.read.instant).is_some();
         if are_close && !is_late {
             return Ok((high, None));
         }
-        let stamp = if are_close { Some(high) } else { low };
-        let stamp = stamp.ok_or_else(|| held_up("this gateway can't tell when it came"))?;
-        let stamp = stamp.max(PutStamp::after(upload.known)).min(high);
+        if !are_close && self.pulse.pause_since(head.earliest.instant) >= Some(LONG_PAUSE) {
+            return Err(held_up("it may have waited through a long pause of this gateway"));
+        }
+        let stamp = if are_close { high } else { low.max(PutStamp::after(upload.known)).min(high) };
 
         let puts = Vec::from_iter(winners(puts).into_iter().map(|place| puts[place].clone()));
         let claim = self.claims[index].claim(index, &puts);

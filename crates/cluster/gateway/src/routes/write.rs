@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, PutVersion};
+use tidemark_core::{CommitStamp, Commits, Index, PutStamp, PutVersion, record::Put};
 use tidemark_log::LogError;
 use tidemark_wire::{
     log::Rejection,
@@ -17,7 +17,9 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Upload, apply_stamp},
+    ingest::{
+        Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Upload, apply_stamp, with_other_content,
+    },
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -98,13 +100,7 @@ impl Gateway {
         apply_stamp(&mut submission.puts, put_stamp);
 
         let counts = (submission.puts.len(), submission.deletes.len());
-        let puts = (wait == Wait::Searchable).then(|| {
-            submission
-                .puts
-                .iter()
-                .map(|put| (put.key, PutVersion { revision: put.revision, stamp: put_stamp }, put.id.clone()))
-                .collect()
-        });
+        let puts = (wait == Wait::Searchable).then(|| submission.puts.clone());
         let outcome = if index == Index::Keyword && !submission.puts.is_empty() {
             services.save_screened(submission, deletes).await
         } else {
@@ -119,7 +115,7 @@ impl Gateway {
         }
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            Some(puts) => Some(superseded(views, index, stamp, puts).await.map_err(|error| {
+            Some(puts) => Some(superseded(views, index, stamp, &puts, put_stamp).await.map_err(|error| {
                 unavailable(format!(
                     "the batch is saved in {index} commit {}, but {}",
                     views.numbering().outer(index, stamp.commit),
@@ -163,7 +159,8 @@ async fn superseded(
     views: &Views,
     index: Index,
     stamp: CommitStamp,
-    puts: Vec<(DocKey, PutVersion, String)>,
+    puts: &[Put],
+    put_stamp: PutStamp,
 ) -> Result<Vec<String>, ApiError> {
     let mut wanted = Wanted::within(SEARCHABLE_TIMEOUT);
     wanted.at[index] = Some(stamp.commit);
@@ -173,17 +170,25 @@ async fn superseded(
     if puts.is_empty() {
         return Ok(Vec::new());
     }
-    let keys: &Vec<_> = &puts.iter().map(|put| put.0).collect();
-    let standings = views.pinned(&wanted, |pin| async move {
+    let lost = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
-        pin.ask_by_key(keys.iter().copied(), |keys| GetStandings { view, keys }).await
+        let standings =
+            pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
+        let (mut lost, mut tied) = (BTreeSet::new(), Vec::new());
+        for (put, now) in puts.iter().zip(standings) {
+            if has_lost(index, PutVersion { revision: put.revision, stamp: put_stamp }, &now) {
+                lost.insert(put.key);
+            } else if put.stamp != PutStamp::ZERO
+                && put.stamp == now.stamps[index]
+                && now.born[index] != stamp.commit
+            {
+                // An earlier put has the same stamp. Only its content tells whether it was an attempt at this batch.
+                tied.push(put);
+            }
+        }
+        lost.extend(with_other_content(&pin, index, tied).await?);
+        Ok(lost)
     });
-    let standings = standings.await?;
-    let mut listed = BTreeSet::new();
-    let lost = puts
-        .into_iter()
-        .zip(standings)
-        .filter(|((_, version, _), now)| has_lost(index, *version, now))
-        .filter(|((key, ..), _)| listed.insert(*key));
-    Ok(lost.map(|((.., id), _)| id).collect())
+    let mut lost = lost.await?;
+    Ok(puts.iter().filter(|put| lost.remove(&put.key)).map(|put| put.id.clone()).collect())
 }

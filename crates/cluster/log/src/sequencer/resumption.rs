@@ -14,6 +14,15 @@ const LEAST_SKIP: u64 = 1_000_000;
 /// Eight months of them. A clock that is years fast must not take the numbers past 32 bits, where searches cost more.
 const MOST_SKIP: u64 = 1 << 30;
 
+/// Each takes over 2^41 of the numbers that clients see, which must stay below 2^53.
+const MOST_RECOVERIES: u64 = 64;
+
+/// How many forced recoveries can lie between the last commit that the log has kept and the `first` of its resumption,
+/// counting this one. The voter may know nothing of the others, but it resumes beyond any shard that followed them.
+pub fn recoveries_between(last: Commit, first: Commit) -> u64 {
+    (first.0.saturating_sub(last.0) / LEAST_SKIP).clamp(1, MOST_RECOVERIES)
+}
+
 /// The order that resumes the index, if it is interrupted. It waits for every survivor that may have a batch.
 pub async fn order(log: &LogClient, group: &Group<State>, index: Index, now: Timestamp) -> Option<Action> {
     let survivors = group.read(|state| state.survivors().cloned())?;

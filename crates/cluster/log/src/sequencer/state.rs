@@ -62,7 +62,7 @@ const TRIMMING_BLOCKED_MS: u64 = 120_000;
 const RANDOM_STEP: u64 = 1 << 36;
 const LEAST_STEP: u64 = 1 << 24;
 /// A forced recovery keeps puts that the lost commits stamped, so it must pass any steps that those took. This passes 32 of
-/// the longest.
+/// the longest, and is taken once more for each recovery that may have been lost too.
 const LEAST_RECOVERY_STEP: u64 = 1 << 41;
 /// Numbers must stay below 2^53, so restarts take no more steps after about 32,000.
 const MOST_STEPPED: u64 = 1 << 50;
@@ -149,7 +149,8 @@ impl State {
             _ => None,
         };
         if let Some(first) = resumed.filter(|_| tick.orders[0].id != 0) {
-            self.take_step(&tick, first, LEAST_RECOVERY_STEP);
+            let recoveries = super::resumption::recoveries_between(previous.commit, first);
+            self.take_step(&tick, first, recoveries * LEAST_RECOVERY_STEP);
         }
         let since = tick.since.filter(|(last, _)| *last == previous.commit);
         let passed_ms = since.map_or(0, |(_, ms)| ms);

@@ -173,15 +173,30 @@ async fn a_stamped_copy_that_was_kept_whole_undoes_no_correction() {
 }
 
 #[tokio::test]
-async fn a_stamp_from_the_future_is_refused() {
+async fn a_stamp_of_0_or_from_the_future_is_refused() {
     let cluster = Cluster::start().await;
     let newest = cluster.write("keyword", json!([])).await["commit"].as_u64().unwrap();
-    for stamp in [newest + 100_000, u64::MAX] {
+    for stamp in [0, newest + 100_000, u64::MAX] {
         let draft =
             json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": "draft"}], "stamp": stamp});
         cluster.try_write("keyword", draft).await.unwrap_err().assert(400, "invalid_request", "empty write");
     }
     assert_corrected(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_put_that_loses_a_tie_is_listed_as_superseded_unless_it_is_a_retry() {
+    let cluster = Cluster::start().await;
+    for index in ["keyword", "dense", "token"] {
+        let stamp = cluster.write(index, json!([])).await["commit"].take();
+        let draft = Filing::ranked(0).put(index);
+        let mut correction = Filing::ranked(9).put(index);
+        correction["id"] = draft["id"].clone();
+        for (op, lost) in [(&draft, json!([])), (&draft, json!([])), (&correction, json!([draft["id"]]))] {
+            let batch = json!({"ops": [op], "stamp": stamp, "wait": "searchable"});
+            assert_eq!(cluster.try_write(index, batch).await.unwrap()["superseded"], lost, "{index}");
+        }
+    }
 }
 
 #[tokio::test]

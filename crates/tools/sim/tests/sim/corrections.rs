@@ -234,3 +234,69 @@ async fn stamps_keep_their_order_when_a_restart_skips_commit_numbers() {
         assert_eq!(text_of(&client, "a").await.as_deref(), Some(expected));
     }
 }
+
+/// Forces a recovery on one voter, saves a draft, and forces another on a voter that knows nothing of the first. The shard
+/// keeps the draft with its stamp. Returns the text after a correction.
+async fn corrected_after_unrelated_recoveries(is_shard_away: bool) -> Option<String> {
+    let shape =
+        Shape { voters: 3, spare_logs: 0, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+    let restart = |node| {
+        cluster.cut_power(node);
+        cluster.boot(node);
+    };
+    let recover_on = async |survivor: usize| {
+        logs.iter().chain([&client.address]).for_each(|node| cluster.kill(node));
+        cluster.boot(&logs[survivor]);
+        cluster.boot(&client.address);
+        sleep(seconds(3)).await;
+        crate::beyond_the_copies::force_recovery(&cluster, &logs[survivor..=survivor]).await;
+    };
+    let save = async |text| {
+        let write = stamped(&client, put("a", text)).await;
+        within(seconds(30), async || client.write(INDEX, write.clone()).await).await.unwrap();
+        sleep(seconds(15)).await;
+    };
+    recover_on(0).await;
+    // Each restart adds a random step, so that chance can't put the second recovery's numbers above the first's.
+    for _ in 0..6 {
+        restart(&logs[0]);
+        sleep(seconds(3)).await;
+        stamped(&client, WriteRequest::default()).await;
+    }
+    save("draft").await;
+    shards.iter().filter(|_| is_shard_away).for_each(|shard| cluster.kill(shard));
+    recover_on(1).await;
+    shards.iter().filter(|_| is_shard_away).for_each(|shard| cluster.boot(shard));
+    save("corrected").await;
+    text_of(&client, "a").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_wins_after_a_recovery_that_knew_nothing_of_an_earlier_one() {
+    assert_eq!(corrected_after_unrelated_recoveries(false).await.as_deref(), Some("corrected"));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the draft won")]
+async fn a_correction_wins_after_such_a_recovery_though_no_shard_was_there_to_tell() {
+    assert_eq!(
+        corrected_after_unrelated_recoveries(true).await.as_deref(),
+        Some("corrected"),
+        "the draft won"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_that_waited_through_a_suspension_undoes_no_correction() {
+    let (_cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let came = client.write(INDEX, WriteRequest::default()).await.unwrap().commit_time;
+    client.write(INDEX, put("a", "corrected")).await.unwrap();
+    sleep(seconds(9)).await;
+    // Only the wall clock has run since the draft came.
+    let head = Moment { instant: Instant::now(), time: came }.into();
+    let body = serde_json::to_vec(&put("a", "draft")).unwrap().into();
+    client.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await.unwrap_err();
+    assert_eq!(text_of(&client, "a").await.as_deref(), Some("corrected"));
+}
