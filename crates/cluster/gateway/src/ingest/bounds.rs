@@ -11,7 +11,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{arrival::Head, queue::SUBMIT_TIMEOUT};
 use crate::view::Views;
 
-/// Bounds that are this near count as exact. They are a round trip apart, and the truth is about half way, so requests
+/// The voters are asked again unless the bounds are this near, since one call may just have been slow.
+const TIGHT: Duration = Duration::from_millis(10);
+/// Bounds that stay this near count as exact. They are a round trip apart, and the truth is about half way, so requests
 /// that come 20 ms apart keep their order.
 const CLOSE: Duration = Duration::from_millis(40);
 /// A barrier fails after this long.
@@ -36,7 +38,7 @@ pub struct Bounds {
 impl Bounds {
     /// Gives nothing if the voters have forgotten the time, as in a restart. Nor if the commit numbers have jumped since:
     /// the log may then have lost earlier puts with higher stamps, which shards can still hand over.
-    fn of(index: Index, Head { earliest, read }: Head, dating: &Dating) -> Option<Self> {
+    fn of(index: Index, Head { earliest, read }: Head, dating: &Dating, near: Duration) -> Option<Self> {
         dating.at_least(read.instant).filter(|time| time.commit >= dating.numbering.steps[index].last())?;
         let stamp = |LogTime { commit, age }| {
             PutStamp::steps_after(dating.numbering.outer(index, commit), age.div_duration_f64(STEP) as u64)
@@ -44,7 +46,7 @@ impl Bounds {
         let at_least = |instant| dating.at_least(instant).map_or(PutStamp::ZERO, stamp);
         let high = stamp(dating.at_most(read.instant));
         let has_steps_left = high < PutStamp::before(high.commit().next());
-        let are_close = has_steps_left && high <= at_least(earliest.instant + CLOSE);
+        let are_close = has_steps_left && high <= at_least(earliest.instant + near);
         Some(Self { low: at_least(earliest.instant), high, are_close })
     }
 }
@@ -72,18 +74,17 @@ impl Dater {
     }
 
     async fn closest_bounds(&self, head: Head) -> Option<Bounds> {
-        // One call may be slow, or a commit may be on its way to the followers, so it is worth asking again.
         let mut after = head.read.instant;
-        while after < head.earliest.instant + CLOSE {
+        for near in [TIGHT, CLOSE] {
             let dating = self.shared_dating(head.earliest.instant, after).await;
-            let bounds = Bounds::of(self.index, head, &dating);
+            let bounds = Bounds::of(self.index, head, &dating, near);
             if bounds.is_some_and(|it| it.are_close) {
                 return bounds;
             }
             after = dating.started;
         }
         let dating = self.dating(head.earliest.instant, LONGEST_ROUND_TRIP, Awaited::All).await;
-        Bounds::of(self.index, head, &dating)
+        Bounds::of(self.index, head, &dating, CLOSE)
     }
 
     /// A dating that reaches back to `from`, and was started after `after`.
