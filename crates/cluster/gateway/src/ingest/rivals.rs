@@ -17,6 +17,9 @@ use crate::view::{Failure, Pin, Seen, Views, Wanted};
 
 /// A look-up gives up once the shards have applied nothing for this long.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
+const GLANCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Shards apply a stream several commits at a time.
+const USUAL_LAG_COMMITS: u64 = 10;
 
 fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
     match index {
@@ -110,7 +113,9 @@ pub async fn is_rival_saved(
     let applied = || views.waves.latest().survey.watermark[index];
     loop {
         let before = applied();
-        match look_up(views, seen, index, puts, suspects).await {
+        let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
+        wanted.session[index] = seen.newest[index].commit;
+        match look_up(views, seen, &wanted, index, puts, suspects).await {
             Err(_) if before < seen.newest[index].commit && before < applied() => {}
             Err(error) if applied() < seen.newest[index].commit => {
                 return Err(ApiError::new(ErrorCode::IndexLagging, error.message));
@@ -120,15 +125,26 @@ pub async fn is_rival_saved(
     }
 }
 
+/// Whether the shards show a rival that was saved since `stamp`. Unlike [`is_rival_saved`], this neither waits out a lag nor
+/// fails, so it may miss one.
+pub async fn is_rival_in_sight(views: &Views, index: Index, puts: &[Put], stamp: PutStamp) -> bool {
+    let Ok(seen) = views.pass_within(GLANCE_TIMEOUT).await else { return false };
+    let (newest, applied) = (seen.newest[index].commit, views.waves.latest().survey.watermark[index]);
+    let mut wanted = Wanted::within(GLANCE_TIMEOUT);
+    if newest.0 <= applied.0 + USUAL_LAG_COMMITS {
+        wanted.session[index] = newest;
+    }
+    look_up(views, &seen, &wanted, index, puts, Suspects::Since(stamp)).await.unwrap_or(false)
+}
+
 async fn look_up(
     views: &Views,
     seen: &Seen,
+    wanted: &Wanted,
     index: Index,
     puts: &[Put],
     suspects: Suspects,
 ) -> Result<bool, ApiError> {
-    let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
-    wanted.session[index] = seen.newest[index].commit;
     let attempts = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
         let standings =

@@ -28,12 +28,17 @@ use crate::{error::unavailable, view::Views};
 /// A body that comes this long after its head was held up, and whatever held it may have held the head too.
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 
+/// A body that takes this much longer than its size explains has stalled, for long enough that a correction can pass it.
+const LEAST_STALL: Duration = Duration::from_millis(20);
+const USUAL_TIME_PER_BYTE: Duration = Duration::from_micros(1);
 /// A batch that waits this long for the voters was held up too.
 const SLOW_DATING: Duration = Duration::from_millis(250);
 /// In this long, a writer can send a draft elsewhere, give it up and send a correction here.
 const LONG_PAUSE: Duration = Duration::from_secs(2);
 /// If the wall clock gains this much on the monotonic one, the machine may have been suspended.
 const LEAST_SUSPENSION: Duration = Duration::from_millis(100);
+
+const RIVAL: &str = "other content was put at the same revision meanwhile";
 
 /// What a gateway knows of when a batch without `stamp` was sent.
 #[derive(Clone, Copy)]
@@ -132,7 +137,14 @@ impl Stamper {
         let is_late = upload.ended.since(head.read) >= SLOW_UPLOAD
             || now.instant - asked >= SLOW_DATING
             || self.pulse.pause_since(head.read.instant).is_some();
+        let winners = || Vec::from_iter(winners(puts).into_iter().map(|place| puts[place].clone()));
         if are_close && !is_late {
+            let bytes = puts.iter().map(|put| put.content.len() as u32).sum();
+            let has_stalled =
+                upload.ended.since(head.read) >= LEAST_STALL + USUAL_TIME_PER_BYTE.saturating_mul(bytes);
+            if has_stalled && rivals::is_rival_in_sight(&self.views, index, &winners(), high).await {
+                return Err(held_up(RIVAL));
+            }
             return Ok((high, None));
         }
         if !are_close && self.pulse.pause_since(head.earliest.instant) >= Some(LONG_PAUSE) {
@@ -140,7 +152,7 @@ impl Stamper {
         }
         let stamp = if are_close { high } else { low.max(PutStamp::after(upload.known)).min(high) };
 
-        let puts = Vec::from_iter(winners(puts).into_iter().map(|place| puts[place].clone()));
+        let puts = winners();
         let claim = self.claims[index].claim(index, &puts);
         let claim =
             claim.ok_or_else(|| held_up("another batch is putting other content at the same revision"))?;
@@ -156,7 +168,7 @@ impl Stamper {
                 }
             })?;
         if has_rival {
-            return Err(held_up("other content was put at the same revision meanwhile"));
+            return Err(held_up(RIVAL));
         }
         Ok((
             stamp,
@@ -185,7 +197,7 @@ impl HeldUp<'_> {
         let suspects = Suspects::Beating { stamp: self.stamp, saved, high: self.high };
         let cause = match rivals::is_rival_saved(self.views, self.index, &self.puts, suspects).await {
             Ok(false) => return Ok(()),
-            Ok(true) => "other content was put at the same revision meanwhile".into(),
+            Ok(true) => RIVAL.into(),
             Err(error) => format!("its ids could not be looked up ({})", error.message),
         };
         Err(unavailable(format!(

@@ -109,6 +109,9 @@ async fn send_slowly(client: &Client, write: WriteRequest, unread: Duration, upl
 async fn a_correction_that_comes_20_ms_after_its_unanswered_draft_wins() {
     let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let clients = cluster.clients();
+    // With this lag no look-up sees the correction, so the stamps alone decide.
+    cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(2));
+    sleep(seconds(5)).await;
     for round in 0..100 {
         if round == 50 {
             let busy = first.clone();
@@ -121,9 +124,26 @@ async fn a_correction_that_comes_20_ms_after_its_unanswered_draft_wins() {
             sleep(Duration::from_millis(20)).await;
             second.write(INDEX, put(&id, "corrected")).await.unwrap();
         };
-        tokio::join!(draft, correction);
-        assert_eq!(text_of(second, &id).await.as_deref(), Some("corrected"), "round {round}");
+        assert!(tokio::join!(draft, correction).0, "the draft was refused in round {round}");
     }
+    sleep(seconds(3)).await;
+    let ids = (0..100).map(|round| format!("corrected-{round}")).collect();
+    for held in first.read(INDEX, ReadRequest { ids, ..ReadRequest::default() }).await.unwrap().documents {
+        assert_eq!(held.text.as_deref(), Some("corrected"), "{}", held.id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_whose_body_stalls_undoes_no_correction_that_lay_unread() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let second = cluster.clients().remove(1);
+    let draft = async {
+        sleep(Duration::from_millis(200)).await;
+        send_slowly(&first, put("a", "draft"), Duration::ZERO, Duration::from_millis(800)).await
+    };
+    let correction = send_slowly(&second, put("a", "corrected"), Duration::from_millis(500), Duration::ZERO);
+    assert!(tokio::join!(draft, correction).1);
+    assert_eq!(text_of(&second, "a").await.as_deref(), Some("corrected"));
 }
 
 /// The second gateway has not heard of the commit that stamps the draft, which lands after the correction is answered.
