@@ -35,6 +35,8 @@ So an import makes one empty write for each index, and a Python writer one for e
 The cost falls on a lone caller that sends one small batch after another: each takes two commits where it took one.
 
 ### Batches without a stamp
+This is the first design. The bounds now come [from the voters](dating-by-voters.md).
+
 The gateway owes such a batch the commit that was newest when it arrived. It knows a lower bound, from the barriers before then, and an upper bound, from the first barrier after.
 The upper bound never makes a correction lose, and the lower never lets a draft win.
 
