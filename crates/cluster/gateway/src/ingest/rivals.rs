@@ -145,7 +145,7 @@ async fn look_up(
     puts: &[Put],
     suspects: Suspects,
 ) -> Result<bool, ApiError> {
-    let attempts = views.pinned(&wanted, |pin| async move {
+    let attempts = views.pinned(wanted, |pin| async move {
         let view = pin.view().await?;
         let standings =
             pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
