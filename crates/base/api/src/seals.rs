@@ -77,7 +77,7 @@ pub struct SealRuleRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Sweep {
-    /// Those that match in their newest revision are sealed for ever.
+    /// Those that match in their newest revision are sealed for ever. An imported rule only veils them.
     #[default]
     Forever,
     /// Each is sealed only through the version that matches. A new rule then counts as `imported`.

@@ -150,7 +150,8 @@ impl Gateway {
         if request.sweep == Sweep::None {
             return Ok(SealRuleResponse { rule: described(&rule), documents: Vec::new() });
         }
-        let as_asked = StandingOrder { is_own: request.sweep == Sweep::Forever, ..rule.clone() };
+        let as_asked =
+            StandingOrder { is_own: rule.is_own && request.sweep == Sweep::Forever, ..rule.clone() };
         let (StandingOrder { is_swept, .. }, Swept { documents, .. }) = self.sweep_on(as_asked, None).await?;
         Ok(SealRuleResponse { rule: described(&StandingOrder { is_swept, ..rule }), documents })
     }

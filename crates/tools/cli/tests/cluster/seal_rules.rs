@@ -175,10 +175,25 @@ async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
     let make = |imported| json!({"filter": {"docket": "sealed"}, "imported": imported});
     cluster.post("/v1/seal-rules", make(true)).await.unwrap();
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    assert_eq!(shown(&cluster).await, names([]));
     cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();
     cluster.load(&[in_docket(1, 1, "sealed")]).await;
     assert_eq!(
         [deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await],
         [Value::Null, json!(FOREVER)]
     );
+}
+
+#[tokio::test]
+async fn an_imported_rules_sweep_deletes_nothing_whichever_request_runs_it() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.load(&[in_docket(0, 1, "first"), in_docket(1, 1, "second")]).await;
+    let send = async |request| cluster.post("/v1/seal-rules", request).await.unwrap()["rule"].take();
+    send(json!({"filter": {"docket": "first"}, "imported": true})).await;
+    let rule = send(json!({"filter": {"docket": "second"}, "imported": true, "sweep": "none"})).await;
+    send(json!({"filter": rule["filter"], "created": rule["created"]})).await;
+    assert_eq!(shown(&cluster).await, names([]));
+
+    cluster.load(&[0, 1].map(|rank| in_docket(rank, 2, "open"))).await;
+    assert_eq!(shown(&cluster).await, names(0..2));
 }
