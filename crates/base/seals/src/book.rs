@@ -350,3 +350,42 @@ impl OrderBook {
         self.standing_of(rule).filter(|it| it.order.is_rule())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{Condition, DocKey, PutStamp, PutVersion, Revision, Scalar};
+
+    use super::*;
+    use crate::{Filing, Replay, Row, Source};
+
+    const NOW: Moment = Moment { commit: Commit(1), time: Timestamp(0), edition: 1 };
+
+    fn place(book: &mut OrderBook, docket: usize, extent: Extent) -> Result<(), Refused> {
+        let condition = Condition::AnyOf(vec![Scalar::Text(format!("d{docket}"))]);
+        let filter = Arc::new(Filter(vec![("docket".into(), condition)]));
+        let nonce = book.standing.len() as u64;
+        book.change(&OrderChange::Place { filter, extent, nonce }, NOW)
+    }
+
+    #[test]
+    fn past_the_limit_only_a_new_rule_is_refused() {
+        let mut book = OrderBook::default();
+        (0..MAX_STANDING).for_each(|docket| place(&mut book, docket, Extent::Forever).unwrap());
+        assert_eq!(place(&mut book, 0, Extent::Forever), Ok(()));
+        let refused = place(&mut book, MAX_STANDING, Extent::Forever);
+        assert!(matches!(refused, Err(Refused::TooManyStanding { .. })));
+        assert_eq!(place(&mut book, MAX_STANDING, Extent::Through(Revision(1))), Ok(()));
+    }
+
+    #[test]
+    fn a_put_that_many_orders_match_leaves_one_veil_which_covers_it() {
+        let mut book = OrderBook::default();
+        (0..3).for_each(|docket| place(&mut book, docket, Extent::Forever).unwrap());
+        let version = PutVersion { revision: Revision(2), stamp: PutStamp(5) };
+        let row = Row { key: DocKey::of("a"), version, fields: r#"{"docket": ["d0", "d1", "d2"]}"# };
+        let verdict =
+            book.orders().judge(&row, Source::Writer { filing: Filing::default(), replay: Replay::Yes });
+        assert_eq!((verdict.admits, verdict.veils.len()), (false, 1));
+        assert!(verdict.veils[0].covers(version, || row.fields));
+    }
+}

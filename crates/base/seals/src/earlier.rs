@@ -248,3 +248,20 @@ impl OrderBook {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_past_seal_of_format_3_goes_by_its_time_also_once_it_is_stored_again() {
+        for swept_before in [None, Some(Timestamp(400))] {
+            let filter = HashedFilter::of(&Filter::default());
+            let stored = (RuleId(7), filter, Revision(5), Timestamp(500), swept_before);
+            let seal: PastSeal = postcard::from_bytes(&postcard::to_stdvec(&stored).unwrap()).unwrap();
+            assert_eq!(seal.swept_before, swept_before);
+            assert_eq!([500, 501].map(|time| seal.reach.includes(Commit(9), Timestamp(time))), [true, false]);
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&seal).unwrap()), Ok(seal));
+        }
+    }
+}

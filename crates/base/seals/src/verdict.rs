@@ -1,5 +1,7 @@
 //! What the orders make of one keyword row. No other code decides what a filter covers.
 
+use std::cmp::Reverse;
+
 use tidemark_core::{Commit, CommitStamp, DocKey, PutVersion, Revision, Timestamp, record::Delete};
 
 use crate::{End, EndedOrder, MatchedValues, Orders, Seals, StandingOrder, Veil};
@@ -199,6 +201,9 @@ impl Orders {
             };
             order.seal_latest(row.veil_for(order), is_live && row.version.revision > known, &mut verdict);
         }
+        // One veil hides the put, as in a sweep. A veil for each order would let overlapping rules multiply a batch's size.
+        let widest = verdict.veils.into_iter().max_by_key(|veil| (veil.version, Reverse(veil.weight())));
+        verdict.veils = Vec::from_iter(widest);
         verdict.beyond(seals)
     }
 
