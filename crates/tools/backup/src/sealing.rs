@@ -216,6 +216,7 @@ impl Cluster {
     async fn keyword_row(&self, key: DocKey) -> Result<Held> {
         let read = |view: View| Read {
             text_at: view.at.keyword,
+            is_of_past: false,
             index: Index::Keyword,
             at: view.at.keyword,
             seals: Some(view.seals),

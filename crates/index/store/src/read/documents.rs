@@ -187,8 +187,8 @@ impl Store {
         check_seals()?;
         let mut bytes = 0;
         let documents = request.keys.iter().map_while(|&key| {
-            let held = (bytes < READ_REPLY_BYTES)
-                .then(|| self.read_one(&pinned, key, request.text_at, seals.as_ref()))?;
+            let held =
+                (bytes < READ_REPLY_BYTES).then(|| self.read_one(&pinned, key, request, seals.as_ref()))?;
             bytes += match held.as_ref().map(|held| &held.content) {
                 Ok(Some(Content::Keyword { text, fields })) => text.len() + fields.len(),
                 // The gateway writes each value as a number, in about this many characters.
@@ -203,14 +203,34 @@ impl Store {
         Ok(ReadReply { stamp: pinned.stamp, documents: documents? })
     }
 
+    /// The keyword commit whose text decides whether a veil hides the vectors that `pinned` has of a filing.
+    ///
+    /// A public correction uses the vectors that the index still holds. If it came with its own, those that it replaced are
+    /// the sealed draft's, and a hold may still have them. So replaced vectors go by the text of their own time.
+    fn deciding_text<F: IndexFormat>(&self, pinned: &Pinned<F>, key: DocKey, request: &Read) -> Commit {
+        let text_at = request.text_at;
+        let is_replaced_under_veil = |document: &Document, _| {
+            let born = |commit| document.held(F::INDEX, commit).map(Version::born);
+            document.has_veils() && born(pinned.stamp.commit) != born(pinned.snapshot.applied.commit)
+        };
+        if F::INDEX == Index::Keyword
+            || !request.is_of_past
+            || !self.documents.look_up(key, is_replaced_under_veil)
+        {
+            return text_at;
+        }
+        self.keyword.commit_nearest(pinned.stamp.time).map_or(text_at, |then| then.min(text_at))
+    }
+
     fn read_one<F: IndexFormat>(
         &self,
         pinned: &Pinned<F>,
         key: DocKey,
-        text_at: Commit,
+        request: &Read,
         seals: Option<&Commits>,
     ) -> Result<Held, Halt> {
         let at = pinned.stamp.commit;
+        let text_at = self.deciding_text(pinned, key, request);
         let mut held = Held::default();
         let mut text_is_readable = Ok(());
         let shown = self.documents.look_up(key, |document, ordinal| {

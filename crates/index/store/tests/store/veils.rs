@@ -2,7 +2,7 @@
 
 use tidemark_core::{Commit, Index, PerIndex, PutStamp, Revision, Timestamp, Veil, View, Waiver};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{FindSealed, Missing, MissingDocument};
+use tidemark_requests::{FindSealed, Missing, MissingDocument, Read};
 use tidemark_store::Store;
 
 use crate::{
@@ -103,6 +103,39 @@ fn a_correction_uses_the_vectors_again_and_a_hold_keeps_hiding_the_draft() {
         let store = restart(store, &disk);
         assert!(finds(&store, history.view(), FILING));
         assert!(!finds(&store, View { at: held, seals: history.newest() }, FILING));
+    }
+}
+
+#[test]
+fn a_held_read_hides_the_replaced_vectors_of_a_draft_but_not_those_of_its_correction() {
+    let (mut history, disk, store) = loaded(3);
+    let holds = [(1, SEALED_COURT), (1, PUBLIC_COURT), (2, PUBLIC_COURT)].map(|(revision, court)| {
+        history.now = history.now.plus_millis(60_000);
+        history.commit_to_all([in_court(revision, court)]);
+        let held = history.newest();
+        history.hold(held);
+        held
+    });
+    history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1, PutStamp::ZERO, SEALED_COURT))]);
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    let store = restart(store, &disk);
+    for index in [Index::Dense, Index::Token] {
+        let shown = holds.map(|held| {
+            // A read names only its own index's commit, and the gateway adds the newest texts.
+            let now = history.newest();
+            let request = Read {
+                index,
+                at: held[index],
+                text_at: now.keyword,
+                is_of_past: true,
+                seals: Some(now),
+                keys: vec![key(FILING)],
+            };
+            store.read(&request).unwrap().documents[0].content.is_some()
+        });
+        assert_eq!(shown, [false, true, true], "{index}");
     }
 }
 
