@@ -1,8 +1,11 @@
 //! How much of its disk a shard keeps free, and what it refuses as the disk fills.
 
-use tidemark_env::Space;
+use tidemark_core::Index;
+use tidemark_env::{Lane, Space};
 use tidemark_store::Store;
 use tidemark_wire::shard::Room;
+
+use crate::{replica::Replica, shard::Shard};
 
 /// What a store asks of its disk. The default stands for no store.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +41,15 @@ impl Needs {
             _ => Room::Holds,
         }
     }
+}
+
+pub(crate) async fn room_left(shard: &Shard, replica: &Replica) -> Option<Room> {
+    let disk = shard.env.disk();
+    let space = shard.env.run(Lane::Raft, move || disk.space()).await.ok()?;
+    // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
+    let unsaved_bytes = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
+    let space = Space { free_bytes: space.free_bytes.saturating_sub(unsaved_bytes), ..space };
+    Some(Needs::of(&replica.store).room(space))
 }
 
 #[cfg(test)]

@@ -3,17 +3,15 @@
 use std::time::Duration;
 
 use tidemark_core::{Commit, Index};
-use tidemark_env::{Lane, Space};
+use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
-use tidemark_wire::{
-    map::{Member, NodeState, Report},
-    shard::Room,
-};
+use tidemark_wire::map::{Member, NodeState, Report};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     health::{self, Task},
     replica::{Ended, Replica},
+    room::room_left,
     shard::Shard,
     usage::Work,
 };
@@ -150,45 +148,10 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
     Ended::Reassigned
 }
 
-async fn room_left(shard: &Shard, replica: &Replica) -> Option<Room> {
-    let disk = shard.env.disk();
-    let space = shard.env.run(Lane::Raft, move || disk.space()).await.ok()?;
-    // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
-    let unsaved_bytes = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
-    let space = Space { free_bytes: space.free_bytes.saturating_sub(unsaved_bytes), ..space };
-    Some(room(space, replica.store.progress().disk_bytes))
-}
-
 /// Whether this shard is draining, and its partition has enough ready replicas that are not.
 fn has_successors(shard: &Shard, partition: u16) -> bool {
     let map = shard.map();
     let stays = |member: &&Member| member.state == NodeState::Ready && !member.draining;
     map.member(&shard.address).is_some_and(|me| me.draining)
         && map.replicas(partition).filter(stays).count() >= map.settings.replicas.into()
-}
-
-/// The reserve is for what must go on when puts are refused: those already saved, and the merges that free
-/// space. It follows the store's size, so that a small store on a big, shared disk is not refused early.
-pub(crate) fn reserve_bytes(space: Space, stored_bytes: u64) -> u64 {
-    ((128 << 20) + stored_bytes / 8).min(space.total_bytes / 10)
-}
-
-pub(crate) fn room(space: Space, stored_bytes: u64) -> Room {
-    let reserve = reserve_bytes(space, stored_bytes);
-    match space.free_bytes {
-        free if free < reserve => Room::DeletesOnly,
-        free if free < 2 * reserve => Room::Puts,
-        _ => Room::Holds,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_filling_disk_refuses_holds_and_then_puts() {
-        let at = |free_mib: u64| room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 }, 4 << 30);
-        assert_eq!([at(2000), at(1000), at(500)], [Room::Holds, Room::Puts, Room::DeletesOnly]);
-    }
 }

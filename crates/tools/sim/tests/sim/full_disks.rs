@@ -123,7 +123,6 @@ async fn a_small_disk_that_has_filled_itself_has_room_to_erase_and_to_free_rows_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "free bytes")]
 async fn a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_one() {
     let shape = Shape { voters: 1, partitions: 1, gateways: 1, retention: seconds(5), ..Shape::default() };
     let (cluster, client) = loaded(shape).await;
