@@ -10,18 +10,42 @@ use crate::{
     earlier::{PastSeal, Reach},
 };
 
-/// A fact, and the cluster whose stamps and commits it names. Its text is one word, `FACT~CLUSTER`.
+/// A fact, and the cluster whose stamps and commits it names. Its text is one word, `FACT~CLUSTER`, with two
+/// tildes for an uncorrected veil.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ExportedFact {
     pub fact: Fact,
     /// Earlier releases did not name it.
     pub cluster: Option<u128>,
+    /// It is a veil, and its cluster showed no correction of the filing.
+    pub is_uncorrected: bool,
+}
+
+impl ExportedFact {
+    pub fn new(fact: Fact, cluster: Option<u128>) -> Self {
+        Self { fact, cluster, is_uncorrected: false }
+    }
+
+    /// The fact as the cluster `importer` saves it. `is_kin` says that its stamps hold there.
+    ///
+    /// Another cluster may have stamped a revision's puts in any way, so there an uncorrected veil covers them all. Its own
+    /// cluster keeps it as it was, or an import would hide a correction that came after the export.
+    pub fn imported(self, importer: u128, is_kin: bool) -> Fact {
+        match self.fact {
+            Fact::Veil(veil) if self.is_uncorrected && self.cluster != Some(importer) => {
+                Fact::Veil(veil.widened())
+            }
+            Fact::Veil(veil) if !is_kin => Fact::Veil(veil.unstamped()),
+            fact => fact,
+        }
+    }
 }
 
 impl fmt::Display for ExportedFact {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.fact.fmt(f)?;
-        self.cluster.map_or(Ok(()), |cluster| write!(f, "~{cluster:032x}"))
+        let tildes = if self.is_uncorrected { "~~" } else { "~" };
+        self.cluster.map_or(Ok(()), |cluster| write!(f, "{tildes}{cluster:032x}"))
     }
 }
 
@@ -30,14 +54,20 @@ impl FromStr for ExportedFact {
 
     fn from_str(text: &str) -> Result<Self, InvalidFact> {
         if let Some((fact, cluster)) = text.split_once('~') {
+            let is_uncorrected = cluster.starts_with('~');
+            let cluster = cluster.strip_prefix('~').unwrap_or(cluster);
             let cluster = u128::from_str_radix(cluster, 16).ok().filter(|_| cluster.len() == 32);
-            return Ok(Self { fact: fact.parse()?, cluster: Some(cluster.ok_or(InvalidFact)?) });
+            return Ok(Self {
+                fact: fact.parse()?,
+                cluster: Some(cluster.ok_or(InvalidFact)?),
+                is_uncorrected,
+            });
         }
         let fact = match text.parse() {
             Ok(rule @ Fact::Standing(_)) => rule,
             _ => Fact::Ended(past_seal(text).ok_or(InvalidFact)?.into()),
         };
-        Ok(Self { fact, cluster: None })
+        Ok(Self::new(fact, None))
     }
 }
 
@@ -84,9 +114,11 @@ mod tests {
     #[test]
     fn a_word_that_is_cut_short_is_not_taken_for_another_clusters() {
         let fact = Fact::Veil(Veil::whole(DocKey::of("a"), Revision(3)));
-        let exported = ExportedFact { fact, cluster: Some(7) };
-        let text = exported.to_string();
-        assert_eq!(text.parse(), Ok(exported));
-        assert!((0..text.len()).all(|length| text[..length].parse::<ExportedFact>().is_err()));
+        for is_uncorrected in [false, true] {
+            let exported = ExportedFact { fact: fact.clone(), cluster: Some(7), is_uncorrected };
+            let text = exported.to_string();
+            assert_eq!(text.parse(), Ok(exported));
+            assert!((0..text.len()).all(|length| text[..length].parse::<ExportedFact>().is_err()));
+        }
     }
 }

@@ -39,9 +39,7 @@ impl Audit {
 
     /// Gives each fact's name, and the text by which it can be added again.
     pub fn of_facts(cluster: u128, facts: &[Fact]) -> Self {
-        Self::of_exported(
-            facts.iter().map(|fact| ExportedFact { fact: fact.clone(), cluster: Some(cluster) }),
-        )
+        Self::of_exported(facts.iter().map(|fact| ExportedFact::new(fact.clone(), Some(cluster))))
     }
 
     /// The same for any cluster's facts. Veils are left out, since they are listed with the deletes of their commit.
@@ -146,7 +144,7 @@ impl DeleteList {
             format_args!(
                 " veil({})={}",
                 quoted.unwrap_or_default(),
-                ExportedFact { fact: Fact::Veil(veil.clone()), cluster: Some(cluster) }
+                ExportedFact::new(Fact::Veil(veil.clone()), Some(cluster))
             ),
         );
     }

@@ -1,5 +1,7 @@
 //! The documents that a filter matches.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, DocKey, Filter, MatchedValues, PutStamp, Revision, View};
 
@@ -22,9 +24,10 @@ pub struct Listed {
     pub id: String,
     /// The last that matches.
     pub revision: Revision,
-    /// The stamp of that put, and the values by which it matches.
+    /// The stamp of that put.
     pub stamp: PutStamp,
-    pub matched: MatchedValues,
+    /// The values by which the puts of that revision match. Two drafts may be in different dockets of one filter.
+    pub matched: BTreeSet<MatchedValues>,
     /// The index holds a later put, which does not match.
     pub replaced: bool,
 }

@@ -59,25 +59,33 @@ struct Page {
 
 impl Page {
     /// Returns whether the page is then full.
-    fn add(&mut self, facts: impl IntoIterator<Item = Fact>) -> bool {
-        for fact in facts {
-            let word = ExportedFact { fact, cluster: Some(self.cluster) }.to_string();
-            self.fact_bytes += word.len();
-            self.facts.push(word);
-        }
-        self.fact_bytes >= PAGE_FACT_BYTES
+    fn add(&mut self, fact: Fact) -> bool {
+        self.push(ExportedFact::new(fact, Some(self.cluster)));
+        self.is_full()
     }
 
     /// Returns whether the page is then full.
     fn add_filing(&mut self, index: Index, filing: &Stocked) -> bool {
         self.seals.extend(filing.delete().map(|delete| Seal::new(index, delete)));
-        let is_corrected = filing.is_held && !filing.is_veiled;
-        self.add(
-            filing
-                .veils
-                .iter()
-                .map(|veil| Fact::Veil(if is_corrected { veil.clone() } else { veil.widened() })),
-        )
+        let is_uncorrected = !filing.is_held || filing.is_veiled;
+        for veil in &filing.veils {
+            self.push(ExportedFact {
+                fact: Fact::Veil(veil.clone()),
+                cluster: Some(self.cluster),
+                is_uncorrected,
+            });
+        }
+        self.is_full()
+    }
+
+    fn push(&mut self, exported: ExportedFact) {
+        let word = exported.to_string();
+        self.fact_bytes += word.len();
+        self.facts.push(word);
+    }
+
+    fn is_full(&self) -> bool {
+        self.fact_bytes >= PAGE_FACT_BYTES
     }
 }
 
@@ -148,7 +156,7 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
         Place::Standing { after } => {
             let orders = orders().await?;
             let mut rest = orders.standing.iter().filter(|it| Some(it.order.id) > after);
-            match rest.find(|&it| page.add([Fact::Standing(it.clone())])) {
+            match rest.find(|&it| page.add(Fact::Standing(it.clone()))) {
                 Some(last) => Place::Standing { after: Some(last.order.id) },
                 None => Place::Ended { after: None },
             }
@@ -156,7 +164,7 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
         Place::Ended { after } => {
             let orders = orders().await?;
             let mut rest = orders.ended.iter().filter(|it| Some(it.id) > after);
-            match rest.find(|&it| page.add([Fact::Ended(it.clone())])) {
+            match rest.find(|&it| page.add(Fact::Ended(it.clone()))) {
                 Some(last) => Place::Ended { after: Some(last.id) },
                 None => Place::Filings { least: views.acknowledged().await?, part: 0, after: None },
             }
@@ -192,11 +200,11 @@ async fn unite(
     let mut veils = Vec::new();
     let mut of_kin = OrderList::default();
     let mut of_strangers = OrderList::default();
-    for ExportedFact { fact, cluster } in facts.iter().cloned() {
-        let is_kin = cluster.is_none_or(|cluster| lineage.contains(&cluster));
+    for exported in facts.iter().cloned() {
+        let is_kin = exported.cluster.is_none_or(|cluster| lineage.contains(&cluster));
         let orders = if is_kin { &mut of_kin } else { &mut of_strangers };
-        match fact {
-            Fact::Veil(veil) => veils.push(if is_kin { veil } else { veil.unstamped() }),
+        match exported.imported(services.cluster, is_kin) {
+            Fact::Veil(veil) => veils.push(veil),
             Fact::Standing(order) => orders.standing.push(order),
             Fact::Ended(order) => orders.ended.push(order),
         }

@@ -163,9 +163,13 @@ impl Services {
         let mut audited = DeleteList::default();
         for listed in found {
             let version = PutVersion { revision: listed.revision, stamp: listed.stamp };
-            let veil = Veil::new(listed.key, version, listed.matched.clone());
-            let verdict = order.sweep(veil, !listed.replaced, writers_are_behind);
-            self.add_verdict(&listed.id, verdict, &mut seals, &mut audited);
+            let veils = listed.matched.iter().map(|matched| Veil::new(listed.key, version, matched.clone()));
+            let mut verdicts =
+                Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, writers_are_behind)));
+            verdicts.dedup();
+            for verdict in verdicts {
+                self.add_verdict(&listed.id, verdict, &mut seals, &mut audited);
+            }
             swept.documents.push(described(listed, writers_are_behind));
         }
         swept.commits.keyword = self.save_under(order, &seals, &audited).await?;

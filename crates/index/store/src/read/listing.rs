@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{Commit, Index, MatchedValues};
+use tidemark_core::{Index, MatchedValues};
 use tidemark_requests::{List, Listed, ReadError};
 
 use super::check;
@@ -16,8 +16,8 @@ impl Store {
         self.with_view(request.view, |reader| {
             let (limit, at) = (request.limit as usize, reader.view.at.keyword);
             let snapshot = &reader.keyword.snapshot;
-            // For each document, its last row that matches.
-            let mut page = BTreeMap::<_, (Commit, _, _, _, _)>::new();
+            // For each document, its rows that match.
+            let mut page = BTreeMap::<_, Vec<_>>::new();
             for segment in snapshot.segments.iter() {
                 let rows = match request.in_doubt {
                     true => segment.format.fields.rows_in_doubt(&request.filter),
@@ -47,21 +47,25 @@ impl Store {
                     if document.is_veiled(version, reader.view.seals.keyword) {
                         continue;
                     }
-                    if page.get(&key).is_none_or(|&(later, ..)| later < born) {
-                        page.insert(key, (born, segment, row, version.put_version(), died));
-                    }
+                    page.entry(key).or_default().push((version.put_version(), segment, row));
                     if page.len() > limit {
                         page.pop_last();
                     }
                 }
             }
-            let listed = page.into_iter().map(|(key, (_, segment, row, version, died))| Listed {
-                key,
-                id: segment.catalog.id(row).into(),
-                revision: version.revision,
-                stamp: version.stamp,
-                matched: MatchedValues::of(&request.filter, segment.format.text.fields(row)),
-                replaced: died <= at,
+            let listed = page.into_iter().map(|(key, rows)| {
+                let last = rows.iter().max_by_key(|(_, segment, row)| segment.born(*row));
+                let &(version, segment, row) = last.expect("an entry is made with a row");
+                let drafts = rows.iter().filter(|(draft, ..)| draft.revision == version.revision);
+                let fields = drafts.map(|(_, segment, row)| segment.format.text.fields(*row));
+                Listed {
+                    key,
+                    id: segment.catalog.id(row).into(),
+                    revision: version.revision,
+                    stamp: version.stamp,
+                    matched: fields.map(|fields| MatchedValues::of(&request.filter, fields)).collect(),
+                    replaced: segment.died(row) <= at,
+                }
             });
             Ok(listed.collect())
         })

@@ -115,7 +115,7 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
     standing.retain(|order| !ended.contains(&order.id));
     for order in &standing {
         let fact = Fact::Standing(StandingOrder::foreign(order.clone()));
-        batches.add_fact(ExportedFact { fact, cluster: None }.to_string()).await?;
+        batches.add_fact(ExportedFact::new(fact, None).to_string()).await?;
     }
     batches.send().await?;
 

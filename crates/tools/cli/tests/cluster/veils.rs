@@ -89,3 +89,36 @@ async fn an_erasure_removes_what_veils_hide_and_spares_a_correction() {
     cluster.kill_all().await;
     assert!(!is_kept());
 }
+
+const SMALL: Settings = Settings { partitions: 1, replicas: 1, retention_ms: 600_000, ..SETTINGS };
+
+#[tokio::test]
+async fn importing_a_clusters_own_file_spares_a_correction_that_came_after_the_export() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let desk = Desk::new();
+    cluster.load(&[0, 1].map(|rank| in_docket(rank, 1, "sealed"))).await;
+    veil_docket(&cluster).await;
+    desk.run(&cluster, "seals export file").await.unwrap();
+    cluster.load(&[in_docket(0, 1, "open")]).await;
+    desk.run(&cluster, "seals import file").await.unwrap();
+    assert_eq!(shown(&cluster).await, names([0]));
+}
+
+#[tokio::test]
+async fn an_exported_seal_of_two_dockets_hides_a_filings_draft_in_either() {
+    let start = || Cluster::start_with(SMALL, |_| {});
+    let (source, target) = tokio::join!(start(), start());
+    let desk = Desk::new();
+    let dockets = ["first", "second", "open"];
+    for docket in dockets {
+        let stamp = source.write("keyword", Vec::<Value>::new()).await["commit"].take();
+        let ops = [0, 1, 2].map(|rank| in_docket(rank, 1, docket).put("keyword"));
+        source.try_write("keyword", json!({"ops": ops, "stamp": stamp})).await.unwrap();
+    }
+    desk.run(&source, r#"seal --filter {"docket":["first","second"]} --through 1"#).await.unwrap();
+    desk.run(&source, "seals export file").await.unwrap();
+
+    target.load(&[0, 1, 2].map(|rank| in_docket(rank, 1, dockets[rank]))).await;
+    desk.run(&target, "seals import file").await.unwrap();
+    assert_eq!(shown(&target).await, names([2]));
+}
