@@ -24,6 +24,9 @@ def read(record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
             yield "sealed.looks_unknown", revision in allowed and not deleted, (doc, revision, deleted)
         else:
             passed = (revision, min(deleted, FOREVER)) == (held, state.deletes[doc])
+            # A rule's sweep also deletes the vectors of what it seals, unless their index is slow to answer.
+            if record["index"] != "keyword" and seals.may_be_swept[doc]:
+                passed |= (revision, min(deleted, FOREVER)) == (0, FOREVER)
             yield name, passed, (doc, revision, deleted, held, state.deletes[doc])
         if revision <= seals.must[doc]:
             yield "sealed.read", is_right is None, doc

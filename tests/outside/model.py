@@ -157,6 +157,7 @@ class Model:
             for key in ("sent", "acknowledged", "commit", "commit_time")
         }
         self.ruled_at = np.full(self.documents, math.inf)
+        self.sweepable_at = np.full(self.documents, math.inf)
         for batch in self.deletes_by_rules(records):
             batches.append(batch)
             self.batches["keyword"].append(batch)
@@ -196,10 +197,12 @@ class Model:
             )
             for doc in tries[0]["docs"]:
                 self.ruled_at[doc] = made
+                both_sent = max(tries[0]["start"], first["sent"][doc])
+                self.sweepable_at[doc] = min(self.sweepable_at[doc], both_sent)
                 yield Batch(
                     "keyword",
                     {"changes": [[doc, 0, FOREVER]]},
-                    sent=max(tries[0]["start"], first["sent"][doc]),
+                    sent=both_sent,
                     in_doubt=True,
                     acknowledged=max(made, first["acknowledged"][doc]),
                     commit=max(swept_by, first["commit"][doc]),
@@ -226,6 +229,7 @@ class Seals:
         self.must = model.acknowledged.through(record["start"]).deletes
         self.may = model.sent.through(record["end"]).deletes
         self.ruled = model.ruled_at < record["start"]
+        self.may_be_swept = model.sweepable_at < record["end"]
 
     def shown(self, doc: int, revisions: Json) -> Iterator[Verdict]:
         yield "sealed.shown", min(revisions.values()) > self.must[doc], (doc, revisions)
