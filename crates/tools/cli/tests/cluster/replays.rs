@@ -82,6 +82,7 @@ async fn replay_holds(release: &str, thinned: usize) {
         corrections.into_iter().for_each(|(place, answer)| record[place].2 = answer);
     }
     // The first time, the filings are being resplit. The second time they all have been, and this version has written the files.
+    let mut first_made_exact = None;
     for is_second in [false, true] {
         cluster.start_stopped().await;
         let is_resplit =
@@ -89,7 +90,7 @@ async fn replay_holds(release: &str, thinned: usize) {
         if is_second {
             eventually("every filing is resplit", is_resplit).await;
         }
-        let mut made_exact = 0;
+        let mut made_exact = Vec::new();
         for (path, body, expected) in &record {
             let mut answer = answer(&cluster, path, body).await;
             // The recorded counts lack the documents that `same_revision` left out.
@@ -102,12 +103,13 @@ async fn replay_holds(release: &str, thinned: usize) {
             }
             if thinned > 0 && answer != *expected && body["vector"].is_array() && body["exact"] != true {
                 assert_nearer_to_exact(&cluster, body, &answer, expected).await;
-                made_exact += 1;
+                made_exact.push(answer);
                 continue;
             }
             assert_eq!(answer, *expected, "{path} {body}");
         }
-        assert_eq!(made_exact, thinned);
+        assert_eq!(made_exact.len(), thinned);
+        assert_eq!(*first_made_exact.get_or_insert(made_exact.clone()), made_exact);
         cluster.local.stop().await;
     }
 }
@@ -116,6 +118,10 @@ async fn replay_holds(release: &str, thinned: usize) {
 /// answer then lies between the recorded one and the exact one: it has all the hits that they share, and only hits of theirs.
 async fn assert_nearer_to_exact(cluster: &Cluster, body: &Value, found: &Value, recorded: &Value) {
     let exact = answer(cluster, "/v1/search", &with(body.clone(), json!({"exact": true}))).await;
+    for stage in 0..3 {
+        let [found, recorded, exact] = [found, recorded, &exact].map(|it| counts(it)[stage]);
+        assert!((recorded.min(exact)..=recorded.max(exact)).contains(&found), "left out: {body}");
+    }
     let [found, recorded, exact] = [found, recorded, &exact].map(|it| it["hits"].as_array().unwrap());
     assert!(
         found.len() == recorded.len() && found.is_sorted_by(|a, b| a[1].as_f64() >= b[1].as_f64()),
