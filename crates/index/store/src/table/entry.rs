@@ -1,9 +1,9 @@
 //! A document as the table keeps it: one cache line, which is all that most documents ever need.
 //!
-//! The line starts with the key and the births of the latest versions. For a document with no deletes, no veils and no
+//! The line starts with the key and the births of the latest versions. For a document with no deletes, no veil in force and no
 //! version newer than the view, that settles eligibility. Everything else is read seldom, so it is kept as
 //! differences, in varints: the indexes mostly have the same revision, at about the same time. A long history
-//! stays unpacked, as every change would have to rewrite it.
+//! stays unpacked, as every change would have to rewrite it. A few veils are packed on the heap, after all else.
 
 use std::ops::{Deref, DerefMut};
 
@@ -63,8 +63,8 @@ impl Outline {
     const LATE_BIRTHS: u8 = 2;
     /// Some version has arrivals between its first and its own, so the body ends with those of every version.
     const BETWEEN: u8 = 64;
-    /// It has veils, so it stays unpacked.
-    const VEILS: u8 = 128;
+    /// Veils may hide its latest versions.
+    const VEILED: u8 = 128;
 
     fn of(document: &Document) -> Self {
         let latest = || Index::ALL.into_iter().filter_map(|index| document.latest(index));
@@ -76,7 +76,12 @@ impl Outline {
         let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
         let flags = flag(is_mixed, Self::MIXED_REVISIONS) | flag(is_late, Self::LATE_BIRTHS);
         let has_between = !is_long(document) && versions(document).any(|version| !version.between.is_empty());
-        Self(flags | counts | flag(has_between, Self::BETWEEN) | flag(document.has_veils(), Self::VEILS))
+        Self(
+            flags
+                | counts
+                | flag(has_between, Self::BETWEEN)
+                | flag(document.is_still_veiled(), Self::VEILED),
+        )
     }
 
     fn has(self, flag: u8) -> bool {
@@ -98,7 +103,7 @@ impl Outline {
     /// Whether each index holds its latest version from the birth that the line gives.
     #[inline]
     fn is_plain(self) -> bool {
-        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::VEILS)
+        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::VEILED)
     }
 }
 
@@ -227,7 +232,9 @@ impl<'a> Locked<'a> {
         match std::mem::take(&mut stored.body) {
             Body::Long(bytes) => {
                 let bytes = bytes.into_inner();
-                unpack(stored, &bytes, unpacked);
+                if let veils @ [_, ..] = unpack(stored, &bytes, unpacked) {
+                    unpacked.veils = Some(postcard::from_bytes(veils).expect("the entry packed them"));
+                }
                 stored.body = Body::Long(Unalign::new(bytes));
             }
             Body::Unpacked(document) => *taken = Some(document.into_inner()),
@@ -243,7 +250,7 @@ impl<'a> Locked<'a> {
 
     fn note_if_unusual(&self, before: Outline, after: Outline) {
         let Some((unusual, ordinal)) = self.unusual else { return };
-        if after.tombstones() > 0 || after.has(Outline::VEILS) {
+        if after.tombstones() > 0 || self.has_veils() {
             unusual.note_seals(ordinal, self);
         }
         if before.is_revised() != after.is_revised() {
@@ -264,9 +271,12 @@ impl<'a> Locked<'a> {
         let mut buffer = [0; MAX_PACKED_BYTES];
         let length = pack(self, outline, &mut buffer);
         self.stored.body = match buffer.first_chunk() {
-            _ if outline.has(Outline::BETWEEN) => {
+            _ if outline.has(Outline::BETWEEN) || self.has_veils() => {
                 let between = versions(self).flat_map(|version| &version.between);
-                Body::Long(Unalign::new(buffer[..length].iter().chain(between).copied().collect()))
+                let veils =
+                    self.veils.as_ref().map(|it| postcard::to_stdvec(it).expect("they are plain data"));
+                let bytes = buffer[..length].iter().chain(between).chain(veils.iter().flatten());
+                Body::Long(Unalign::new(bytes.copied().collect()))
             }
             Some(&inline) if length <= INLINE_BYTES => Body::Inline(inline),
             _ => Body::Long(Unalign::new(buffer[..length].into())),
@@ -302,9 +312,12 @@ impl Drop for Locked<'_> {
     }
 }
 
-/// Whether its history is too long to be packed.
+/// Whether its history is too long to be packed. A document whose rows are veiled also stays unpacked, since searches read
+/// its veils. That lasts until a correction or an erasure.
 fn is_long(document: &Document) -> bool {
-    document.earlier.len().max(document.tombstones.len()) > PACKED_PAST || document.has_veils()
+    document.earlier.len().max(document.tombstones.len()).max(document.veils(Commit::NEVER).len())
+        > PACKED_PAST
+        || document.is_still_veiled() && Index::ALL.into_iter().any(|index| document.latest(index).is_some())
 }
 
 fn versions(document: &Document) -> impl Iterator<Item = &Version> {
@@ -339,7 +352,8 @@ fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
     out.length
 }
 
-fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
+/// Returns the bytes that are left over.
+fn unpack<'a>(stored: &Stored, bytes: &'a [u8], document: &mut Document) -> &'a [u8] {
     let (bytes, mut like) = (&mut bytes.iter(), None);
     document.key = stored.key;
     for index in Index::ALL {
@@ -368,6 +382,7 @@ fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
     if stored.outline.has(Outline::BETWEEN) {
         unpack_between(bytes, document);
     }
+    bytes.as_slice()
 }
 
 /// Reads a length for each version, and then that many bytes for each.

@@ -6,6 +6,7 @@
 //! A veil also seals the vectors through its revision, but only in a view that has no unsealed keyword version. A later
 //! public version uses them again. At fixed commits, later seals still only ever take versions away.
 
+use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision, Veil};
 
 use super::{Document, Version};
@@ -14,7 +15,7 @@ use super::{Document, Version};
 const NO_FIELDS: &str = "{}";
 
 /// How far some veils go.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct VeiledThrough {
     /// Every keyword version up to this revision is sealed.
     pub text: Revision,
@@ -35,7 +36,7 @@ impl VeiledThrough {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct NotedVeil {
     /// The keyword commit whose record has it.
     pub commit: Commit,
@@ -44,7 +45,7 @@ pub struct NotedVeil {
     pub through: VeiledThrough,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Veils {
     /// In commit order.
     noted: Vec<NotedVeil>,
@@ -56,6 +57,11 @@ pub(super) struct Veils {
 impl Document {
     pub fn has_veils(&self) -> bool {
         self.veils.is_some()
+    }
+
+    /// Whether it has veils, and no public text has outlived them. Otherwise they hide none of its latest versions.
+    pub(super) fn is_still_veiled(&self) -> bool {
+        self.has_veils() && self.latest(Index::Keyword).is_none_or(|text| self.veiled_at(text).is_some())
     }
 
     /// The veils that the keyword index had at `commit`, oldest first.
