@@ -7,11 +7,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Filter, Timestamp};
+use tidemark_core::{Commit, DocKey, Filter, Timestamp, record::Delete};
 
 use crate::{
-    Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, SealOrder, StandingOrder,
-    StandingOrders,
+    Conversions, Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, SealOrder,
+    StandingOrder, StandingOrders,
 };
 
 /// A cluster that takes over another's rules sweeps for each of them.
@@ -23,8 +23,8 @@ const SPARE_PART: usize = 10;
 /// Room for about 600,000 ended orders of one docket each.
 const MAX_ENDED_BYTES: usize = 32 << 20;
 
-/// Names the set of filters that puts must be tested against. It depends on the set alone, so it keeps its meaning even if
-/// a forced recovery takes the log back. The default is that of no orders.
+/// Names the set of filters that puts must be tested against. It depends only on that set and on the random ids of
+/// erasures' reservations, so it keeps its meaning even if a forced recovery takes the log back. The default is that of no orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RulesVersion(u64);
 
@@ -39,6 +39,10 @@ pub enum OrderChange {
     Lift(RuleId),
     /// Adds the orders and ends of another cluster, or of lost commits. Repeating it changes nothing.
     Unite { standing: Vec<StandingOrder>, ended: Vec<EndedOrder>, kinship: Kinship },
+    /// Holds back the puts of these veiled filings, for an erasure. See [`Conversions`].
+    Reserve { reservation: u64, keys: Vec<DocKey> },
+    /// Deletes some of the reserved filings, and frees them all. It is refused unless that reservation still stands.
+    Convert { reservation: u64, deletes: Vec<Delete> },
 }
 
 /// How far the commit numbers of united orders hold here.
@@ -67,6 +71,7 @@ pub struct Moment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refused {
     NoSuchRule,
+    NotReserved,
     TooManyStanding { limit: u32, bytes: u32 },
     TooManyEnded { bytes: u32 },
 }
@@ -81,6 +86,7 @@ pub struct OrderBook {
     ended_edition: Edition,
     standing_bytes: usize,
     ended_bytes: usize,
+    conversions: Arc<Conversions>,
     /// Some `swept_at` is [`Commit::NEVER`], because earlier releases noted none.
     pub(crate) has_undated_sweeps: bool,
 }
@@ -92,6 +98,11 @@ fn encoded_size(value: &impl Serialize) -> usize {
 impl OrderChange {
     pub fn bytes(&self) -> usize {
         encoded_size(self)
+    }
+
+    /// What the change adds to its commit's record, unless it is refused.
+    pub fn deletes(&self) -> &[Delete] {
+        if let Self::Convert { deletes, .. } = self { deletes } else { &[] }
     }
 
     /// Unions that add all these orders, each of about `bytes` at most. The ends come first, since they make room.
@@ -127,6 +138,10 @@ impl OrderBook {
         self.version
     }
 
+    pub fn conversions(&self) -> &Conversions {
+        &self.conversions
+    }
+
     pub fn standing(&self) -> impl ExactSizeIterator<Item = &StandingOrder> {
         self.standing.values()
     }
@@ -135,7 +150,7 @@ impl OrderBook {
     pub fn standing_unless(&self, known: Edition) -> Option<Arc<StandingOrders>> {
         let copy =
             || StandingOrders::new(self.version, self.standing_edition, self.standing().cloned().collect());
-        (known != self.standing_edition).then(copy).map(Arc::new)
+        (known != self.standing_edition).then(|| Arc::new(copy().with(self.conversions.clone())))
     }
 
     /// A copy of the ended orders, unless the caller has their edition.
@@ -168,6 +183,19 @@ impl OrderBook {
             }
             OrderChange::NoteSwept(ids) => {
                 ids.iter().for_each(|&id| self.note_swept(id, now));
+                Ok(())
+            }
+            OrderChange::Reserve { reservation, keys } => {
+                Arc::make_mut(&mut self.conversions).reserve(*reservation, keys);
+                self.version.0 ^= reservation;
+                self.standing_edition = now.edition;
+                Ok(())
+            }
+            // The version stays. A gateway that has not heard of this goes on holding back the same puts, and so asks.
+            OrderChange::Convert { reservation, deletes } => {
+                self.conversions.reservation().filter(|it| it == reservation).ok_or(Refused::NotReserved)?;
+                Arc::make_mut(&mut self.conversions).convert(deletes, now.commit);
+                self.standing_edition = now.edition;
                 Ok(())
             }
             OrderChange::Lift(rule) => {

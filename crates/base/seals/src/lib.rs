@@ -14,6 +14,7 @@
 //! through [`Orders::judge`].
 
 mod book;
+mod conversions;
 pub mod earlier;
 mod fact;
 mod filter_index;
@@ -23,6 +24,7 @@ mod transfer;
 mod verdict;
 
 pub use book::{Kinship, Moment, OrderBook, OrderChange, Refused, RulesVersion};
+pub use conversions::Conversions;
 pub use fact::{Fact, InvalidFact};
 pub use order::{End, EndedOrder, Extent, OrderId, RuleId, SealOrder, StandingOrder};
 pub use orders::{Edition, EndedOrders, Orders, StandingOrders};

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Filter, Scalar, ValueHash};
 
 use crate::{
-    EndedOrder, Fact, MatchedValues, OrderId, RulesVersion, StandingOrder, filter_index::FilterIndex,
+    Conversions, EndedOrder, Fact, MatchedValues, OrderId, RulesVersion, StandingOrder,
+    filter_index::FilterIndex,
 };
 
 /// Differs after any change to a list of orders, so that a caller who has the list is not sent it again. An empty book's is 0.
@@ -38,6 +39,8 @@ impl Orders {
 pub struct StandingOrders {
     pub version: RulesVersion,
     pub edition: Edition,
+    /// Puts are tested against these too.
+    pub conversions: Arc<Conversions>,
     /// By id.
     orders: Vec<StandingOrder>,
     #[serde(skip)]
@@ -53,7 +56,11 @@ struct StandingIndex {
 
 impl StandingOrders {
     pub(crate) fn new(version: RulesVersion, edition: Edition, orders: Vec<StandingOrder>) -> Self {
-        Self { version, edition, orders, index: OnceLock::new() }
+        Self { version, edition, conversions: Arc::default(), orders, index: OnceLock::new() }
+    }
+
+    pub(crate) fn with(self, conversions: Arc<Conversions>) -> Self {
+        Self { conversions, ..self }
     }
 
     pub fn iter(&self) -> std::slice::Iter<'_, StandingOrder> {

@@ -125,16 +125,22 @@ impl Store {
         // Even a correction that is not published yet spares the row, as the delete would take the correction too.
         let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == segment.born(row));
         let needs_delete = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
-        if needs_delete {
-            // The keyword index gets a vector's delete too. It then tells the writer of a late correction that it lost.
-            for index in Index::ALL.into_iter().filter(|&index| index == F::INDEX || index == Index::Keyword)
-            {
-                if found.deletes[index].len() < request.limit as usize {
-                    found.deletes[index].push(Delete { key: document.key, revision });
-                }
+        // The erasure's own delete comes after the request's seals.
+        let is_deleted = revision <= document.all_sealed();
+        let limit = request.limit as usize;
+        if is_deleted {
+            let deletes = &mut found.deletes[F::INDEX];
+            if is_held && deletes.len() < limit {
+                deletes.push(Delete { key: document.key, revision });
             }
+        } else if needs_delete && found.veiled.len() < limit {
+            let highest = found.veiled.entry(document.key).or_default();
+            *highest = revision.max(*highest);
+            found.awaits_replacement |= document
+                .needed_veils(seals.keyword)
+                .all(|it| it.veil.spares_earlier || it.veil.version.revision < revision);
         }
-        let must_go = needs_delete || revision <= document.all_sealed();
+        let must_go = needs_delete || is_deleted;
         for hold in holds {
             let at = request.holds[hold];
             // A vector that a public text now uses is no sealed content, even if the hold's view hides it.

@@ -8,7 +8,7 @@ use tidemark_wire::{
     Refusal,
     erasure::{Cleanness, Phase, Step},
     log::Hold,
-    map::{ClusterMap, Member, NodeState},
+    map::{ClusterMap, Member, NodeState, Role},
 };
 use tokio::time::Instant;
 
@@ -22,6 +22,8 @@ use crate::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+const REFILLING: &str =
+    "if filings are veiled, the cluster must be open and its writers caught up; see `tidemark status`";
 
 fn listed(holds: Vec<Hold>) -> HoldList {
     HoldList { holds: holds.into_iter().map(|hold| described((hold, None))).collect() }
@@ -115,7 +117,18 @@ impl Gateway {
                 let doubted = doubted_holds(log, &replies).await.map_err(no_report)?;
                 (map.members.iter().zip(replies).map(node).collect(), doubted)
             }
-            None => (awaited_shards(&map).map(|shard| node((shard, None))).collect(), Vec::new()),
+            None => {
+                let is_refilling = views.barriers.seen().is_some_and(|seen| {
+                    seen.terms.closure.is_some()
+                        || seen
+                            .keyword_source_time
+                            .is_some_and(|reached| Some(reached) < seen.terms.refilled_since)
+                });
+                let logs =
+                    map.with_role(Role::Log).filter(|_| is_refilling && latest.phase == Phase::Deleting);
+                let logs = logs.map(|log| (log, Some(Cleanness::Waiting(REFILLING.into()))));
+                (awaited_shards(&map).map(|shard| (shard, None)).chain(logs).map(node).collect(), Vec::new())
+            }
         };
         Ok(Erasure {
             number: latest.number,

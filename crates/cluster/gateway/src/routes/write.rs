@@ -104,9 +104,9 @@ impl Gateway {
         let outcome = if index == Index::Keyword && !submission.puts.is_empty() {
             services.save_screened(submission, deletes).await
         } else {
-            ingest.save(index, submission, deletes).await.map_err(ApiError::from)
+            ingest.save(index, submission, deletes).await.map(|it| (it, Vec::new())).map_err(ApiError::from)
         };
-        let stamp = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
+        let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         let commit = views.numbering().outer(index, stamp.commit);
         ingest.stamper.note_acknowledged(index, commit);
         self.counters().count_saved(index, counts);
@@ -122,7 +122,7 @@ impl Gateway {
                     error.message
                 ))
             })?),
-            None => None,
+            None => Some(erased).filter(|ids| !ids.is_empty()),
         };
         Ok(WriteResponse { superseded, ..saved(views, index, stamp, landing.session.unwrap_or_default().0) })
     }

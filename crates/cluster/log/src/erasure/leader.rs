@@ -11,10 +11,11 @@ use std::{
 
 use futures::future::try_join_all;
 use tidemark_consensus::Group;
-use tidemark_core::{Commits, Index, Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_core::{Commit, Commits, DocKey, Index, Timestamp, limits::MAX_BATCH_OPS, record::Delete};
+use tidemark_seals::OrderChange;
 use tidemark_wire::{
     Address, Refusal,
-    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Step},
+    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, SealedFound, Step},
     log::Rejection,
     map::{ClusterMap, Member, Role},
 };
@@ -50,6 +51,10 @@ enum Failure {
     Refused(#[from] Refusal),
     #[error(transparent)]
     Log(#[from] LogError),
+    #[error(
+        "corrections of veiled filings may be on their way, since the cluster is closed or its writers are behind"
+    )]
+    AwaitsCorrections,
 }
 
 pub struct Leader {
@@ -142,6 +147,10 @@ impl Leader {
     }
 
     async fn advance(&self, roll: &mut Roll, extension: &mut Option<Extension>) -> Result<(), Failure> {
+        // Writers wait for a reservation that a failure or a former leader has left.
+        if let Some(reservation) = self.group.read(|state| state.seal_orders().conversions().reservation()) {
+            self.convert(reservation, Vec::new()).await?;
+        }
         let (Erasures { latest, required }, now) =
             self.group.read(|state| (state.erasures().clone(), state.newest()));
         let is_due = |last_ms| Duration::from_millis(now.elapsed_ms - last_ms) >= *self.interval.borrow();
@@ -231,9 +240,53 @@ impl Leader {
                         sleep(PAUSE).await;
                     }
                 }
+                if !found.veiled.is_empty() {
+                    if self.awaits_corrections(&found) {
+                        return Err(Failure::AwaitsCorrections);
+                    }
+                    let keys = found.veiled.into_keys().take(MAX_BATCH_OPS).collect();
+                    applied.keyword = self.delete_uncorrected(partition, applied, &request, keys).await?;
+                    // The next survey lists their vectors as deleted by another index.
+                    has_more = true;
+                    sleep(PAUSE).await;
+                }
             }
         }
         Ok(self.client.commit_nothing(soon()).await?)
+    }
+
+    /// Whether a restore, a handover or a writer may be about to bring back a put that was confirmed long ago. An open
+    /// cluster waits for one interval at most, so that sealed content still goes within the day.
+    fn awaits_corrections(&self, found: &SealedFound) -> bool {
+        let (terms, now) = self.group.read(|state| (state.read_terms(), state.newest()));
+        let patience_ms = self.interval.borrow().as_millis() as u64;
+        let is_refilling = |since: Timestamp| {
+            now.source_time.is_some_and(|reached| reached < since)
+                && now.time < since.plus_millis(patience_ms)
+        };
+        terms.closure.is_some() || found.awaits_replacement && terms.refilled_since.is_some_and(is_refilling)
+    }
+
+    /// Deletes from the keyword index those of a partition's veiled filings that no put has corrected, and returns that
+    /// commit. [`tidemark_seals::Conversions`] keeps any put from landing between the survey and the deletes.
+    async fn delete_uncorrected(
+        &self,
+        partition: u16,
+        mut applied: Commits,
+        request: &FindSealed,
+        keys: Vec<DocKey>,
+    ) -> Result<Commit, Failure> {
+        let reservation = self.client.random_nonce();
+        let reserve = OrderChange::Reserve { reservation, keys: keys.clone() };
+        applied.keyword = self.client.change_orders(reserve, soon()).await?.commit;
+        let found = self.client.survey(partition, applied, request, Instant::now() + SURVEY_TIME).await?;
+        let deletes =
+            keys.into_iter().filter_map(|key| Some(Delete { key, revision: *found.veiled.get(&key)? }));
+        self.convert(reservation, deletes.collect()).await
+    }
+
+    async fn convert(&self, reservation: u64, deletes: Vec<Delete>) -> Result<Commit, Failure> {
+        Ok(self.client.change_orders(OrderChange::Convert { reservation, deletes }, soon()).await?.commit)
     }
 
     /// Lists and then ends the holds that keep sealed content, if the erasure may. Returns whether there were any.

@@ -308,7 +308,11 @@ impl State {
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => self.change_orders(record, |book, now| book.replay(change, now)),
-            Action::ChangeOrders(change) => self.change_orders(record, |book, now| book.change(change, now)),
+            Action::ChangeOrders(change) => {
+                self.change_orders(record, |book, now| book.change(change, now))?;
+                record.deletes.extend(change.deletes());
+                Ok(())
+            }
             Action::PlaceFence => {
                 self.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
                 Ok(())

@@ -40,6 +40,10 @@ fn missing(store: &Store, view: View, index: Index, waiver: Option<Waiver>) -> V
 /// Does an erasure's work in the log and in the store.
 fn erase_all(history: &mut History, store: &Store) {
     let request = FindSealed { seals: history.newest(), holds: Vec::new(), limit: 100 };
+    let veiled = store.find_sealed(&request).unwrap().veiled;
+    assert!(veiled.keys().all(|&it| it == key(FILING)));
+    history.commit(Index::Keyword, veiled.values().map(|revision| Op::Delete(FILING, revision.0)));
+    history.feed(store);
     for (index, deletes) in store.find_sealed(&request).unwrap().deletes.iter() {
         assert!(deletes.iter().all(|delete| delete.key == key(FILING)));
         history.commit(index, deletes.iter().map(|delete| Op::Delete(FILING, delete.revision.0)));

@@ -7,6 +7,7 @@ mod corrections;
 mod crowds;
 mod cut_links;
 mod drains;
+mod erased_veils;
 mod erasure;
 mod failover;
 mod forced_recovery;

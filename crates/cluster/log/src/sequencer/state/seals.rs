@@ -42,7 +42,7 @@ impl State {
             self.provenance.door.refilled_since = Some(now.time);
         }
         outcome.map_err(|refused| match refused {
-            Refused::NoSuchRule => Rejection::NotFound,
+            Refused::NoSuchRule | Refused::NotReserved => Rejection::NotFound,
             Refused::TooManyStanding { limit, bytes } => Rejection::TooManyRules { limit, bytes },
             Refused::TooManyEnded { bytes } => Rejection::TooManyPastSeals { bytes },
         })

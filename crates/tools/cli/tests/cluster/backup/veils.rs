@@ -1,9 +1,11 @@
 //! Veils and stamps reach another cluster by every route: a backup, its follower, a seals file and an audit log.
 
-use serde_json::json;
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
 
 use super::{
     Place,
+    age::send_watermark,
     refusals::RESTORE,
     two_clusters::{SMALL, restore},
 };
@@ -73,6 +75,53 @@ async fn an_unrelated_clusters_veil_spares_a_correction_whatever_the_two_cluster
     desk.run(&source, "seals export file").await.unwrap();
     desk.run(&target, "seals import file").await.unwrap();
     assert_eq!((shown(&source).await, shown(&target).await), (names([0]), names([0])));
+}
+
+/// Revision 1 was cited, the backup has revision 2 in the docket, and revision 3 had left it before the seal. Returns the
+/// restored cluster, in which an erasure has had the time to delete that filing, and the request that opens the receipt.
+async fn erase_after_a_restore(extent: &str) -> (Cluster, Value) {
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    let desk = Desk::new();
+    let place = Place::folder(&desk.path().join("backup"));
+    let session = source.load(&[in_docket(0, 1, "open")]).await;
+    let cited = source.search(json!({"receipt": true, "session": session})).await;
+    source.load(&[in_docket(0, 2, "old"), in_docket(1, 1, "old")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let session = source.load_into(&["keyword"], &[in_docket(0, 3, "open")]).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    desk.run(&source, &format!("seal --where docket=old {extent}")).await.unwrap();
+
+    let target = restore(&place, &source).await;
+    target.post("/v1/erasures", json!({})).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    (target, json!({"receipt": cited["receipt"]}))
+}
+
+async fn catch_up_and_finish_deleting(cluster: &Cluster) {
+    send_watermark(cluster, "keyword", "fleet").await;
+    let phase = async || cluster.get("/v1/erasures/latest").await.unwrap()["phase"].take();
+    eventually("the erasure's deletes", async || (phase().await != "deleting").then_some(())).await;
+}
+
+#[tokio::test]
+async fn an_erasure_waits_for_the_put_that_had_replaced_a_restored_row() {
+    for extent in ["--forever", "--through 2"] {
+        let (target, receipt) = erase_after_a_restore(extent).await;
+        assert_says(&target.get("/v1/erasures/latest").await.unwrap()["nodes"].to_string(), &["caught up"]);
+        target.load_into(&["keyword"], &[in_docket(0, 3, "open")]).await;
+        catch_up_and_finish_deleting(&target).await;
+        assert_eq!(shown(&target).await, names([0]), "{extent}");
+        assert_eq!(ids(&target.post("/v1/receipts/open", receipt).await.unwrap()), names([0]), "{extent}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known bug: the erasure withholds a public revision")]
+async fn an_erasure_leaves_a_cited_revision_though_the_restored_row_is_never_replaced() {
+    let (target, receipt) = erase_after_a_restore("--forever").await;
+    catch_up_and_finish_deleting(&target).await;
+    let opened = target.post("/v1/receipts/open", receipt).await.unwrap();
+    assert_eq!(ids(&opened), names([0]), "a known bug: the erasure withholds a public revision");
 }
 
 #[tokio::test]
