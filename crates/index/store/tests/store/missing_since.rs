@@ -147,6 +147,8 @@ fn a_waiver_lasts_until_its_highest_revision_is_sealed_however_many_edits_surrou
         history.feed(&store);
         compact(&store);
         let store = restart(store, &disk);
+        // The next edit comes 1 ms after the last that is waived, so only the notice keeps the two from being joined.
+        history.now = through.minus_millis(999);
         for count in before + 1..500 {
             edit(&mut history, 10 * count);
         }
