@@ -46,9 +46,31 @@ One store had 400,000 short filings, of which 300,000 were then sealed. These ar
 
 ## Erasure
 
-An erasure deletes the revisions that veils still hide. A correction under the same revision can land between the listing of those rows and their delete, and is then deleted
-too. It would also have lost a moment later. A delete that depends on what has been put can't be noted ahead of applying, so closing that window needs a third kind of
-record, which drops a row without sealing its revision. That was not built.
+An erasure deletes the revisions that veils still hide. At first a correction could land between the listing of those rows and their delete, and was deleted too.
+In a simulation that sent 100 corrections across an erasure, all were acknowledged and 25 survived.
+
+| Option | Outcome |
+| --- | --- |
+| A delete that shards apply only if there is no correction | Rejected on paper. Deletes are noted ahead of applying, so a lagging replica could not know the condition |
+| A delete that the sequencer refuses if any batch came since the listing | It would never land under load |
+| A third kind of record, which drops a row without sealing its revision | Not built. The vectors' drops would still race the correction, since they are in other logs |
+| Look up every put, to tell its writer | It makes every write wait for the shards |
+| **Reserve the filings in the keyword log, list again, and then delete** | Chosen. Gateways already test puts against a versioned copy of the orders. Only batches with a reserved filing wait |
+
+A delete also covers earlier revisions, which a restore's veil must spare. Such a veil hides a row that the old cluster had replaced, and any other veiled filing may have been
+corrected after the backup too. So the erasure waits for writers to deliver those puts again, after which these filings need no delete. It waits one interval at most, because removing sealed content matters more than showing a receipt's hit. The rest is a
+known issue, and not a proven limit: a delete with a lower bound would mend it. We rejected marking such deletes in the sequencer alone. An operator's later delete of the same revision
+leaves no trace in the store, so a receipt could have shown what that one sealed.
+
+## Memory
+
+A veil that a correction outlives can't be dropped, since the draft may be sent again with a higher stamp. Such veils are now packed behind the entry's versions, and the entry counts as plain.
+These figures are for a million corrected filings in the test profile. The bytes include the files, and each time is the best of 20 on a busy machine, where searches with no veils took 46 and 73 ms.
+
+| Entries | Bytes for each veil | A search |
+| --- | --- | --- |
+| Unpacked | 712 | 89 ms |
+| Packed | 159 | 45 ms |
 
 ## Stamps
 

@@ -20,8 +20,6 @@ pub struct SealedFound {
     pub deletes: PerIndex<Vec<Delete>>,
     /// The filings with live rows that only veils seal, and the highest revision of those rows. A correction may yet save them.
     pub veiled: BTreeMap<DocKey, Revision>,
-    /// A restore veiled one of those rows, which the old cluster had replaced. Its writer has yet to deliver that put again.
-    pub awaits_replacement: bool,
     /// For each hold, whether its scores rest on a sealed row.
     pub keeping: Vec<bool>,
     /// The dense commits that use a codebook whose centroids may copy a sealed row.

@@ -136,9 +136,6 @@ impl Store {
         } else if needs_delete && found.veiled.len() < limit {
             let highest = found.veiled.entry(document.key).or_default();
             *highest = revision.max(*highest);
-            found.awaits_replacement |= document
-                .needed_veils(seals.keyword)
-                .all(|it| it.veil.spares_earlier || it.veil.version.revision < revision);
         }
         let must_go = needs_delete || is_deleted;
         for hold in holds {

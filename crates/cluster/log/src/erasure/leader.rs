@@ -15,7 +15,7 @@ use tidemark_core::{Commit, Commits, DocKey, Index, Timestamp, limits::MAX_BATCH
 use tidemark_seals::OrderChange;
 use tidemark_wire::{
     Address, Refusal,
-    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, SealedFound, Step},
+    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Step},
     log::Rejection,
     map::{ClusterMap, Member, Role},
 };
@@ -241,7 +241,7 @@ impl Leader {
                     }
                 }
                 if !found.veiled.is_empty() {
-                    if self.awaits_corrections(&found) {
+                    if self.awaits_corrections() {
                         return Err(Failure::AwaitsCorrections);
                     }
                     let keys = found.veiled.into_keys().take(MAX_BATCH_OPS).collect();
@@ -257,14 +257,14 @@ impl Leader {
 
     /// Whether a restore, a handover or a writer may be about to bring back a put that was confirmed long ago. An open
     /// cluster waits for one interval at most, so that sealed content still goes within the day.
-    fn awaits_corrections(&self, found: &SealedFound) -> bool {
+    fn awaits_corrections(&self) -> bool {
         let (terms, now) = self.group.read(|state| (state.read_terms(), state.newest()));
         let patience_ms = self.interval.borrow().as_millis() as u64;
         let is_refilling = |since: Timestamp| {
             now.source_time.is_some_and(|reached| reached < since)
                 && now.time < since.plus_millis(patience_ms)
         };
-        terms.closure.is_some() || found.awaits_replacement && terms.refilled_since.is_some_and(is_refilling)
+        terms.closure.is_some() || terms.refilled_since.is_some_and(is_refilling)
     }
 
     /// Deletes from the keyword index those of a partition's veiled filings that no put has corrected, and returns that

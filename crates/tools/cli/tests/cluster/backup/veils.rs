@@ -116,6 +116,23 @@ async fn an_erasure_waits_for_the_put_that_had_replaced_a_restored_row() {
 }
 
 #[tokio::test]
+async fn an_erasure_waits_for_the_correction_of_a_filing_that_was_veiled_before_the_backup() {
+    let source = start().await;
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    source.load(&[in_docket(0, 1, "open")]).await;
+    veil(&source, 0..1).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+
+    let target = restore(&place, &source).await;
+    target.post("/v1/erasures", json!({})).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    target.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
+    catch_up_and_finish_deleting(&target).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
 #[should_panic(expected = "a known bug: the erasure withholds a public revision")]
 async fn an_erasure_leaves_a_cited_revision_though_the_restored_row_is_never_replaced() {
     let (target, receipt) = erase_after_a_restore("--forever").await;
