@@ -33,10 +33,16 @@ struct Story {
 impl Story {
     /// Every log node returns with a disk from before the writes.
     async fn of_lost(writes: impl AsyncFnOnce(&Client)) -> Self {
+        Self::of_kept_and_lost(async |_| {}, writes).await
+    }
+
+    /// The same, with disks from after `kept`.
+    async fn of_kept_and_lost(kept: impl AsyncFnOnce(&Client), writes: impl AsyncFnOnce(&Client)) -> Self {
         let shape =
             Shape { voters: 3, spare_logs: 0, partitions: 1, replicas: 3, gateways: 1, ..Shape::default() };
         let (cluster, client) = loaded(shape).await;
         let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        kept(&client).await;
         shards[1..].iter().for_each(|shard| cluster.kill(shard));
         let images = Vec::from_iter(logs.iter().map(|log| cluster.bed.disk(log).snapshot()));
         let loss_began = cluster.bed.clock(&logs[0]).now();
@@ -272,15 +278,35 @@ async fn a_replica_that_loses_its_peers_while_it_hands_over_can_be_chosen_by_ano
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_put_waits_for_the_lifting_of_a_rule_that_was_lost_with_it() {
-    let story = Story::of_lost(async |client| put_text(client, 100, "public again", "lifted").await).await;
-    let rule = make_rule(&story.client, "lifted").await;
+    let rule = std::cell::OnceCell::new();
+    let make = async |client: &Client| rule.set(make_rule(client, "lifted").await).unwrap();
+    let lift = async |client: &Client| lift_rule(client, rule.get().unwrap().clone()).await;
+    let story = Story::of_kept_and_lost(make, async |client| {
+        lift(client).await;
+        put_text(client, 100, "public again", "lifted").await;
+    })
+    .await;
     story.cluster.boot(&story.witness);
     until_closed(&story.client).await;
     story.force_recovery().await;
-    lift_rule(&story.client, rule).await;
+    lift(&story.client).await;
     story.open().await;
     story.until_healthy().await;
     assert_eq!(story.text(100).await, "public again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_veil_that_only_one_replica_had_is_given_back() {
+    let story = Story::of_lost(async |client| {
+        make_rule(client, "sealed").await;
+        // It keeps its revision, so it gets a veil and no delete.
+        put_text(client, 0, "moved", "sealed").await;
+    })
+    .await;
+    story.recover().await;
+    let request = ReadRequest { ids: (0..2).map(filings::id).collect(), ..ReadRequest::default() };
+    let read = story.client.read(Index::Keyword, request).await.unwrap().documents;
+    assert_eq!(Vec::from_iter(read.iter().map(|it| it.text.is_some())), [false, true]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,116 @@
+//! The book's limits, and its reading of what earlier releases left.
+
+use std::sync::Arc;
+
+use tidemark_core::{
+    Commit, CommitStamp, Condition, DocKey, Filter, HashedFilter, PutVersion, Revision, Scalar, Timestamp,
+};
+use tidemark_seals::{earlier::*, *};
+
+fn docket(number: u64) -> Arc<Filter> {
+    Arc::new(Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Integer(number.into())]))]))
+}
+
+fn at(commit: u64) -> Moment {
+    Moment { commit: Commit(commit), time: Timestamp(commit as i64), edition: commit }
+}
+
+fn place(number: u64, extent: Extent, nonce: u64) -> OrderChange {
+    OrderChange::Place { filter: docket(number), extent, nonce }
+}
+
+fn import(book: &mut OrderBook, standing: &[StandingOrder], ended: &[EndedOrder], commit: u64) {
+    let union =
+        OrderChange::Unite { standing: standing.into(), ended: ended.into(), kinship: Kinship::Stranger };
+    book.change(&union, at(commit)).unwrap();
+}
+
+/// Whether a receipt shows a first revision in docket 1, which the cluster no longer has.
+fn shows(book: &OrderBook, commit: u64, time: i64) -> bool {
+    let row =
+        Row { key: DocKey::of("a"), version: PutVersion::whole(Revision(1)), fields: r#"{"docket": 1}"# };
+    let at = CommitStamp { commit: Commit(commit), time: Timestamp(time), ..CommitStamp::default() };
+    let citation = Citation { at, seals: Seals::default(), shown: None, parted_at: None };
+    book.orders().judge(&row, Source::Receipt(citation)).admits
+}
+
+/// In the log's format 3, which has no commit.
+fn past_seal(through: Revision, ended: i64) -> PastSeal {
+    let filter = HashedFilter::of(&docket(1));
+    let stored = (RuleId::of(&docket(1)), filter, through, Timestamp(ended), Some(Timestamp(ended)));
+    postcard::from_bytes(&postcard::to_stdvec(&stored).unwrap()).unwrap()
+}
+
+#[test]
+fn a_book_that_is_full_of_rules_takes_only_those_and_seals_that_end() {
+    let mut book = OrderBook::default();
+    (0..10_000).for_each(|number| book.change(&place(number, Extent::Forever, 1), at(1)).unwrap());
+    assert_eq!(book.change(&place(0, Extent::Forever, 2), at(2)), Ok(()));
+    let refused = book.change(&place(10_000, Extent::Forever, 2), at(2));
+    assert!(matches!(refused, Err(Refused::TooManyStanding { .. })));
+    assert_eq!(book.change(&place(10_000, Extent::Through(Revision(1)), 2), at(2)), Ok(()));
+    assert_eq!(book.standing().len(), 10_001);
+}
+
+#[test]
+fn a_rule_that_is_lifted_before_its_sweep_ends_binds_no_receipt_and_stays_lifted() {
+    let mut book = OrderBook::default();
+    book.change(&place(1, Extent::Forever, 1), at(10)).unwrap();
+    let exported = Vec::from_iter(book.standing().cloned());
+    assert!(!shows(&book, 5, 5));
+    book.change(&OrderChange::Lift(RuleId::of(&docket(1))), at(11)).unwrap();
+    import(&mut book, &exported, &[], 12);
+    assert!(shows(&book, 5, 5));
+    assert_eq!(book.version(), RulesVersion::default());
+}
+
+#[test]
+fn a_past_seal_goes_by_its_time_in_its_own_cluster_and_by_its_import_in_another() {
+    let mut own = OrderBook::default();
+    own.replay(&RuleChange::AddPastSeal(past_seal(Revision(5), 500)), at(9)).unwrap();
+    assert_eq!([shows(&own, 10, 500), shows(&own, 8, 501)], [false, true]);
+
+    let mut other = OrderBook::default();
+    for commit in [20, 30] {
+        import(&mut other, &[], &[past_seal(Revision(5), 500).into()], commit);
+        assert_eq!([shows(&other, 19, 900), shows(&other, 20, 400)], [false, true]);
+    }
+}
+
+#[test]
+fn voters_agree_whether_they_replay_an_old_rule_or_find_it_in_a_snapshot() {
+    let rule = RuleId::of(&docket(1));
+    let mut replayed = OrderBook::default();
+    replayed.replay(&RuleChange::Add { filter: docket(1), created: None }, at(3)).unwrap();
+    replayed.replay(&RuleChange::MarkSwept { rule, created: Timestamp(3) }, at(4)).unwrap();
+
+    let rules = [(rule, Rule { filter: docket(1), created: Timestamp(3), swept: true })].into();
+    let snapshot = RuleBook { version: replayed.version(), rules, edition: 4 };
+    let mut read = OrderBook::of_earlier_release(snapshot, [], &[].into(), &[].into());
+    read.date_earlier_sweeps(at(50));
+    replayed.date_earlier_sweeps(at(50));
+    assert_eq!(read, replayed);
+    assert_eq!(
+        postcard::to_stdvec(&read.version()),
+        postcard::to_stdvec(&rule),
+        "old writes name this version"
+    );
+
+    read.change(&OrderChange::Lift(rule), at(60)).unwrap();
+    assert_eq!([shows(&read, 2, 2), shows(&read, 61, 61)], [false, true]);
+}
+
+#[test]
+fn an_old_lift_keeps_out_the_old_rules_from_before_it_and_no_others() {
+    let lift = past_seal(Extent::Forever.through(), 500);
+    for (order, stands) in [
+        (SealOrder::of_earlier_rule(docket(1), Timestamp(400)), false),
+        (SealOrder::of_earlier_rule(docket(1), Timestamp(600)), true),
+        (SealOrder::new(docket(1), Extent::Forever, Timestamp(400), 7), true),
+    ] {
+        let mut book = OrderBook::default();
+        book.replay(&RuleChange::AddPastSeal(lift.clone()), at(9)).unwrap();
+        import(&mut book, &[StandingOrder::foreign(order)], &[], 700);
+        assert_eq!(book.standing().len() == 1, stands);
+    }
+}
