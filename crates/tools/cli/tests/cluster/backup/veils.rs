@@ -123,6 +123,8 @@ async fn an_erasure_waits_for_the_correction_of_a_filing_that_was_veiled_before_
     source.load(&[in_docket(0, 1, "open")]).await;
     veil(&source, 0..1).await;
     place.run("backup create", Some(&source)).await.unwrap();
+    source.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
+    assert_eq!(shown(&source).await, names([0]));
 
     let target = restore(&place, &source).await;
     target.post("/v1/erasures", json!({})).await.unwrap();
