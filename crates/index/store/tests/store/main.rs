@@ -7,6 +7,7 @@ mod erasure;
 mod exhaustive;
 mod filtered;
 mod history;
+mod later_seals;
 mod layouts;
 mod left_out;
 mod long_texts;
