@@ -152,6 +152,8 @@ fn a_waiver_lasts_until_its_highest_revision_is_sealed_however_many_edits_surrou
         for count in before + 1..500 {
             edit(&mut history, 10 * count);
         }
+        // A seal that the store already knew of would keep them apart too.
+        history.feed(&store);
         history.commit_to_all([Op::Delete(0, sealed)]);
         history.feed(&store);
         assert_eq!(
