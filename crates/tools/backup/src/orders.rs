@@ -134,7 +134,11 @@ mod tests {
     fn orders(standing: &[u64], ended: &[u64]) -> SavedOrders {
         let rule = |&number: &u64| {
             let order = SealOrder::new(Default::default(), Extent::Forever, Timestamp(0), number);
-            StandingOrder { swept_at: Some(Commit(number)), ..StandingOrder::foreign(order) }
+            StandingOrder {
+                swept_at: Some(Commit(number)),
+                is_swept_by_ancestor: true,
+                ..StandingOrder::foreign(order)
+            }
         };
         SavedOrders {
             standing: standing.iter().map(rule).collect(),
