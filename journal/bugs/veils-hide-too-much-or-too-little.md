@@ -24,4 +24,4 @@ text from before the filing entered the docket, or a correction from after the e
 ## What found nothing
 Three random histories of 125 to 157 steps ran on nine processes, against a model of the docs. They mixed puts, seals, lifts and holds with
 kills, empty and old disks, lagging replicas and an upgrade from 0.3.0, and ended with a restore and an erasure. Nothing sealed was
-shown or left in a file. In one, receipts withheld two hits that the model showed. The model ignored the revisions of a hit's vectors, which probably explains that.
+shown or left in a file. In one, receipts withheld two hits that the model showed. The model ignored the revisions of a hit's vectors. With that corrected, two runs of over 100 steps agreed with it.
