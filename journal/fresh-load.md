@@ -1,0 +1,69 @@
+# Searches right after a bulk load
+
+**Problem.** A shard that got searches the moment that a bulk load ended answered a fraction of them, at 50 ms of dense CPU each,
+and had not recovered three minutes later.
+
+**Method.** `benchmarks/fresh-load.sh` with one shard on four cores of an Intel Xeon, short stand-in texts and 3,000 writes a second.
+Builds used the `sim` profile. Two million documents show the fault; 300,000 were tried only at low rates. Other work held the machine's
+load average between 55 and 600, so the shard had two or three cores, and **times can differ twofold between runs**. The order of
+the directives is the firmer evidence. Nothing here was timed on a quiet machine.
+
+## Causes
+
+We expected one cause, a starved trainer, and found five.
+
+1. **A tiny codebook came two seconds into every load.** The trainer's first step had no earlier size to compare with, so it saw no load.
+   Such a codebook makes a stray of nearly every later row.
+2. **Each directive waited behind the load's writes**, for 10 to 25 s, and the next was sent only after that.
+3. **Added cells hid that the codebook was outgrown.** The settler gave it 3,400 more in one run, so its successor was not urgent,
+   and was trained on one thread.
+4. **Training ranked below searches.** The largest codebook came 30 to 60 s after the load, and once not within 90 s.
+5. **A codebook that was never audited handed on a tolerance of 0**, so its successor's cells saved nothing. A recall of exactly 1.000 gave this away.
+
+Recall suffered too. An audit while nearly all rows were strays found every tolerance good enough, and chose 0.09. The strays then
+settled, and single windows of 10 s had 0.905, 0.913 and 0.944 in three runs. The first two rest on one or two answers each.
+
+## What changed
+
+- The trainer knows the size at its start, and takes a growing index that is 500 ms behind for a load. It gives up a smaller training once the largest is due.
+- During a load, further steps go out while the first still waits.
+- Only trained cells count against being outgrown, and the settler leaves an outgrown codebook alone.
+- Urgent training and moves use three quarters of the cores, and [outrank searches](upkeep-by-backlog.md).
+- An urgent codebook starts with half of the tolerance that a trial on its sample finds.
+- A mass of strays raises no tolerance.
+
+## Results
+
+Each row is one run. "Moved" is when the last step of the move to the largest codebook was sent, counted from the load's end.
+
+| Documents, searches/s | Build | Load, s | Answered/s in each 10 s | Dense CPU an answer, ms | Moved, s |
+| --- | --- | --- | --- | --- | --- |
+| 4 million, 600 | Before | 39 | 220, 136, 116, 113, 78, 93 | 12.5 | Not by 60 |
+| | After, but for the last two corrections below | 78 | 537, 550, 474, 569, 484, 570 | 1.8 | -41 |
+| 2 million, 600 | Before, release build | 60 | 49, 49, 71, 82, 122, 127, 159, 148, 92 | 17.7 | Not by 90 |
+| | Before | 39 | 156, 238, 224, 241, 206, 294, 219, 288, 282 | 6.8 | Not by 90 |
+| 2 million, 400 | Before | 41 | 182, 200, 201, 140, 259, 295 | 6.8 | Not by 60 |
+| | After, but for those corrections | 34 | 61, 58, 49, 38, 186, 400 | 10.1 | 45 |
+| | After | 55 | 31, 29, 36, 44, 367, 397 | 6.7 | 45 |
+| | After | 52 | 20, 33, 47, 26, 24, 19 | 27.9 | 66 |
+| | After, without the priority | 38 | 67, 73, 57, 74, 71, 61 | 22.6 | Not by 60 |
+| | After, without the measured tolerance | 32 | 42, 36, 36, 18, 48, 87 | 26.1 | 45 |
+| | After, without steps sent ahead | 44 | 40, 44, 52, 38, 29, 223 | 15.2 | 53 |
+| | After, without the new signs of a load | 42 | 291, 264, 262, 298, 297, 358 | 2.5 | Not by 60 |
+
+- **A long load now absorbs the work**, and took twice as long for it in the one pair of runs.
+- **A load that ends just as the first codebook is ready is still bad, and its first 40 s are worse than before.** Searches scan every row until the
+  move ends. Filing a row took about 20 µs here, so two million need 40 s of CPU.
+- The priority brought the codebook within 5 s of the load's end, against 54 and 63 s without it.
+- Without the measured tolerance, the end of the move brought little relief.
+- Sending steps ahead showed no gain at this size, since the load had ended by the time of the move. No run isolates it.
+- **The last row contradicts our guess that small codebooks only do harm.** That run got one of 7,500 cells midway through the load, which served well while the
+  largest was trained on one thread. Two earlier builds that also trained a tiny codebook got no such second one, and answered 40 to 160 a second
+  for 50 s. So a quick codebook of middling size, trained on purpose, may beat waiting for the largest. It is the next thing to try.
+
+## What failed
+
+- **Priority and a measured tolerance alone** left 40 to 72 answers a second for a minute. The trainer spent the load waiting for the tiny codebook's last step.
+- **Sending a step every 500 ms whenever the move was urgent** queued 45 s of work at once, and dense writes waited 33 s to be acknowledged.
+- **Doing so whenever the replica was behind** fed on itself, since a slow step makes that lag. Writes waited 5 s. The index must now be growing as well.
+  That and filing on three quarters of the cores, in place of half, were the last two corrections.
