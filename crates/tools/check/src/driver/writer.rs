@@ -58,6 +58,8 @@ impl<G: Gateway> Run<'_, G> {
             // the stamping to its gateway.
             let sent_after = self.newest.get()[index];
             let stamp = late_stamp.or(number.is_multiple_of(2).then_some(sent_after));
+            // Before any acknowledgement, the first commit serves, since a stamp of 0 is refused.
+            let stamp = stamp.map(|stamp| stamp.max(Commit(1)));
             let batch = Batch { index, changes, watermark, spoiled, stamp, sent_after };
             match self.send(batch, &mut receipt, &mut random).await {
                 Ok(_) if !deletes_alone => continue,
