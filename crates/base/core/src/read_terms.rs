@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, Numbering, PerIndex, Timestamp};
+use crate::{Commit, Commits, Index, Numbering, PerIndex, PutStamp, Timestamp, Veil};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -94,6 +94,20 @@ impl ReadTerms {
     /// Whether the cluster is closed for any reason but its writers' catching up.
     pub fn may_lack_seals(&self) -> bool {
         matches!(self.closure, Some(Closure::SealsMayBeLost(_) | Closure::Restoring))
+    }
+
+    /// Whether a veiled filing may have a correction that writers have yet to deliver to this cluster. Its veil must then
+    /// travel as it is, since a [widened](Veil::widened) one would hide that correction wherever it goes.
+    pub fn may_lack_correction(&self, veil: &Veil, keyword_source_time: Option<Timestamp>) -> bool {
+        let stamp = veil.version.stamp;
+        let is_strangers = stamp == PutStamp::ZERO;
+        let is_ancestors = stamp.commit().0 < self.numbering.offsets.keyword;
+        let are_writers_behind =
+            keyword_source_time.is_some_and(|reached| Some(reached) < self.refilled_since);
+        is_strangers
+            || (is_ancestors && self.is_refill_unconfirmed)
+            || are_writers_behind
+            || self.is_catching_up
     }
 
     pub fn is_lost(&self, index: Index, commit: Commit) -> bool {

@@ -71,14 +71,22 @@ impl<'a> Sealing<'a> {
     /// they are, and the new cluster is closed until its writers have caught up.
     async fn exported(&self, veils: Vec<Veil>) -> Result<Vec<Veil>> {
         let Some(old_cluster) = self.old_cluster.filter(|_| !veils.is_empty()) else { return Ok(veils) };
+        let before = old_cluster.passed().await?;
         let standings = old_cluster.standings(veils.iter().map(|veil| veil.key)).await?;
         if old_cluster.closure().await?.is_some() {
             return Ok(veils);
         }
+        let newest = before.stamps.keyword;
+        let lead_ms = before.allowances.keyword.lead_ms(newest.commit);
+        let source_time = newest.source_time.map(|time| time.minus_millis(lead_ms));
         let export = |veil: Veil| {
             let standing = &standings[&veil.key];
             let is_corrected = standing.held.keyword > Some(standing.sealed) && !standing.is_veiled;
-            if is_corrected { veil } else { veil.widened() }
+            if is_corrected || before.terms.may_lack_correction(&veil, source_time) {
+                veil
+            } else {
+                veil.widened()
+            }
         };
         Ok(veils.into_iter().map(export).collect())
     }

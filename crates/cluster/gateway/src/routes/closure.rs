@@ -1,6 +1,6 @@
 //! Keeping analysts out of a cluster that may have lost seals or is still being filled, and letting them in again.
 //!
-//! Only the routes that show content refuse, and holds while the cluster is being filled.
+//! Only the routes that show content refuse, and new holds.
 //! Writes, rules and seals by filter are how the seals come back.
 
 use tidemark_api::{ApiError, Closed, OpenRequest};
@@ -17,7 +17,7 @@ use crate::{
     view::{READ_TIMEOUT, Views},
 };
 
-pub(super) const CATCHING_UP: &str = "the cluster is closed until its keyword writers have caught up, because the history \
+const CATCHING_UP: &str = "the cluster is closed until its keyword writers have caught up, because the history \
     that they deliver may have revisions which a past seal by filter covered. It opens by itself once their watermarks \
     are current. If they send none, an admin runs `tidemark open` when they have finished";
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::TryFutureExt;
 use tidemark_api::{ApiError, ErrorCode, Hold, HoldList, HoldRequest};
-use tidemark_core::{Closure, Commit, Commits};
+use tidemark_core::{Commit, Commits};
 use tidemark_log::LogError;
 use tidemark_wire::{
     Refusal,
@@ -102,12 +102,10 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
     }
     let first = Commits::from_fn(|_| Commit(1));
     let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
-    // Such a hold could never be read, and would keep what the restore replaces out of reach of seals and erasures.
-    if seen.terms.closure == Some(Closure::Restoring) {
-        return Err(unavailable(closure::described(Closure::Restoring, None).message));
-    }
-    if seen.terms.is_catching_up {
-        return Err(unavailable(closure::CATCHING_UP));
+    // A closed cluster may hold revisions that a seal covered and that the writers have yet to replace. A hold would show
+    // those after the opening.
+    if let Some(closure) = seen.terms.closure {
+        return Err(unavailable(closure::described(closure, seen.whole_by_clock).message));
     }
     let session = request.session.unwrap_or_default().0;
     seen.check_exists(session, session)?;

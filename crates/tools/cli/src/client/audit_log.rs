@@ -3,62 +3,27 @@
 //! A change has one event before it and one with its outcome, and a gateway that is killed leaves only the first. So every
 //! change that is named counts, unless each attempt at it is known not to have been saved.
 
+mod event;
+mod rules;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs::File,
     io::{BufRead, BufReader},
     path::PathBuf,
 };
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
 use tidemark_client::api::Seal;
 use tidemark_core::{DocKey, Index, Revision, record::Delete};
 use tidemark_gateway::audit::{ABOUT_TO, DELETE, END_ORDER, KEEP_ORDER};
-use tidemark_seals::{ExportedFact, Extent, Fact, OrderId};
+use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
 
+use self::{
+    event::{Event, has_json_subject, own_part},
+    rules::{ADD_RULE, LIFT_RULE, LoggedRules},
+};
 use super::seal_file::Entry;
-
-#[derive(Deserialize)]
-struct Event {
-    message: String,
-    subject: String,
-    outcome: Option<String>,
-}
-
-impl Event {
-    /// A collector may have put something before the gateway's own line. Users' text may look like an event too, but it
-    /// comes only after the line's level and target.
-    fn of(line: &str) -> Option<Self> {
-        let json = line.find(r#"{"timestamp":"#);
-        let levels = [" TRACE ", " DEBUG ", " INFO ", " WARN ", " ERROR "].map(|level| line.find(level));
-        let start = levels.into_iter().chain([json]).flatten().min()?;
-        if Some(start) == json { Self::of_json(&line[start..]) } else { Self::of_text(&line[start..]) }
-    }
-
-    fn of_json(line: &str) -> Option<Self> {
-        #[derive(Deserialize)]
-        struct Line {
-            target: String,
-            fields: Event,
-        }
-        serde_json::from_str(line).ok().filter(|line: &Line| line.target == "audit").map(|line| line.fields)
-    }
-
-    fn of_text(line: &str) -> Option<Self> {
-        let mut rest = line.strip_prefix(" INFO ")?;
-        if rest.starts_with("caller{") {
-            rest = rest.split_once("}: ")?.1;
-        }
-        let (message, rest) = rest.strip_prefix("audit: ")?.split_once(" subject=")?;
-        let (subject, outcome) =
-            match rest.rsplit_once(" outcome=").filter(|_| !message.starts_with(ABOUT_TO)) {
-                Some((subject, outcome)) => (subject, Some(outcome.into())),
-                None => (rest, None),
-            };
-        Some(Self { message: message.into(), subject: subject.into(), outcome })
-    }
-}
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
@@ -86,6 +51,7 @@ struct Changes {
     all: BTreeMap<Change, Attempts>,
     /// The parts so far of long facts, by their events' message and the order's name.
     unfinished: BTreeMap<(String, String), String>,
+    rules: LoggedRules,
 }
 
 impl Changes {
@@ -104,6 +70,11 @@ impl Changes {
                     return Some(());
                 }
                 vec![fact(word)?]
+            }
+            ADD_RULE => return self.rules.note_making(&subject, outcome.as_deref()),
+            LIFT_RULE => {
+                self.rules.note_lift(&subject, outcome.as_deref());
+                Vec::new()
             }
             _ => Vec::new(),
         };
@@ -124,49 +95,65 @@ impl Changes {
     /// Returns whether the log had any audit event.
     fn read(&mut self, log: impl BufRead) -> Result<bool> {
         let mut has_events = false;
-        for (line, number) in log.split(b'\n').zip(1_u64..) {
+        let mut lines = log.split(b'\n').peekable();
+        let mut is_log = lines.peek().is_none();
+        for (line, number) in lines.zip(1_u64..) {
             let line = line?;
             let line = String::from_utf8_lossy(&line);
-            let event = Event::of(line.trim_end());
+            let Some(line) = own_part(&line) else { continue };
+            is_log = true;
+            let event = Event::of(line);
             has_events |= event.is_some();
-            let is_cut_json = || line.contains(r#"","subject":""#) && line.starts_with('{');
-            let is_sound = event.map_or_else(|| !is_cut_json(), |event| self.note(event).is_some());
+            let is_sound = event.map_or_else(|| !has_json_subject(line), |event| self.note(event).is_some());
             ensure!(
                 is_sound,
                 "line {number} was cut short or changed; mend it, or remove it and seal what it names"
             );
         }
+        ensure!(
+            is_log,
+            "no line is as a node writes it; give the log uncompressed, in UTF-8 and without colours"
+        );
         Ok(has_events)
     }
 
-    /// Takes out each rule whose lift has no known outcome, with that lift, and returns them. Repeating the lift could unseal
-    /// a docket, and repeating the rule could veil filings that were public.
-    fn remove_doubtful_rules(&mut self) -> BTreeSet<OrderId> {
+    /// A rule whose lift has no known outcome is neither made nor lifted. Repeating the lift could unseal a docket, and
+    /// repeating the rule could veil filings that were public. Its sweep binds the earlier receipts and backups either way,
+    /// so its end is kept, under an id that ends no order.
+    fn finish(self) -> (impl Iterator<Item = Result<Entry>>, LoggedRules) {
+        let Self { mut all, mut rules, .. } = self;
+        all.retain(|_, attempts| attempts.may_be_saved || attempts.open > 0);
         let mut lifts = BTreeMap::<OrderId, bool>::new();
-        for (change, attempts) in &self.all {
-            if let Some(Fact::Ended(end)) = change.fact()
-                && end.through == Extent::Forever.through()
-            {
-                *lifts.entry(end.id).or_default() |= attempts.is_done;
+        for (change, attempts) in &all {
+            match change.fact() {
+                Some(Fact::Standing(standing)) => rules.note_order(standing.order.rule()),
+                Some(Fact::Ended(end))
+                    if end.through == Extent::Forever.through() && !matches!(end.end, End::Earlier(_)) =>
+                {
+                    *lifts.entry(end.id).or_default() |= attempts.is_done;
+                }
+                _ => {}
             }
         }
-        lifts.retain(|_, is_done| !*is_done);
-        self.all.retain(|change, _| match change.fact() {
-            Some(Fact::Standing(standing)) => !lifts.contains_key(&standing.order.id),
-            Some(Fact::Ended(end)) => !lifts.contains_key(&end.id),
-            _ => true,
-        });
-        lifts.into_keys().collect()
-    }
-
-    fn entries(self) -> impl Iterator<Item = Result<Entry>> {
-        let counted = self.all.into_iter().filter(|(_, attempts)| attempts.may_be_saved || attempts.open > 0);
-        counted.map(|(change, _)| match change {
-            Change::Delete(index, key, revision) => {
-                Ok(Entry::Seal(Seal::new(index, Delete { key, revision })))
+        lifts.retain(|id, is_done| !*is_done && rules.note_unknown_end(id.rule));
+        let entries = all.into_keys().filter_map(move |change| {
+            let word = match change {
+                Change::Delete(index, key, revision) => {
+                    return Some(Ok(Entry::Seal(Seal::new(index, Delete { key, revision }))));
+                }
+                Change::Fact(word) => word,
+            };
+            let mut exported: ExportedFact = word.parse().expect("it was checked when it was read");
+            match &mut exported.fact {
+                Fact::Standing(standing) if lifts.contains_key(&standing.order.id) => None,
+                Fact::Ended(end) if lifts.contains_key(&end.id) => {
+                    end.id.nonce = end.id.nonce.wrapping_add(1);
+                    Some(Entry::of_fact(exported.to_string()))
+                }
+                _ => Some(Entry::of_fact(word)),
             }
-            Change::Fact(word) => Entry::of_fact(word),
-        })
+        });
+        (entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)), rules)
     }
 }
 
@@ -211,7 +198,7 @@ fn deletes(subject: &str) -> Option<Vec<Change>> {
 }
 
 /// Reads all the logs before it returns any entry.
-pub fn read(paths: &[PathBuf]) -> Result<impl Iterator<Item = Result<Entry>>> {
+pub fn read(paths: &[PathBuf]) -> Result<(impl Iterator<Item = Result<Entry>>, LoggedRules)> {
     let mut changes = Changes::default();
     let mut has_events = false;
     for path in paths {
@@ -226,12 +213,7 @@ pub fn read(paths: &[PathBuf]) -> Result<impl Iterator<Item = Result<Entry>>> {
         has_events,
         "no audit event was found; name the gateways' logs, uncompressed and without colours"
     );
-    for OrderId { rule, .. } in changes.remove_doubtful_rules() {
-        eprintln!(
-            "Warning: the logs don't say whether rule {rule} was lifted, so it is left out. Make it or lift it yourself."
-        );
-    }
-    Ok(changes.entries())
+    Ok(changes.finish())
 }
 
 #[cfg(test)]
@@ -246,7 +228,7 @@ mod tests {
             Ok(Entry::Seal(seal)) => (seal.delete().unwrap().key, seal.revision.0),
             _ => panic!("it is no delete"),
         };
-        Ok(changes.entries().map(delete).collect())
+        Ok(changes.finish().0.map(delete).collect())
     }
 
     #[test]
@@ -261,9 +243,42 @@ mod tests {
             assert_eq!(deletes_in(counted).unwrap(), [(DocKey::of("a"), 3)], "{counted:?}");
         }
         assert_eq!(deletes_in(&[about_to, unsaved]).unwrap(), []);
-        for whole in [about_to, json] {
+        for whole in [about_to, json, &format!("gw-1 tidemark[7]: {json}")] {
             let error = deletes_in(&[saved, &whole[..whole.len() - 2]]).unwrap_err();
             assert!(error.to_string().contains("line 2 was cut short"), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_not_a_plain_log_is_refused_but_an_idle_gateways_log_is_not() {
+        let line = "2027-01-08T10:00:00Z  INFO tidemark: the node is starting\n";
+        let utf16 = Vec::from_iter(line.encode_utf16().flat_map(u16::to_le_bytes));
+        let coloured = line.replace(" INFO", "\x1b[32m INFO\x1b[0m");
+        for unreadable in [&utf16[..], coloured.as_bytes(), b"\x1f\x8b\x08\x00"] {
+            assert!(Changes::default().read(unreadable).unwrap_err().to_string().contains("uncompressed"));
+        }
+        for idle in ["", line] {
+            assert!(!Changes::default().read(idle.as_bytes()).unwrap());
+        }
+    }
+
+    #[test]
+    fn an_earlier_releases_rule_is_made_again_unless_it_may_have_been_lifted() {
+        let add = r#" INFO audit: about to add seal rule subject=fab0eb56429300e0 {"docket":["A"]}"#;
+        let refused = &*(add.replace("about to ", "") + " outcome=invalid_request");
+        let lift = r#" INFO audit: about to lift seal rule subject="fab0eb56429300e0""#;
+        let lifted = &*(lift.replace("about to ", "") + r#" outcome=lifted {"docket":["A"]}"#);
+        for (lines, made, is_in_doubt) in [
+            (&[add][..], 1, false),
+            (&[add, refused], 0, false),
+            (&[add, lift], 0, true),
+            (&[add, lift, lifted], 0, false),
+            (&[add, lift, lifted, add], 0, true),
+        ] {
+            let mut changes = Changes::default();
+            changes.read(lines.join("\n").as_bytes()).unwrap();
+            let (entries, rules) = changes.finish();
+            assert_eq!((entries.count(), rules.check(&[]).is_err()), (made, is_in_doubt), "{lines:?}");
         }
     }
 

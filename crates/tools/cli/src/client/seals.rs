@@ -63,12 +63,20 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             format.print(&totals.context("nothing was exported")?, |totals| format!("Exported {totals}"))
         }
         Command::Import { file, audit_log } => {
+            let mut logged_rules = None;
             let report = match &file {
                 Some(file) => import(&client, seal_file::read(file).context("nothing was imported")?).await,
-                None => import(&client, audit_log::read(&audit_log).context("nothing was imported")?).await,
+                None => {
+                    let (entries, rules) = audit_log::read(&audit_log).context("nothing was imported")?;
+                    logged_rules = Some(rules);
+                    import(&client, entries).await
+                }
             };
             let report = report.context("the import did not finish; run it again")?;
             format.print(&report, ToString::to_string)?;
+            if let Some(rules) = logged_rules {
+                rules.check(&patiently(async || client.seal_rules().await).await?)?;
+            }
             report.check()
         }
     }

@@ -129,8 +129,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     ensure!(
         old_cluster.is_some() || args.accept_missing_seals,
         "the backup cannot know of seals after {}, so such a filing would be shown again. If the old cluster \
-         still runs, name its log nodes with --seals-from. Otherwise seal those filings in the new cluster, from \
-         the audit log or the source, and add --accept-missing-seals. {WHOLE_AUDIT_LOG}",
+         still runs, name its log nodes with --seals-from. Otherwise add --accept-missing-seals, and after the \
+         restore seal those filings in the new cluster, from the audit log or the source. {WHOLE_AUDIT_LOG}",
         backup.seals.reach()
     );
     let (cluster, progress) = (connect(&args.caller).await?, progress());
@@ -181,7 +181,10 @@ fn next_steps(backup: &Backup, sealing: &str, closure: Option<Closure>, may_lack
              may have revisions that a past seal by filter covered. If they send none, run `tidemark open` once they \
              have caught up."
         }
-        Some(_) => " The cluster is closed to searches until you have done that and run `tidemark open`.",
+        Some(_) => {
+            " The cluster is closed to searches until you run `tidemark open`. Do so only once the seals are back and the \
+             writers have caught up: the backup may have revisions that were replaced before a seal, which no delete names."
+        }
         None => "",
     };
     let repeating = if may_lack_seals { format!(" {WHOLE_AUDIT_LOG}") } else { String::new() };

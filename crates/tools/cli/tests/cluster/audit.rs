@@ -92,6 +92,41 @@ async fn holds_that_an_erasure_ends_and_admins_reads_are_recorded() {
     assert!(logs.any(|file| has_event(&fs::read_to_string(file).unwrap(), &["/v1/seal-rules", "key="])));
 }
 
+#[tokio::test]
+async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_receipts() {
+    let small = Settings { partitions: 1, replicas: 1, retention_ms: 1000, ..SETTINGS };
+    let (old, new) =
+        tokio::join!(Cluster::start_with(small.clone(), |_| {}), Cluster::start_with(small, |_| {}));
+    let desk = Desk::new();
+    let on_backup = async |words: &[&str], cluster: &Cluster| {
+        let join = format!("--join={}", cluster.local.layout.seeds());
+        outcome(Command::new(PROGRAM).args(words).arg(desk.path().join("backup")).arg(join)).await.unwrap()
+    };
+    let session = old.load(&[in_docket(0, 1, "sealed"), in_docket(1, 1, "open")]).await;
+    let cited = old.search(json!({"receipt": true, "session": session})).await;
+    on_backup(&["backup", "create"], &old).await;
+    let session = old.load(&[in_docket(0, 2, "open")]).await;
+    old.outlive(&commits(&old.search(json!({"session": session})).await)).await;
+    let made = desk.json(&old, "seal --where docket=sealed --forever").await;
+    desk.run(&old, &format!("seals lift {}", made["rule"]["id"].as_str().unwrap())).await.unwrap();
+    let whole_log = async || Some(audit_log(&old)).filter(|log| log.contains("outcome=lifted"));
+    let log = eventually("the lift is logged", whole_log).await;
+    let until_killed = log.split_inclusive('\n').take_while(|line| !line.contains("audit: withhold from"));
+    fs::write(desk.path().join("log"), String::from_iter(until_killed)).unwrap();
+
+    on_backup(&["restore", "--accept-missing-seals"], &new).await;
+    let failure = desk.run(&new, "seals import --audit-log log").await.unwrap_err();
+    assert_says(&failure, &["NOT in force", r#"{"docket":["sealed"]}"#]);
+    new.load(&[in_docket(0, 2, "open"), in_docket(2, 1, "sealed")]).await;
+    crate::closure::open(&new).await;
+    assert_eq!(shown(&new).await, names(0..3));
+    let opened = new.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    assert_eq!(ids(&opened), names([1]));
+
+    desk.run(&new, "seal --where docket=sealed --forever").await.unwrap();
+    desk.run(&new, "seals import --audit-log log").await.unwrap();
+}
+
 fn faketime() -> Option<PathBuf> {
     let folders = fs::read_dir("/usr/lib").ok()?.flatten();
     folders.map(|folder| folder.path().join("faketime/libfaketimeMT.so.1")).find(|path| path.exists())

@@ -9,7 +9,7 @@ use super::{
     age::send_watermark,
     corrections::{correct_and_expire, in_old_docket, restore_a_cited_filing},
     past_seals::move_out,
-    replays::cluster_with_imported_rule,
+    replays::{cluster_with_imported_rule, force_recovery},
 };
 use crate::{
     analyst::{Desk, assert_says},
@@ -39,6 +39,7 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
     crate::closure::open(&target).await;
+    assert_eq!(shown(&target).await, names([]));
     // The first filing came before the lift did, so it needs a higher revision.
     target.load(&[in_docket(0, 2, "reopened"), in_docket(1, 1, "reopened")]).await;
     assert_eq!(shown(&target).await, names([0, 1]), "the lifted rule has sealed a filing in the new cluster");
@@ -57,7 +58,9 @@ async fn a_hold_from_before_an_import_is_bound_once_the_seal_is_repeated() {
     desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    desk.run(&target, "seal --where docket=sealed --through 1").await.ok();
+    // The import would be the same if the first filing had come after the seal, and been public.
+    assert_eq!(ids(&target.search(held.clone()).await), names([0]));
+    desk.run(&target, "seal --where docket=sealed --through 1").await.unwrap();
     assert_eq!(ids(&target.search(held).await), names([]));
 }
 
@@ -93,6 +96,110 @@ async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_se
         assert_eq!(target.try_search(json!({"at": in_replay})).await.unwrap_err().status, 410);
         let hold = target.post("/v1/holds", json!({"ttl_seconds": 600, "at": in_replay})).await;
         assert_eq!(hold.unwrap_err().status, 410);
+    }
+}
+
+/// The old cluster seals a docket that filing 0 has left, and the new one imports that while its writer is behind. The
+/// writer then delivers the filing's time in the docket.
+async fn import_in_mid_replay(source: &Cluster, target: &Cluster) {
+    let desk = Desk::new();
+    let first = [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")];
+    source.load(&first).await;
+    let then = source.write("keyword", json!([])).await["commit_time"].take();
+    move_out(source, &[0]).await;
+    desk.run(source, "seal --where docket=sealed --through 1").await.unwrap();
+    desk.run(source, "seals export seals.jsonl").await.unwrap();
+
+    let watermark = |time| json!({"ops": [], "writer": "fleet", "complete_through": time});
+    target.try_write("keyword", watermark(json!("2020-01-01T00:00:00Z"))).await.unwrap();
+    target.load(&[in_docket(2, 1, "open")]).await;
+    desk.run(target, "seals import seals.jsonl").await.unwrap();
+    target.load(&first).await;
+    target.try_write("keyword", watermark(then)).await.unwrap();
+    let answer = target.try_search(json!({"session": target.load(&[]).await})).await;
+    assert!(!answer.is_ok_and(|it| ids(&it).contains(&name(0))), "the replay shows the sealed revision");
+
+    target.load(&[in_docket(0, 2, "open")]).await;
+    send_watermark(target, "keyword", "fleet").await;
+    assert_eq!(shown(target).await, names([0, 2]));
+}
+
+#[tokio::test]
+async fn a_cluster_that_waits_for_its_writers_waits_until_they_have_passed_its_latest_import() {
+    let (source, target) =
+        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    let desk = Desk::new();
+    source.load(&[in_docket(3, 1, "earlier")]).await;
+    desk.run(&source, "seal --where docket=earlier --through 1").await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    import_in_mid_replay(&source, &target).await;
+}
+
+#[tokio::test]
+async fn an_import_closes_a_new_cluster_whose_writers_have_begun_to_deliver_history() {
+    let (source, target) =
+        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    import_in_mid_replay(&source, &target).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replay shows the sealed revision")]
+async fn a_seal_that_a_cluster_with_holds_imports_binds_the_history_that_its_writers_have_yet_to_deliver() {
+    let (source, target) =
+        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    target.post("/v1/holds", json!({"ttl_seconds": 600})).await.unwrap();
+    import_in_mid_replay(&source, &target).await;
+}
+
+#[tokio::test]
+async fn no_hold_keeps_the_history_that_writers_deliver_after_a_forced_recovery() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    force_recovery(&mut cluster).await;
+    let hold = cluster.post("/v1/holds", json!({"ttl_seconds": 600})).await;
+    hold.unwrap_err().assert(503, "unavailable", "the cluster is closed");
+}
+
+/// Filing 0 passes through a sealed docket, and is corrected under the same revision. Returns the correction.
+async fn misfile_and_correct(cluster: &Cluster) -> [Filing; 1] {
+    let correction = [in_docket(0, 1, "corrected")];
+    Desk::new().run(cluster, "seal --where docket=sealed --forever").await.unwrap();
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    cluster.load(&correction).await;
+    correction
+}
+
+#[tokio::test]
+async fn a_restore_of_a_restore_shows_a_correction_that_the_first_had_yet_to_get() {
+    let source = Cluster::start_with(SMALL, |_| {}).await;
+    let folder = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| Place::folder(&folder.path().join(name)));
+    source.load(&[in_docket(0, 1, "open")]).await;
+    first.run("backup create", Some(&source)).await.unwrap();
+    let correction = misfile_and_correct(&source).await;
+    let between = restore(&first, &source).await;
+    second.run("backup create", Some(&between)).await.unwrap();
+    let target = restore(&second, &between).await;
+    assert_eq!(shown(&target).await, names([]));
+    target.load(&correction).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
+async fn seals_that_return_from_a_cluster_which_lacks_a_correction_do_not_hide_it() {
+    let (source, refilled) =
+        tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    let desk = Desk::new();
+    let place = Place::folder(&desk.path().join("backup"));
+    source.load(&[in_docket(0, 1, "open")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    misfile_and_correct(&source).await;
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    desk.run(&refilled, "seals import seals.jsonl").await.unwrap();
+    for (file, target) in [("refilled", refilled), ("restored", restore(&place, &source).await)] {
+        desk.run(&target, &format!("seals export {file}")).await.unwrap();
+        desk.run(&source, &format!("seals import {file}")).await.unwrap();
+        assert_eq!(shown(&source).await, names([0]), "{file}");
     }
 }
 

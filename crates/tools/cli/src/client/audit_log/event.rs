@@ -1,0 +1,54 @@
+//! One line of a node's log, as text or as JSON.
+
+use serde::Deserialize;
+use tidemark_gateway::audit::ABOUT_TO;
+
+const JSON_START: &str = r#"{"timestamp":"#;
+
+#[derive(Deserialize)]
+pub struct Event {
+    pub message: String,
+    pub subject: String,
+    pub outcome: Option<String>,
+}
+
+/// The part of a line that a node wrote, if a node wrote any. A collector may have put something before it. Users' text may
+/// look like a line too, but it comes only after the true line's level and target.
+pub fn own_part(line: &str) -> Option<&str> {
+    let starts = [JSON_START, " TRACE ", " DEBUG ", " INFO ", " WARN ", " ERROR "];
+    starts.iter().filter_map(|start| line.find(start)).min().map(|start| line[start..].trim_end())
+}
+
+/// Whether a node's line has the subject of an event in JSON, even if the rest is cut off.
+pub fn has_json_subject(line: &str) -> bool {
+    line.starts_with(JSON_START) && line.contains(r#"","subject":""#)
+}
+
+impl Event {
+    pub fn of(line: &str) -> Option<Self> {
+        if line.starts_with(JSON_START) { Self::of_json(line) } else { Self::of_text(line) }
+    }
+
+    fn of_json(line: &str) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Line {
+            target: String,
+            fields: Event,
+        }
+        serde_json::from_str(line).ok().filter(|line: &Line| line.target == "audit").map(|line| line.fields)
+    }
+
+    fn of_text(line: &str) -> Option<Self> {
+        let mut rest = line.strip_prefix(" INFO ")?;
+        if rest.starts_with("caller{") {
+            rest = rest.split_once("}: ")?.1;
+        }
+        let (message, rest) = rest.strip_prefix("audit: ")?.split_once(" subject=")?;
+        let (subject, outcome) =
+            match rest.rsplit_once(" outcome=").filter(|_| !message.starts_with(ABOUT_TO)) {
+                Some((subject, outcome)) => (subject, Some(outcome.into())),
+                None => (rest, None),
+            };
+        Some(Self { message: message.into(), subject: subject.into(), outcome })
+    }
+}
