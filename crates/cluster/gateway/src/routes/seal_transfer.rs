@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
 use tidemark_core::{Commits, DocKey, Index, PerIndex, Veil, limits::MAX_BATCH_OPS, record::Delete};
@@ -21,7 +21,7 @@ use crate::{
     ingest::SUBMIT_TIMEOUT,
     ranking::Cursors,
     services::Services,
-    view::{READ_TIMEOUT, Wanted},
+    view::{READ_TIMEOUT, Seen, Wanted},
 };
 
 /// The documents that one page looks at. Each page is a pass over a partition's table, and about 10 MB of JSON at most.
@@ -65,14 +65,15 @@ impl Page {
     }
 
     /// Returns whether the page is then full.
-    fn add_filing(&mut self, index: Index, filing: &Stocked) -> bool {
+    fn add_filing(&mut self, index: Index, filing: &Stocked, seen: &Seen) -> bool {
         self.seals.extend(filing.delete().map(|delete| Seal::new(index, delete)));
-        let is_uncorrected = !filing.is_held || filing.is_veiled;
+        let is_corrected = filing.is_held && !filing.is_veiled;
         for veil in &filing.veils {
             self.push(ExportedFact {
                 fact: Fact::Veil(veil.clone()),
                 cluster: Some(self.cluster),
-                is_uncorrected,
+                is_uncorrected: !is_corrected
+                    && !seen.terms.may_lack_correction(veil, seen.keyword_source_time),
             });
         }
         self.is_full()
@@ -172,15 +173,16 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
         Place::Filings { least, part, after } => {
             let partition = (part / Index::ALL.len()) as u16;
             let index = Index::ALL[part % Index::ALL.len()];
+            let seen = views.pass_within(READ_TIMEOUT).await?;
             let mut wanted = Wanted::within(READ_TIMEOUT);
-            wanted.session[index] = least[index];
+            wanted.session[index] = least[index].max(seen.newest[index].commit);
             let filings = views.pinned(&wanted, |pin| async move {
                 pin.ask(partition, &Inventory { index, at: pin.at[index], after, limit: PAGE }).await
             });
             let filings = filings.await?;
             match filings
                 .iter()
-                .find(|filing| page.add_filing(index, filing))
+                .find(|filing| page.add_filing(index, filing, &seen))
                 .or(filings.get(PAGE as usize - 1))
             {
                 Some(last) => Place::Filings { least, part, after: Some(last.key) },
@@ -246,7 +248,7 @@ async fn save(
 async fn unite_orders(services: &Services, orders: OrderList, kinship: Kinship) -> Result<(), ApiError> {
     let log = &services.log;
     let deadline = || Instant::now() + SUBMIT_TIMEOUT;
-    if !orders.ended.is_empty() && is_empty(services).await? {
+    if !orders.ended.is_empty() && is_being_filled(services).await? {
         let known = services.seal_orders(deadline()).await?.ended;
         if orders.ended.iter().any(|order| order.may_cover_replays() && known.get(order.id).is_none()) {
             log.await_writers(deadline()).await.map_err(from_log)?;
@@ -255,7 +257,25 @@ async fn unite_orders(services: &Services, orders: OrderList, kinship: Kinship) 
     log.unite_orders(orders.standing, orders.ended, kinship, deadline()).await.map(drop).map_err(from_log)
 }
 
-/// Whether the keyword index has yet to be filled.
+/// Whether writers have yet to deliver history from before this cluster, or its restore. A cluster with holds counts as
+/// filled, since they could not be read after a closure.
+async fn is_being_filled(services: &Services) -> Result<bool, ApiError> {
+    let Services { log, views, .. } = services;
+    let seen = views.pass_within(READ_TIMEOUT).await?;
+    if seen.terms.is_catching_up || is_empty(services).await? {
+        return Ok(true);
+    }
+    let created = seen.newest.keyword.time.minus_millis(seen.newest.keyword.elapsed_ms);
+    let restored = seen.terms.refilled_since.filter(|_| seen.terms.is_refill_unconfirmed);
+    let deadline = Instant::now() + SUBMIT_TIMEOUT;
+    let (status, holds) = try_join(log.status(Index::Keyword, deadline), log.holds(None, deadline))
+        .await
+        .map_err(|refusal| unavailable(refusal.to_string()))?;
+    let is_behind = status.writers.iter().any(|(_, watermark)| *watermark < restored.unwrap_or(created));
+    Ok(is_behind && holds.is_empty())
+}
+
+/// Whether the keyword index has no filing.
 async fn is_empty(Services { views, .. }: &Services) -> Result<bool, ApiError> {
     let saved = Commits { keyword: views.acknowledged().await?.keyword, ..Commits::default() };
     let readable = views.readable(saved, Instant::now() + SUBMIT_TIMEOUT).await;
