@@ -199,7 +199,9 @@ impl Orders {
                 Replay::Yes => false,
                 Replay::Unannounced(since) => order.order.created > since,
             };
-            order.seal_latest(row.veil_for(order), is_live && row.version.revision > known, &mut verdict);
+            // A sweep passes over a veiled filing, so a correction that overtakes the sweep must get its verdict.
+            let is_newest = row.version.revision > known || (is_unsealed && !order.is_swept);
+            order.seal_latest(row.veil_for(order), is_live && is_newest, &mut verdict);
         }
         // One veil hides the put, as in a sweep. A veil for each order would let overlapping rules multiply a batch's size.
         let widest = verdict.veils.into_iter().max_by_key(|veil| (veil.version, Reverse(veil.weight())));

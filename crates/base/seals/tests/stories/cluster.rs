@@ -130,8 +130,12 @@ impl Cluster {
         raise(&mut self.held.vectors, key, revision);
     }
 
-    pub fn seal(&mut self, docket: &str, extent: Extent, nonce: u64) {
+    pub fn place(&mut self, docket: &str, extent: Extent, nonce: u64) {
         self.change(OrderChange::Place { filter: filter(docket), extent, nonce });
+    }
+
+    pub fn seal(&mut self, docket: &str, extent: Extent, nonce: u64) {
+        self.place(docket, extent, nonce);
         self.sweep();
     }
 

@@ -61,6 +61,7 @@ impl World {
                     cluster.put_vector(DocKey::of(id), revision(number));
                 }
             }
+            ["place", docket] => cluster.place(docket, Extent::Forever, self.steps),
             ["seal", docket] => cluster.seal(docket, Extent::Forever, self.steps),
             ["seal", docket, "through", number] => {
                 cluster.seal(docket, Extent::Through(revision(number)), self.steps)

@@ -99,10 +99,14 @@ impl Stories {
                 Index::Keyword => case.is_sealed(put, begun),
                 _ => put.revision <= case.vectors_sealed_through(begun),
             });
-            erased.extend(sealed.map(|put| (Secret(put.number), case)));
+            erased.extend(sealed.map(|put| (put, case)));
         }
-        for (secret, case) in self.sample(&erased) {
-            secret
+        // Few vectors are sealed by a veil alone, so they get a sample of their own.
+        let (veiled, others): (Vec<_>, Vec<_>) = erased.into_iter().partition(|(put, case)| {
+            put.index != Index::Keyword && put.revision > case.may_be_deleted_through(begun)
+        });
+        for (put, case) in [self.sample(&veiled), self.sample(&others)].concat() {
+            Secret(put.number)
                 .ensure_gone(&self.cluster)
                 .map_err(|error| anyhow::anyhow!("an erasure left a trace: {error}. {case:?}"))?;
             trace::add("story puts found erased".into(), 1);

@@ -214,7 +214,17 @@ impl Case<'_> {
                 && !self.may_be_replaced(put, order.swept.max(put.saved));
             (matched_at_the_sweep || met_a_rule) && !self.may_be_hidden_by_another(put, order)
         });
-        by_id.chain(by_filter.map(|(_, order)| order.through)).max().unwrap_or(0)
+        let stayed =
+            self.matches().filter(|(put, order)| order.swept < by && self.stays_for_the_sweep(put, order));
+        by_id.chain(by_filter.chain(stayed).map(|(_, order)| order.through)).max().unwrap_or(0)
+    }
+
+    /// Whether the filing matches a rule from before it is made until it is swept, whatever is put meanwhile.
+    fn stays_for_the_sweep(&self, put: &Put, rule: &Order) -> bool {
+        let mut since = self.texts().filter(|it| it.version() >= put.version() && it.sent < rule.swept);
+        rule.through == EVERY_REVISION
+            && put.saved < rule.begun
+            && since.all(|it| it.docket == rule.docket && !self.may_be_hidden_by_another(it, rule))
     }
 
     /// Whether a delete or a veil surely covers a keyword put.
