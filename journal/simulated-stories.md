@@ -1,0 +1,49 @@
+# Simulating the stories of seals and corrections
+
+## The problem
+[Stamps](stamps.md) and [veils](seals-as-facts.md) were chosen with a model that had no lag, cursors or faults. An [earlier design](bugs/rule-seals-what-a-correction-uses.md) had passed
+the simulation and then failed on just those, because no load corrected a filing in a sealed docket while a replica lagged. The load `stories` does.
+
+## The oracle
+| Option | Verdict |
+| --- | --- |
+| Replay the calls in the model, and compare | Rejected on paper. A client can't know in which order overlapping calls took effect, or whether an unanswered one did |
+| Ask `crates/base/seals` | Rejected on paper. It would agree with the cluster's mistakes |
+| **Two bounds, from the docs: what must be hidden, and what may be** | Chosen. Three of four rounds of a story overlap no calls, so the bounds are mostly close |
+
+Where they are apart, two comparisons need no oracle. One replica alone must answer as the fleet did, and a new cluster that imports the seals must show what the old one shows.
+
+A wrong guess: the second comparison failed in nearly every seed at first, which looked like a fault in the export. The new cluster had been started from the same seed,
+so it had the old one's id and trusted its stamps.
+
+## Taking the fixes out
+[The patch](simulated-stories.patch) lets the variable `WITHOUT` name a fix to leave out. These are seeds 1 to 10, which all pass with every fix.
+
+| Left out | Seeds that fail | Usually with |
+| --- | --- | --- |
+| A batch's own stamp | 10 | A correction is undone |
+| Sweeping replaced revisions | 10 | A sealed text is shown |
+| Dropping the stamps of a stranger's veils | 10 | The importing cluster differs |
+| Judging a row that is published after its veil | 9 | A sealed text is shown |
+| Noting veils ahead of applying | 4 | A sealed text is shown |
+| Saving veils in segments | 3 | A sealed text is shown |
+| Ignoring a matching put that has already lost | 3 | A public filing is hidden, or a sealed one shown |
+| Taking over a stopped sweep | 1 | A sealed text is shown |
+| Ended orders bind receipts | 0, nor 30 more | |
+| Erasing rows that only a veil seals | 0, nor five more seeds with an erasure | |
+| Widening an exported veil | 0 | |
+| Dropping the cache of sealed rows when vectors return | 0 | |
+
+So the last four rest on their own tests. The new cluster gets every put, which makes a widened veil needless. The check of erasures sampled four of all sealed puts,
+of which few are under a veil alone. Those now get a sample of their own, but it was empty in the three seeds that were tried.
+
+## The bug that it led to
+With late copies no longer ignored, one seed showed a filing that a rule should have deleted for ever. The copy had come between the rule and its sweep, and left a veil, and a sweep passes over
+what is veiled. The real code had the same hole for a *correction* in that window, if it kept the revision and the docket. An edit that dropped the docket then showed the filing,
+though it would have stayed sealed had the correction come a moment earlier or later. The oracle had excused it as a race.
+
+Such a put now gets the sweep's verdict, and the oracle requires that. The test is a story in `crates/base/seals`.
+
+## Runs
+Over 1,600 seeds of `stories` passed before that fix and the stricter oracle, and 21 after them. A seed costs about 4 s of CPU on a crowded machine.
+Each older load passed 200 new seeds. No run has a restore, which needs HTTP, or a put without a stamp under faults.
