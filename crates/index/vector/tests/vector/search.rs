@@ -173,7 +173,7 @@ fn directives_that_do_not_fit_are_ignored() {
 fn a_newer_programs_directives_are_refused_and_not_ignored() {
     let codebooks = Codebooks::new();
     let mut newer_directive = move_to(1, 256).encode().to_vec();
-    newer_directive[0] = 8;
+    newer_directive[0] = 3;
 
     let mut newer_codebook = Vec::new();
     let mut out = SectionWriter::new(&mut newer_codebook);
@@ -183,7 +183,7 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
 
     assert!(matches!(
         Assignment::default().apply(&newer_directive.into(), &codebooks, DIMS),
-        Effect::Unreadable(9)
+        Effect::Unreadable(4)
     ));
     assert!(matches!(
         Assignment::default().apply(&install.encode(), &codebooks, DIMS),
