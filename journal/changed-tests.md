@@ -1,6 +1,141 @@
-# Existing tests that changed in 0.3.0
+# Existing tests that changed
 
-A test may be replaced only by one as strict. A reviewer who had written none of these changes read each test, checker and model that lost or changed a
+A test may be replaced only by one as strict. So a second reader, who did not write the change, compares the old test with the new one.
+This page keeps those verdicts for [0.4.0](#in-040) and [0.3.0](#in-030).
+
+## In 0.4.0
+
+Each author listed the tests that a change had altered, and second readers went through those lists. Nobody read every changed line:
+[the last section](#changes-that-had-no-second-reader) says what was left. Every verdict of **weaker** is in bold, also where the test has since been mended.
+
+### Stamps and late writes
+
+[Stamps](stamps.md) replaced the guessing of which put came first, and the waits that went with it.
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| The log's `overtaking` and `recent_puts` | Their code was deleted. The simulation's `corrections` replaces them | **Weaker** at first: every correction came 100 ms after its draft, and its gateway was never cut off first. Both are now tested, as are a stalled body and a suspension. One case that 0.3.0 ordered stays open, with an expected failure |
+| `dating::a_request_that_lay_unread_for_60_ms…`, an expected failure | Deleted, on the proof that a copy without a stamp can't be dated | Accepted with a doubt. The proof covers a proxy's copy, but 100 ms is a chosen threshold. `docs/api.md` states the limit |
+| The script `kept_batch_undoes_correction`; `late_calls::a_kept_copy_that_is_within_its_last_commit…` | They had no stamp, so the same proof applies | Accepted. The stamped replacement is stricter: it passes, and checks `superseded` |
+| `late_calls::a_held_up_batch_undoes_no_correction_though…`; the kept requests of `imports` | The draft may now be saved, and lose | As strict: they read the text |
+| `late_calls::…judged_without_waiting_for_a_lagging_index` | The same | As strict on content. It no longer shows that a held-up batch is answered without waiting for a lag, because that is no longer so. The changelog says it |
+| `imports::a_request_that_was_given_longer…`, `…only_vectors_spares…` | The waits were deleted | Accepted: they tested only those waits. `correct_after_a_kept_request` keeps the promise |
+| `imports::import_while_a_file_goes_away` | It needs no failed import first | As strict: no assertion changed |
+| `paused_gateway::of_batches_that_waited…` | It sends 600 batches in place of 4 | Stricter |
+| `late_calls::a_stamp_of_0_or_from_the_future…` | A stamp of 0 is refused | Stricter |
+| The Rust client's tests | An empty write takes the stamp | As strict: bodies and counts are still exact |
+| Python's `test_a_batch_on_a_slow_link…`, `test_nor_does_a_refusal_of_a_second_attempt…` | Only watermarks carry `land_within` | As strict, on the one path that still has that logic |
+| Python's `test_a_later_watermark_never_passes…` | The batch in doubt goes again alone | Stricter: it also checks the unsaved ops |
+| The simulation's `corrections::correct_during` | Its pause is shorter, to save CPU | As strict in effect: after an error it still waits 1 s on a healed network. It gained an outage of 400 ms |
+| The model of `tidemark check` | Stamps order the puts of one revision | Exact for stamped batches, and stricter in sending late drafts. **Weaker** without a stamp, since no client knows which one the gateway chose. Of two puts that overlap, either may win, where the later commit had to. A put that is sent after the other's acknowledgement must still win |
+| The writers of `tidemark check` | Before any acknowledgement they stamp with 1, since 0 is refused | As strict. The model judges by the stamp that was sent |
+| A checker of recorded histories, which is not in this repository | It ordered puts by their commits | **Weaker** in its first form: a correction could lose to any unanswered draft, however much later that was sent, and to any overlapping one. The reader's form allows that only within 150 ms or for a loser that got no 200, and checks the converse |
+
+### Seals
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| Three tests in `seal_meanwhile` | The command makes another call | As strict. Only the call that is held up differs |
+| `seal_meanwhile::an_import_sweeps_for_every_rule…` | An import no longer waits | Stricter. The import must end, with the matches already hidden |
+| `seal_rules::an_import_makes_a_rule_that_was_lifted…`, `another_clusters_rule_is_imported…` | Orders have ids, so two options went | As strict about what is shown. The refusals that they checked no longer exist |
+| `seal_rules::a_gateway_that_knew_a_rule_as_imported…` | An imported rule veils | **Weaker** at first: a null `deleted_revision` also passes if nothing is sealed. It now checks that the filing is hidden |
+| `seals::seals_and_rules_move…` | The file no longer has the filter in clear | As strict. It still changes one character |
+| `an_old_logs_rule_is_the_clusters_own…` | Restored rules no longer have a claiming commit | As strict for what remains. It dropped the case of a rule that was added with a `created` |
+| The unit tests of screening, rules and their encoding | They moved to the seals crate | **Weaker** at first: two of five were lost, on the limit on rules and on past seals of format 3. Both are back, less the part on joining, which is deleted |
+| The log's `one_rule_is_fetched_without_the_others` | Rules became orders | Slightly **weaker**: it compares the rule's id, which is a hash of its filter, and no longer the whole rule |
+| `receipts::a_loss_vouches…` | Its bug was fixed | Stricter: exact values, with and without a known backup |
+| `last_copies::a_lost_put_waits_for_the_lifting…` | It failed once seals became orders. It made its rule after the lost put, and lost no lift | The assertion is the same, and the story now fits the title. The old story's outcome has changed: a rule that is made and lifted after the lost put now seals it, as it would have if the put had not been lost |
+
+### Backups and restores
+
+Limits C and E are proved in [seals as facts](seals-as-facts.md).
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| The helpers `Place::run` and `Move::finish` | They open a cluster that waits for its writers | As strict on content. They open it only when it says that it waits, but the restores of rules alone in `corrections` would not notice a needless closure |
+| `two_clusters::no_search_or_hold_sees…` | It replaces an expected failure | Stricter for an empty importer, but the bug was not wholly fixed: one filing before the import, or a second import, still leaked. Both are fixed and tested. A cluster with holds has a new expected failure |
+| `two_clusters::a_rule_that_is_lifted_after_a_restore…` | An expected failure became limit E | **Weaker**, and the proof is sound: the new cluster gets the same put and the same file whether the filing came before or after the lift. The test did not assert the limit itself, and now does |
+| `two_clusters::a_hold_from_before_an_import…` | The same | **Weaker**, and accepted. The proof is sound for a file of seals alone, but the old cluster could export each filing's revision at each seal, at the size of the corpus. The test asserted only the remedy and ignored the command's failure. It now asserts both, and that the other match is hidden at once |
+| `two_clusters::a_filing_that_passes_through…` | An expected failure became limit C | **Reversed**, and the proof is sound: its inputs are those of a live entry into the docket, which must withhold. The proof does not cover a replay that a watermark announces, where the cluster errs towards withholding. Stricter in checking that revision 3 is shown |
+| Eight tests in `meanwhile` | A restore copies nothing | Accepted: their code is gone, and `a_second_run…` has three timings of the leak. Two other tests now deliver the correction, which is absent until the writers bring it. The one that no longer expects a stop keeps its last assertion |
+| Three tests in `corrections` | The waits are gone | As strict or stricter: the retention is 600 s, the correction stays shown, and the old view is empty. The third filing's vectors are now kept, hidden, until an erasure |
+| `replays`, `seals`, `receipts` | `--caught-up` is gone | As strict for the new rule. One case is lost, since no restored rule does it any more: a live writer's watermark deleted for ever while a silent writer replayed |
+| `audit`, `past_seals` | They use `seals import --audit-log` | The same assertions. They lacked 0.3.0's rules and a lift of unknown outcome, which both leaked. Both are fixed and tested |
+| `past_seals::…keep_arriving`, two comparisons of rules, `an_audited_seal…` | The command makes one call, restored rules count as imported, and an empty importer is closed | As strict. They expect the same filings, and still compare whole rules |
+| The scripts `lost_ahead…`, `withhold_after…`, `texts_sent…` | They call `tidemark open` | As strict. They open before anything is delivered, so the closure hides nothing |
+| The simulation's `a_seal_binds_every_inherited…` | A restore makes new calls | As strict: only its set-up changed |
+| `veils::an_erasure_waits_for_the_correction…`, new in 0.4.0 | It failed as first written. The old cluster now gets the correction too | The same assertion, on a **narrower** story. If only the new cluster gets the correction, the veil covers the whole revision by design. The first form never passed |
+| `a_forced_recovery_takes_no_rule_or_lift_out_of_a_backup` | A restored order says that its ancestor swept for it | As strict: the same eight stories compare whole orders |
+
+### The log, zones and disks
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| `old_disks_that_no_node_contradicts_resume…` | An expected failure with [no possible fix](old-disks-without-a-witness.md) became a test of the limit | As strict. The proof holds, and the test also requires health and every other filing. It no longer asserts that the sealed filing returns, so it would not notice if its set-up stopped losing the seal |
+| `the_cluster_comes_through_each_mishap` | A seventh mishap loses a zone | Stricter. The six earlier seeds stay |
+| The simulation's `Cluster::stop` | It waits 3 s in place of 2 | As strict. A real node waits 3 s |
+| `fast_clocks_are_skipped_over_only_once`; the simulation's check of ready log nodes | Clients' commit numbers jump, so these use the log's own | As strict: the same bound, and the same batches are owed |
+| The horizon of `tidemark check` | A jump must not make it forget | As strict: it never forgets sooner than before |
+| Three tests in `last_copies`, one in `one_log`, one in `voter_changes`, and `a_full_disk_has_room_to_erase…` | Their bugs were fixed | Stricter. The workloads are the same, and must now pass |
+| `a_shard_serves_once_it_has_erased_a_kept_copy…` | Its bug was fixed | Stricter. Within the same 20 s the shard must be ready, and its copy kept, clean and able to serve alone |
+
+### The store and the indexes
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| `replays::holds_of_0_1_0…`, `holds_of_0_2_0…` | 45 and 12 held searches that later seals thinned are now exact in a partition | **Weaker**, and justified by promise 8, which already allowed that. Their hits are bounded by the record and the exact answer, and their number was observed, not derived. They had also stopped checking `left_out`, and that a restart keeps their answers. The first is now bounded, and the second checked. All other searches, and all of 0.3.0's, are bit for bit |
+| The same tests | One test for each release replaces a loop, and each waits for resplitting | As strict, and stricter. A new archive now needs its own test |
+| `later_seals_leave_a_good_list_under_a_codebook…` | Its bug was fixed | Stricter: the same bound, on 15 cases that include the old one |
+| The script `counts_slow_with_deletes` | A unit test replaced it | **Narrower**. It pins the cause, with and without a hold, but nothing now measures the time |
+| The refusals of a newer manifest, content and history of `tidemark check` | Each format has a new version | As strict |
+| `a_newer_programs_directives_are_refused…` | The same | **Weaker** at first: it tried version 9, so versions 4 to 8 could have been ignored. It tries the very next one again |
+| The store's `model` and `veils::a_replica_that_lags…` | A read of vectors goes by the pinned keyword commit | Stricter. The model lost an exception, and all three reads must hide the filing |
+| `applying_rests_after_a_job_during_which_searches_queued` | A lane [no longer rests beside an idle core](upkeep-by-backlog.md), so a search now holds the core | As strict for the rest that remains: the same work, and the same 390 ms. A new test has the idle core |
+
+### Queries and words
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| `citations_as_items::words_before_a_year…` | The refusal was deleted | As strict. Its successor checks a match and a miss in the same four forms. It dropped one remark, and the form with a docket number |
+| `citations_as_items::an_unquoted_caption_in_capitals…` | Two initials gained a second reading | Slightly **weaker**, and justified. Beside an operator it compares verdicts and not whole queries, so scores there are no longer compared |
+| `case_names::without_an_operator_a_name_stays_words` | `&` before a company's name is an operator | **Weaker** for one name, and justified. The name must find its own text, but no longer has to require nothing. A new test has a match and a miss |
+| Two lines of `spellings.jsonl` | `SMITH V. U.S. /5 immunity` pinned a bug, and a page number in a phrase pinned a limit that was lifted | Stricter. The first has a match and a miss, and `printed.jsonl` requires the second to match |
+| `a_name_and_its_suffix_do_not_exclude_themselves` | Removed with [a proof](bugs/caption-excludes-itself.md) | Accepted. The proof holds, and `Miranda -waived` and `understood` are tested |
+| `a_cursor_of_0_3_0_outlasts_new_spellings…` | The sixth cursor now works | As strict. It checks that the cursors are accepted, and not what their pages hold |
+| `marks::shown_by` | `understood` echoes the query | As strict. The field must equal the request's text before it is left out |
+| `exhaustive::every_eligible_match_is_counted…` | It pinned a false total of 0 | Stricter |
+| `the_short_cut_changes_no_word_or_mark`; keyword `language` | The sixth rules for words were added | Stricter. Each earlier set of rules keeps its 5,000 rounds, and the index must agree on `printed.jsonl` too |
+| Two texts in `printed.jsonl`, and the sixth rules' digest | The unreleased rules were still changing | No expected verdict changed, and none of the three was in 0.3.0. The texts' first forms were not run again |
+| `test_a_page_says_how_its_query_was_read` | It uses another word | As strict |
+
+### Import, the gateway and the test tools
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| Five tests of backslashes in import | The guessing was deleted | Stricter. Every possible escape is refused, in four columns and with four delimiters, and both options are checked |
+| Five tests of lists in import | The same | Stricter in kind: both expected failures now pass, and items are checked. There are fewer examples |
+| `another_programs_syntax_is_not_stored_as_a_value` | `\N` is first refused as an escape | As strict. That refusal is tested among the backslashes |
+| `test_markup_in_a_filing_shows_as_text` | The console's tabs have their own titles | As strict. The title is still exact |
+| `each_route_in_the_schema_takes_only_its_roles` | Four routes are new | As strict. The count is exact, and each new route must refuse all but an admin |
+| The outside check's `saved.read` | A sweep now deletes vectors too | Slightly **weaker**, with cause. Only a vector read of a filing under a rule already sent may show it deleted for ever. That delete is not tied to one commit. The `sealed.*` checks are unchanged |
+| `scripts/test` | It uses nextest | As strict. There are no retries and no default filter, and the doc tests have their own step |
+
+### Changes that had no second reader
+
+No author listed these. They were found by asking the history which files of tests had lost a line, and may well be harmless.
+
+- The store's `model`, `random`, `history`, `exhaustive`, `erasure`, `missing_since` and the unit tests of gaps, as they learnt stamps, veils and joined times;
+  and its `queries`, `tombstones` and `veils`, for reads under a hold.
+- The unit tests of batches and of the log's store, the log's harness and the fuzzed messages, for the new batch format.
+- The model of consensus, for farewells.
+- The backup tests' mock of S3, `histories` and `two_restores`, and Python's `test_requests`.
+- `no_trace` and `upgrades`, for the stored clusters of 0.3.0.
+
+Nor did anyone read the repairs that the second readers themselves made, which the tables describe.
+
+## In 0.3.0
+
+A reviewer who had written none of these changes read each test, checker and model that lost or changed a
 line since 0.2.0. Two had become weaker and one had lost a case. All three are restored.
 
 | Test | Why it changed | Verdict |
@@ -83,13 +218,13 @@ The testers of the last fixes did the same:
 | Three scripts on the gateway's dating | Fixed, and replaced by a unit, a log and a simulation test | Quicker and deterministic, but narrower: none has the real accept loop, a full gateway or a bulk load |
 | Three scripts on restores | Fixed, and replaced by cluster tests | Nearly as strict, and one is broader. They have no wrong clocks, and no comparison once writers have delivered |
 
-## The recorded searches
+### The recorded searches
 
 The old releases can say what the new hits must be: a sealed document gives up its place just as a blank one now does. `correct_for_blank_tokens` starts
 each release on its stored cluster, seals the 27 or 28 blank documents and asks again. Of all the recorded searches, one gets other hits. In seven more only the token stage's
 `left_out` rises, by 1 or 2. That count is taken from this version, as a seal does not raise it. The replay compares bit for bit with these corrections.
 
-## The held search under load
+### The held search under load
 
 The earlier form of the test ran about 80 times, several at once on two cores beside busy loops. Both of its faults were its own.
 
@@ -106,7 +241,7 @@ At the highest loads the set-up's writes got 503, since the log had no leader. T
 `one_that_goes_on_alone_while_cut_off…` later lost its two known spares, since a sole voter now waits for those and so never goes on alone. A second reader found it as strict:
 its assertions are unchanged, and a new test covers the case with spares.
 
-## Tests that 0.2.0 had loosened
+### Tests that 0.2.0 had loosened
 
 - **Shedding** must stop within a second of an overload, where it once had half a second. ada0c6d made the rule gentler, since the old one answers too few when reports come 100 ms late, and that broke the limit.
   Two rules were tried in a model of that test. Forgetting faster while the queue is empty meets the old limit, but with reports 150 ms late it swings: 15% fewer answers,
@@ -117,7 +252,7 @@ its assertions are unchanged, and a new test covers the case with spares.
   The outside check finds the erasure's commits, and leaves an answer unjudged only if those had expired.
 - **`bench`'s check of staleness** had [a second reading](real-text-workload.md#staleness-is-understated-on-a-starved-machine), which found it as strict.
 
-## Tests that fail on a starved machine
+### Tests that fail on a starved machine
 
 Six cluster tests failed at loads of 500 to 850 on 32 cores. None was changed.
 
@@ -126,7 +261,7 @@ Six cluster tests failed at loads of 500 to 850 on 32 cores. None was changed.
 - **A 404 from `seals lift`** was [a bug](bugs/lift-reports-no-such-rule.md).
 - **Three backup tests** met two 503s for a passed deadline, and a status without writers, which is what an index with no leader gives. The harness repeats neither.
 
-## Tests of memory and waivers that a second reader found weaker
+### Tests of memory and waivers that a second reader found weaker
 
 | Verdict | Now |
 |-|-|
@@ -140,7 +275,7 @@ and the test starts its cluster on at most 16. There the sorts added up to 79 Mi
 
 A first form of the large commit's test ran on a cluster and did not end in a minute. Why was not looked into.
 
-## Tests of batches that waited
+### Tests of batches that waited
 
 Both are in `limits.rs`, and [failed now and then](bugs/waiting-connection-undoes-correction.md) on a busy machine.
 
