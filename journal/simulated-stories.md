@@ -45,5 +45,5 @@ though it would have stayed sealed had the correction come a moment earlier or l
 Such a put now gets the sweep's verdict, and the oracle requires that. The test is a story in `crates/base/seals`.
 
 ## Runs
-Over 1,600 seeds of `stories` passed before that fix and the stricter oracle, and 21 after them. A seed costs about 4 s of CPU on a crowded machine.
+2,000 seeds of `stories` passed before that fix and the stricter oracle, and 21 after them. A seed costs about 4 s of CPU on a crowded machine.
 Each older load passed 200 new seeds. No run has a restore, which needs HTTP, or a put without a stamp under faults.
