@@ -103,6 +103,10 @@ impl Gateway {
                 Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
                 Some(Closure::SealsMayBeLost(closed) | Closure::CatchingUp(closed)) if closed <= since => {
+                    // A rule's sweep waits until the rule is confirmed, which may have been a moment ago.
+                    if self.finish_sweeps().await?.unswept > 0 {
+                        return Err(unavailable("seals by filter are still being swept; try again"));
+                    }
                     log.open(closed, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
                     // So that /readyz on this gateway agrees at once.
                     views.pass_within(READ_TIMEOUT).await?;
