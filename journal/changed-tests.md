@@ -45,6 +45,7 @@ Each author listed the tests that a change had altered, and second readers went 
 | The log's `one_rule_is_fetched_without_the_others` | Rules became orders | Slightly **weaker**: it compares the rule's id, which is a hash of its filter, and no longer the whole rule |
 | `receipts::a_loss_vouches…` | Its bug was fixed | Stricter: exact values, with and without a known backup |
 | `last_copies::a_lost_put_waits_for_the_lifting…` | It failed once seals became orders. It made its rule after the lost put, and lost no lift | The assertion is the same, and the story now fits the title. The old story's outcome has changed: a rule that is made and lifted after the lost put now seals it, as it would have if the put had not been lost |
+| The oracle and the ending of the simulation's stories | They had missed a correction that overtakes a sweep | Stricter. The oracle requires one more delete, and veiled vectors get a sample of their own after an erasure |
 
 ### Backups and restores
 
@@ -122,7 +123,11 @@ Limits C and E are proved in [seals as facts](seals-as-facts.md).
 
 ### Changes that had no second reader
 
-No author listed these. They were found by asking the history which files of tests had lost a line, and may well be harmless.
+`drains::a_drained_log_node_never_gets_the_only_copy…` failed in its set-up, which sent a batch while the sole voter restarted. A batch without a stamp
+[now gets 503 then](dating-by-voters.md#the-design), so that one has a stamp. The faults and assertions are the same, and the test still fails if a drained node may keep copies.
+It is **weaker** in no longer requiring that a batch without a stamp outlasts the restart. A new test requires the refusal, that nothing is saved, and that a second try works.
+
+No author listed the following. They were found by asking the history which files of tests had lost a line, and may well be harmless.
 
 - The store's `model`, `random`, `history`, `exhaustive`, `erasure`, `missing_since` and the unit tests of gaps, as they learnt stamps, veils and joined times;
   and its `queries`, `tombstones` and `veils`, for reads under a hold.

@@ -27,6 +27,8 @@ and a gateway can learn it to within a round trip, however late it asks. Only ba
 | Ages in every barrier | The lists grow just when a link is congested |
 
 A batch that waits out an outage of its gateway is now saved, where it got 503 after 2 s. It gets 503 if most voters have restarted since it came.
+That is a cost, since 0.3.0 saved such a batch, and a test of drains had relied on it. The refusal stays: a high stamp could undo a correction, and a low one could lose
+to a draft that the log has lost and a shard later hands over. A batch with a stamp is saved as before.
 
 One guess was wrong: that the 8 remaining losses came from bounds that were up to 40 ms apart. Asking again above 10 ms changed nothing. Most were a correction that had lain in a paused gateway's socket,
 and so took a low stamp, and a draft whose body came afterwards. Such a draft now looks for a rival first, without waiting for lagging shards.

@@ -18,7 +18,7 @@ fn put(id: &str, text: &str) -> WriteRequest {
     vec![Op::put_text(id, Revision(1), text, None)].into()
 }
 
-async fn stamped(client: &Client, write: WriteRequest) -> WriteRequest {
+pub async fn stamped(client: &Client, write: WriteRequest) -> WriteRequest {
     let saved = within(seconds(30), async || client.write(INDEX, WriteRequest::default()).await).await;
     WriteRequest { stamp: Some(saved.unwrap().commit), ..write }
 }
@@ -212,6 +212,23 @@ async fn a_new_filing_that_comes_during_an_outage_is_saved_when_that_ends() {
         cluster.bed.network.heal();
     };
     tokio::join!(client.write(INDEX, put("a", "new")), heal).0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_without_a_stamp_that_waits_through_a_restart_of_the_voters_must_be_sent_again() {
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let logs = cluster.with_role(Role::Log);
+    logs.iter().for_each(|log| cluster.kill(log));
+    let boot = async {
+        sleep(seconds(1)).await;
+        logs.iter().for_each(|log| cluster.boot(log));
+    };
+    let refusal = tokio::join!(client.write(INDEX, put("a", "new")), boot).0.unwrap_err();
+    assert!(refusal.to_string().contains("can't tell when it came"), "{refusal}");
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    assert_eq!(text_of(&client, "a").await, None);
+    client.write(INDEX, put("a", "new")).await.unwrap();
+    assert_eq!(text_of(&client, "a").await.as_deref(), Some("new"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::sleep;
 
-use crate::support::*;
+use crate::{corrections::stamped, support::*};
 
 async fn drain(cluster: &Cluster, node: &Address) {
     cluster.administer(node, NodeAction::Drain).await.unwrap();
@@ -32,17 +32,19 @@ async fn with_the_vote_moved() -> (Arc<Cluster>, Client, Address, Address) {
 async fn a_drained_log_node_never_gets_the_only_copy_of_a_batch() {
     let (cluster, client, old, new) = with_the_vote_moved().await;
     sleep(seconds(1)).await;
-    let put = async |number| write(&client, Index::Keyword, filings::put(Index::Keyword, number, 1)).await;
-    // A failed write makes the gateway wary of the successor for a while.
+    let put = |number| filings::put(Index::Keyword, number, 1);
+    // A failed write makes the gateway wary of the successor for a while. Without a stamp, the batch would wait to be
+    // dated by the voters, and never try the successor while that is down.
+    let first = stamped(&client, vec![put(FILINGS.end)].into()).await;
     cluster.kill(&new);
-    let (saved, ()) = tokio::join!(put(FILINGS.end), async {
+    let (saved, ()) = tokio::join!(client.write(Index::Keyword, first), async {
         sleep(seconds(1)).await;
         cluster.boot(&new);
     });
     saved.unwrap();
     cluster.bed.network.cut(&old, &new);
     cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.network.cut(&old, shard));
-    let session = put(FILINGS.end + 1).await.unwrap();
+    let session = write(&client, Index::Keyword, put(FILINGS.end + 1)).await.unwrap();
     cluster.retire(&old);
     assert_eq!(count_held(&client, FILINGS.end..FILINGS.end + 2, session).await, 2);
 }
