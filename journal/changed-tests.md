@@ -126,6 +126,7 @@ Limits C and E are proved in [seals as facts](seals-as-facts.md).
 `drains::a_drained_log_node_never_gets_the_only_copy…` failed in its set-up, which sent a batch while the sole voter restarted. A batch without a stamp
 [now gets 503 then](dating-by-voters.md#the-design), so that one has a stamp. The faults and assertions are the same, and the test still fails if a drained node may keep copies.
 It is **weaker** in no longer requiring that a batch without a stamp outlasts the restart. A new test requires the refusal, that nothing is saved, and that a second try works.
+Since 0.3.0 passed it, the original story stays too, as an expected failure among the known issues.
 
 No author listed the following. They were found by asking the history which files of tests had lost a line, and may well be harmless.
 

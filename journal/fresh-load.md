@@ -6,7 +6,7 @@ and had not recovered three minutes later.
 **Method.** `benchmarks/fresh-load.sh` with one shard on four cores of an Intel Xeon, short stand-in texts and 3,000 writes a second.
 Builds used the `sim` profile. Two million documents show the fault; 300,000 were tried only at low rates. Other work held the machine's
 load average between 55 and 600, so the shard had two or three cores, and **times can differ twofold between runs**. The order of
-the directives is the firmer evidence. Nothing here was timed on a quiet machine.
+the directives is the firmer evidence. [On a quiet machine](#on-a-quiet-machine), **the collapse is still there**.
 
 ## Causes
 
@@ -67,3 +67,22 @@ Each row is one run. "Moved" is when the last step of the move to the largest co
 - **Sending a step every 500 ms whenever the move was urgent** queued 45 s of work at once, and dense writes waited 33 s to be acknowledged.
 - **Doing so whenever the replica was behind** fed on itself, since a slow step makes that lag. Writes waited 5 s. The index must now be growing as well.
   That and filing on three quarters of the cores, in place of half, were the last two corrections.
+
+## On a quiet machine
+
+34e5082 and 81beebf ran in turn, three times each, on 32 AMD EPYC cores. The two sizes ran at once, each with a shard on 8 cores and the rest on 8.
+They offered 15,000 writes and 1,500 searches a second. The later build has all of 0.4.0's other changes too.
+
+| Documents | Build | Load, s | Answered/s in each 10 s, by run | Dense CPU an answer, ms |
+| --- | --- | --- | --- | --- |
+| 5 million | 34e5082 | 35, 41, 37 | 128 143 138 158; 100 88 79 122; 105 100 82 162 | 31, 51, 46 |
+| | 81beebf | 28, 28, 28 | 78 102 115 116; 102 108 118 117; 97 108 120 124 | 40, 39, 39 |
+| 2 million | 34e5082 | 14, 10, 9 | 316 334 326; 231 197 152; 256 221 242 | 14, 25, 22 |
+| | 81beebf | 11, 10, 11 | 190 182 175; 192 180 225; 180 192 195 | 18, 18, 18 |
+
+**The changes gain nothing in these first 30 to 40 s, and lose about a fifth at 2 million.** The runs were too short to show when either build recovers.
+An answer costs 8 to 9 ns a document at both sizes, which suggests that every row is scanned. The busy machine misled us: there the load was slow enough
+for training to end within it, and here it brings 180,000 documents a second.
+
+The changes stay, since they also mend the dip in recall and the false drift. What is missing is a bound on the rows that have no good cell. Two ways are untried:
+train a quick codebook at each doubling, or throttle dense puts while too many rows wait for one.

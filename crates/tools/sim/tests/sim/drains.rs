@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_api::WriteRequest;
 use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_map::NodeAction;
@@ -30,12 +31,22 @@ async fn with_the_vote_moved() -> (Arc<Cluster>, Client, Address, Address) {
 
 #[tokio::test(start_paused = true)]
 async fn a_drained_log_node_never_gets_the_only_copy_of_a_batch() {
+    write_around_a_drained_log_node(stamped).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "can't tell when it came"]
+async fn known_issue_a_batch_without_a_stamp_outlasts_its_voters_restart() {
+    write_around_a_drained_log_node(async |_, write| write).await;
+}
+
+async fn write_around_a_drained_log_node(prepare: impl AsyncFn(&Client, WriteRequest) -> WriteRequest) {
     let (cluster, client, old, new) = with_the_vote_moved().await;
     sleep(seconds(1)).await;
     let put = |number| filings::put(Index::Keyword, number, 1);
     // A failed write makes the gateway wary of the successor for a while. Without a stamp, the batch would wait to be
     // dated by the voters, and never try the successor while that is down.
-    let first = stamped(&client, vec![put(FILINGS.end)].into()).await;
+    let first = prepare(&client, vec![put(FILINGS.end)].into()).await;
     cluster.kill(&new);
     let (saved, ()) = tokio::join!(client.write(Index::Keyword, first), async {
         sleep(seconds(1)).await;
