@@ -177,8 +177,10 @@ fn is_running_title(text: &str, line: Line<'_>) -> bool {
 
 /// Whether the line is a page's number that can be nothing else: `- 8 -` or `Page 8 of 20`, but not `8` or `(8)`.
 fn is_plainly_page_number(line: Line<'_>) -> bool {
-    let is_dashed = line.text.starts_with(['-', '–', '—']) && line.text.ends_with(['-', '–', '—']);
-    (is_dashed || line.text.starts_with('P')) && line.is_page_number()
+    const DASHES: [char; 3] = ['-', '–', '—'];
+    let is_dashed = line.text.starts_with(DASHES) && line.text.ends_with(DASHES);
+    let text = line.text.trim_matches(|sign: char| DASHES.contains(&sign) || sign.is_whitespace());
+    (is_dashed || line.text.starts_with('P')) && Line { text, ..line }.is_page_number()
 }
 
 fn is_bare_number(line: Line<'_>) -> bool {
@@ -222,7 +224,10 @@ fn page_break_end(text: &str, first: Line<'_>) -> Option<usize> {
 
 /// Whether the line before this one ends in what a number must follow, such as `§` or `410 U.S.`
 fn is_awaited(text: &str, line: Line<'_>) -> bool {
-    let word = line.previous(text).and_then(|before| before.text.rsplit(' ').next()).unwrap_or_default();
+    let word = line
+        .previous(text)
+        .and_then(|before| before.text.rsplit(char::is_whitespace).next())
+        .unwrap_or_default();
     word.ends_with(['§', '¶', '$'])
         || word.strip_suffix('.').is_some_and(is_abbreviation)
         || ["2d", "3d", "4th"].iter().any(|series| word.ends_with(series))
