@@ -121,14 +121,17 @@ Limits C and E are proved in [seals as facts](seals-as-facts.md).
 | The outside check's `saved.read` | A sweep now deletes vectors too | Slightly **weaker**, with cause. Only a vector read of a filing under a rule already sent may show it deleted for ever. That delete is not tied to one commit. The `sealed.*` checks are unchanged |
 | `scripts/test` | It uses nextest | As strict. There are no retries and no default filter, and the doc tests have their own step |
 
-### Changes that had no second reader
+### Changes that were read last
 
 `drains::a_drained_log_node_never_gets_the_only_copy…` failed in its set-up, which sent a batch while the sole voter restarted. A batch without a stamp
 [now gets 503 then](dating-by-voters.md#the-design), so that one has a stamp. The faults and assertions are the same, and the test still fails if a drained node may keep copies.
 It is **weaker** in no longer requiring that a batch without a stamp outlasts the restart. A new test requires the refusal, that nothing is saved, and that a second try works.
-Since 0.3.0 passed it, the original story stays too, as an expected failure among the known issues.
+Since 0.3.0 passed it, the original story stays too, as an expected failure among the known issues. A second reader agrees that the old test was right.
 
-No author listed the following. They were found by asking the history which files of tests had lost a line, and may well be harmless.
+`correction_refused_at_new_leader` was moved among the fixed bugs' scripts, and then got the 503 in one of six rounds of a full run. It is unchanged, and is an open bug again.
+
+No author listed the following. They were found by asking the history which files of tests had lost a line, and a second reader found them as strict as in 0.3.0. That reader did not check other readers' own repairs.
+The store's new `veils` test has lost its check that a filing with no veil stays readable on a lagging replica.
 
 - The store's `model`, `random`, `history`, `exhaustive`, `erasure`, `missing_since` and the unit tests of gaps, as they learnt stamps, veils and joined times;
   and its `queries`, `tombstones` and `veils`, for reads under a hold.

@@ -4,6 +4,7 @@
 
 **Change.** Lints and both builds now run at once. Then nextest runs every Rust test from one queue, slowest first, beside the Python tests, the bugs' scripts and both outside checks.
 The first run to have the machine mostly to itself for its tests took 699 s: 386 s of building, with the dependencies already built, and 313 s for 1,495 tests. The goal is 600 s.
+On a quiet machine, with few crates to build again, it took 376 s, of which the tests took 247.
 
 | Tried | Result |
 | --- | --- |
