@@ -6,7 +6,7 @@ This page keeps those verdicts for [0.4.0](#in-040) and [0.3.0](#in-030).
 ## In 0.4.0
 
 Each author listed the tests that a change had altered, and second readers went through those lists. Nobody read every changed line:
-[the last section](#changes-that-had-no-second-reader) says what was left. Every verdict of **weaker** is in bold, also where the test has since been mended.
+[the last section](#changes-that-were-read-last) says what was left. Every verdict of **weaker** is in bold, also where the test has since been mended.
 
 ### Stamps and late writes
 
