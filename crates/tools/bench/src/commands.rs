@@ -9,7 +9,10 @@ use tidemark_workload::CorpusShape;
 
 use crate::{
     contention,
-    drive::{self, fleet, load},
+    drive::{
+        self, fleet,
+        load::{self, EMPTY},
+    },
     kinds,
     options::{Part, Source, Traffic},
     plan::{Plan, since_epoch},
@@ -23,7 +26,6 @@ const START_DELAY_MS: u64 = 2000;
 const PEAK_STRIDE: f64 = 1.5;
 const PEAK_PRECISION: f64 = 1.05;
 const MAX_PEAK_RUNS: usize = 12;
-const EMPTY: &str = "the cluster is empty; run `tidemark bench load` first";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -42,6 +44,17 @@ enum Command {
         corpus: CorpusShape,
         #[command(flatten)]
         source: Source,
+        #[command(flatten)]
+        connection: ClientOptions,
+    },
+    /// Give a loaded cluster the tombstones of an old one
+    Age {
+        /// As many as the full workload leaves in this time, in proportion to the corpus
+        #[arg(long, default_value_t = 7.0)]
+        days: f64,
+        /// This machine's share of them
+        #[arg(long, value_name = "I/N", default_value_t = Part::WHOLE)]
+        part: Part,
         #[command(flatten)]
         connection: ClientOptions,
     },
@@ -116,6 +129,7 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Load { part, corpus, source, connection } => {
             load::load(&Client::new(&connection)?, &source, corpus, part).await
         }
+        Command::Age { days, part, connection } => load::age(&Client::new(&connection)?, days, part).await,
         Command::Run { part, start_at, record: path, options } => {
             let part = part.unwrap_or(Part::WHOLE);
             [&path, &options.json].into_iter().flatten().try_for_each(|path| check_writable(path))?;

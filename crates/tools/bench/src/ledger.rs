@@ -17,7 +17,7 @@ use crate::{drive::PATIENCE, plan::Plan};
 
 pub const LEDGER_ID: &str = "bench-ledger";
 /// Covers the generator too: what one version loaded, another cannot check.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const READ_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

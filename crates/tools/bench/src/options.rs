@@ -24,6 +24,7 @@ pub struct Traffic {
     pub seconds: u32,
     /// Unmeasured seconds at the start. Their first half has writes alone
     #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u32).range(2..))]
+    #[arg(default_value_if("fresh_load", "true", "2"))]
     pub warm_up: u32,
     /// Writers in each of the three fleets
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u64).range(1..=1000))]
@@ -55,7 +56,19 @@ pub struct Traffic {
     /// Shell commands that kill a node and, 25 s later, start it again
     #[arg(long, num_args = 2, value_names = ["KILL", "START"])]
     pub loss: Vec<String>,
-    /// Measured seconds before the burst, the skew, the drift or the loss
+    /// Shell commands that kill a zone's nodes and, five minutes later, start them again
+    #[arg(long, num_args = 2, value_names = ["KILL", "START"], conflicts_with = "loss")]
+    pub zone: Vec<String>,
+    /// Start as the load ends, with a warm-up of 2 s, and judge every 10 s by itself
+    #[arg(long)]
+    pub fresh_load: bool,
+    /// For a while, offer three times this many searches a second: the most that the cluster can hold
+    #[arg(long, value_name = "CAPACITY", value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub overload: Option<u32>,
+    /// How long the overload lasts
+    #[arg(long, value_name = "SECONDS", default_value_t = 900, requires = "overload")]
+    pub overload_seconds: u32,
+    /// Measured seconds before a hard case begins
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     pub calm: u32,
     /// Answers of each of five kinds to check against brute force

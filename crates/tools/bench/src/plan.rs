@@ -25,7 +25,11 @@ pub const STALENESS_LIMIT_MS: u64 = 5000;
 const BURST_SECONDS: Seconds = 15.0;
 const SKEW_SECONDS: Seconds = 60.0;
 const DUMP_SECONDS: Seconds = 50.0;
-pub const LOSS_SECONDS: Seconds = 25.0;
+const LOSS_SECONDS: Seconds = 25.0;
+const ZONE_LOSS_SECONDS: Seconds = 300.0;
+const OVERLOAD_FACTOR: u32 = 3;
+/// After an overload, the cluster has this long to be as it was before.
+pub const OVERLOAD_RECOVERY_SECONDS: Seconds = 30.0;
 pub const MASS_SEAL_INDEX: Index = Index::Keyword;
 /// How far into the skew the mass seal comes.
 const MASS_SEAL_AFTER: Seconds = 10.0;
@@ -55,6 +59,12 @@ impl Plan {
             let needed = during.end - plan.measured().start;
             ensure!(during.end < plan.measured().end, "the burst or skew needs --seconds above {needed}");
         }
+        if let Some(during) = plan.overload() {
+            let needed = during.end + OVERLOAD_RECOVERY_SECONDS - plan.measured().start;
+            let measured = plan.measured().end - plan.measured().start;
+            ensure!(needed < measured, "the overload and the recovery from it need --seconds above {needed}");
+        }
+        ensure!(!plan.traffic.fresh_load || first_block == 0, "this cluster has had a run; load a new one");
         let block_after = |seconds| plan.first_block_from(plan.upset_time() + seconds);
         let (upset, dump_end) = (block_after(0.0), block_after(DUMP_SECONDS));
         if plan.traffic.dump {
@@ -81,6 +91,18 @@ impl Plan {
         self.traffic.mass_seal.then(|| self.upset_time() + MASS_SEAL_AFTER)
     }
 
+    /// The shell commands that lose a node or a zone and bring it back, each with its time.
+    pub fn loss(&self) -> impl Iterator<Item = (&String, Seconds)> {
+        let times = |away| [self.upset_time(), self.upset_time() + away];
+        let of_node = self.traffic.loss.iter().zip(times(LOSS_SECONDS));
+        of_node.chain(self.traffic.zone.iter().zip(times(ZONE_LOSS_SECONDS)))
+    }
+
+    pub fn overload(&self) -> Option<Range<Seconds>> {
+        let start = self.upset_time();
+        self.traffic.overload.map(|_| start..start + f64::from(self.traffic.overload_seconds))
+    }
+
     /// The part of the warm-up that shows what writes cost without searches.
     pub fn writes_alone(&self) -> Range<Seconds> {
         0.0..f64::from(self.traffic.warm_up) / 2.0
@@ -96,7 +118,19 @@ impl Plan {
         start..start + f64::from(self.traffic.seconds)
     }
 
+    fn overload_rate(&self) -> Option<u32> {
+        self.traffic.overload.map(|capacity| capacity * OVERLOAD_FACTOR)
+    }
+
+    pub fn top_search_rate(&self) -> u32 {
+        self.traffic.searches.iter().copied().chain(self.overload_rate()).max().unwrap_or(0)
+    }
+
     pub fn search_rate(&self, time: Seconds) -> f64 {
+        let is_overloaded = self.overload().is_some_and(|during| during.contains(&time));
+        if let Some(rate) = self.overload_rate().filter(|_| is_overloaded) {
+            return rate.into();
+        }
         let step = ((time - self.measured().start) / f64::from(self.traffic.seconds)) as usize;
         self.traffic.searches[step.min(self.traffic.searches.len() - 1)].into()
     }

@@ -16,7 +16,7 @@ use crate::{
     requests::Question,
 };
 
-pub const RECORD_VERSION: u32 = 2;
+pub const RECORD_VERSION: u32 = 3;
 /// Enough to start looking for the cause.
 const EXAMPLES_KEPT: usize = 3;
 
@@ -66,6 +66,13 @@ impl Run {
     pub fn new(plan: Plan) -> Self {
         let (batches, searches, snapshots, mass_seals) = Default::default();
         Self { plan, batches, searches, snapshots, mass_seals, clock_difference: None }
+    }
+
+    /// The searches of each measured second, over all the parts.
+    pub fn seconds(&self) -> Vec<Tally> {
+        let count = self.searches.iter().map(|part| part.seconds.len()).max().unwrap_or(0);
+        let of_second = |second| self.searches.iter().filter_map(|part| part.seconds.get(second)).sum();
+        (0..count).map(of_second).collect()
     }
 
     pub fn merge(mut records: Vec<Record>) -> Result<Self> {
@@ -163,6 +170,24 @@ pub struct Tally {
     pub searches: u64,
     /// Missed, or answered no sooner than the goal.
     pub slow: u64,
+    pub missed: u64,
+}
+
+impl Tally {
+    /// Whether p99 was over the goal.
+    pub fn misses_goal(self) -> bool {
+        100 * self.slow > self.searches
+    }
+}
+
+impl<'a> std::iter::Sum<&'a Tally> for Tally {
+    fn sum<I: Iterator<Item = &'a Tally>>(tallies: I) -> Self {
+        tallies.fold(Self::default(), |all, tally| Self {
+            searches: all.searches + tally.searches,
+            slow: all.slow + tally.slow,
+            missed: all.missed + tally.missed,
+        })
+    }
 }
 
 impl Searches {
@@ -171,6 +196,7 @@ impl Searches {
         self.seconds.resize(self.seconds.len().max(due as usize + 1), Tally::default());
         let second = &mut self.seconds[due as usize];
         second.searches += 1;
+        second.missed += u64::from(latency.is_none());
         second.slow += u64::from(latency.is_none_or(|latency| latency * 1000.0 >= SEARCH_GOAL_MS));
     }
 }

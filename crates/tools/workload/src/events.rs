@@ -3,8 +3,10 @@
 //! It comes in numbered blocks of one append, three edits and one delete. A revision tells its block and its
 //! place in it, so revisions grow along the stream and a checker can tell when each was written.
 //!
-//! In a burst, one index also gets twenty more edits a block, as when part of a corpus is encoded again. They
-//! go to every fourth document, which no delete picks, so that they never revive a document in one index alone.
+//! The corpus keeps its size. It has a fixed number of seats with one document in each, and the blocks visit the seats
+//! in turn: a block's delete empties one, and its append fills it. Edits pick a seat, so they always find a document.
+//!
+//! In a burst, one index also gets twenty more edits a block, as when part of a corpus is encoded again.
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,6 @@ pub const BURST_FACTOR: u64 = 5;
 const PLACES: u64 = EVENTS_PER_BLOCK * BURST_FACTOR;
 /// Revision 1 is the load's.
 const FIRST_REVISION: u64 = 2;
-const NEVER_DELETED_EVERY: u64 = 4;
 /// A prime above any number of documents, so multiplying by it shuffles them.
 const SHUFFLE: u64 = 2_654_435_761;
 
@@ -75,20 +76,19 @@ impl Block {
         let revision = Revision(FIRST_REVISION + self.0 * PLACES + place);
         let kind = EventKind::of(revision);
         let random = &mut Stream::Event.open(shape.seed, revision.0, 0);
-        let existing = shape.documents + self.0;
+        let seats = shape.documents;
+        let turn = self.0 % seats;
+        let shuffled = |number: u64| (number + 1) * SHUFFLE % seats;
+        // A lap over the seats begins with the documents from this number on, and ends with the next as many.
+        let first_of_lap = self.0 - turn;
+        let before_turn = |seat| first_of_lap + shuffled(seat);
+        let after_turn = |seat| first_of_lap + seats + seat;
+        let occupant = |seat| if seat <= turn { after_turn(seat) } else { before_turn(seat) };
         let document = match kind {
-            EventKind::Append => existing,
-            EventKind::Edit => match zipf(random, existing, 0.8) {
-                rank if rank < shape.documents => (rank + 1) * SHUFFLE % shape.documents,
-                rank => rank,
-            },
-            EventKind::Delete => {
-                random.random_range(0..existing / NEVER_DELETED_EVERY) * NEVER_DELETED_EVERY
-                    + random.random_range(1..NEVER_DELETED_EVERY)
-            }
-            EventKind::BurstEdit => {
-                random.random_range(0..shape.documents / NEVER_DELETED_EVERY) * NEVER_DELETED_EVERY
-            }
+            EventKind::Append => after_turn(turn),
+            EventKind::Edit => occupant(shuffled(zipf(random, seats, 0.8))),
+            EventKind::Delete => before_turn(turn),
+            EventKind::BurstEdit => occupant(random.random_range(0..seats)),
         };
         Event { kind, version: Version { document, revision } }
     }

@@ -34,7 +34,9 @@ fn loaded() -> impl Iterator<Item = Version> {
 #[test]
 fn content_is_the_same_in_every_build() {
     let corpus = Corpus::new(small());
-    let version = Block(9).events(corpus.shape(), false).nth(2).unwrap().version;
+    let edited = Block(9).events(corpus.shape(), false).nth(2).unwrap().version;
+    assert_eq!(edited.document, 18894);
+    let version = Version { document: 19853, ..edited };
     let (words, fields) = (words(&corpus, version)[..4].join(" "), corpus.fields(version).json());
     let (vector, token) = (corpus.vector(version)[0], corpus.tokens(version)[0]);
     assert_eq!(
@@ -60,16 +62,34 @@ fn documents_have_the_stated_distributions() {
 }
 
 #[test]
-fn revisions_grow_and_burst_edits_avoid_deleted_documents() {
+fn revisions_grow_and_the_corpus_keeps_its_size() {
     let shape = small();
-    let events: Vec<Event> = (0..5000).flat_map(|block| Block(block).events(&shape, true)).collect();
+    let blocks = DOCUMENTS * 5 / 2;
+    let events: Vec<Event> = (0..blocks).flat_map(|block| Block(block).events(&shape, true)).collect();
     assert!(events.is_sorted_by(|a, b| a.version.revision < b.version.revision));
-    assert_eq!(Block::of(events.last().unwrap().version.revision), Some(Block(4999)));
-    let documents = |kind| -> HashSet<u64> {
-        events.iter().filter(|event| event.kind == kind).map(|event| event.version.document).collect()
-    };
-    assert_eq!(documents(EventKind::Append), (DOCUMENTS..DOCUMENTS + 5000).collect());
-    assert!(documents(EventKind::Delete).is_disjoint(&documents(EventKind::BurstEdit)));
+    assert_eq!(Block::of(events.last().unwrap().version.revision), Some(Block(blocks - 1)));
+    let mut live: HashSet<u64> = (0..DOCUMENTS).collect();
+    let mut next_new = DOCUMENTS..;
+    for Event { kind, version: Version { document, .. } } in events {
+        match kind {
+            EventKind::Append => assert!(next_new.next() == Some(document) && live.insert(document)),
+            EventKind::Delete => assert!(live.remove(&document)),
+            EventKind::Edit | EventKind::BurstEdit => assert!(live.contains(&document)),
+        }
+    }
+    assert_eq!(live.len() as u64, DOCUMENTS);
+}
+
+#[test]
+fn a_few_documents_get_most_edits() {
+    let shape = small();
+    let mut edits = std::collections::HashMap::<u64, usize>::new();
+    let events = (0..4000).flat_map(|block| Block(block).events(&shape, false));
+    for event in events.filter(|event| event.kind == EventKind::Edit) {
+        *edits.entry(event.version.document).or_default() += 1;
+    }
+    // The sum of 20,000 ranks to the power -0.8 is 31.8.
+    assert_near(*edits.values().max().unwrap() as f64, 12_000.0 / 31.8);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_api::{ErrorCode, Op, ReadRequest, Session, Status};
 use tidemark_client::Client;
-use tidemark_core::{Commits, Index};
+use tidemark_core::{Commits, Index, Revision};
 use tidemark_workload::{BURST_FACTOR, Block, CorpusShape, EVENTS_PER_BLOCK, Version, document_id};
 
 use super::PATIENCE;
@@ -24,6 +24,13 @@ use crate::{
 /// With the next, enough to keep a large cluster busy, in about 100 MB.
 const BATCHES_IN_FLIGHT: usize = 24;
 const DOCUMENTS_PER_BATCH: u64 = 1000;
+const DELETES_PER_BATCH: u64 = 5000;
+/// 6,000 deletes a second, among 20 million documents.
+const DAILY_DELETES_PER_DOCUMENT: f64 = 25.92;
+const MAX_DAYS: f64 = 3650.0;
+/// The documents that an old cluster has deleted have numbers that no run reaches.
+const FIRST_RETIRED: u64 = 10_000_000_000;
+pub const EMPTY: &str = "the cluster is empty; run `tidemark bench load` first";
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
 /// Time enough for one machine to deliver all of a long run again.
 const REDELIVERY_PATIENCE: Duration = Duration::from_secs(30 * 60);
@@ -69,6 +76,18 @@ pub async fn load(client: &Client, source: &Source, corpus: CorpusShape, part: P
     let seconds = started.elapsed().as_secs_f64();
     let rate = count as f64 / seconds;
     println!("Loaded {count} documents into all three indexes in {seconds:.1} s ({rate:.0} a second).");
+    Ok(())
+}
+
+/// Delivers this part's share of the deletes that so many days of the full workload bring, in proportion to the corpus.
+pub async fn age(client: &Client, days: f64, part: Part) -> Result<()> {
+    ensure!((0.0..=MAX_DAYS).contains(&days), "--days is from 0 to {MAX_DAYS}");
+    let ledger = inspect(client).await?.1.context(EMPTY)?;
+    let all = (days * DAILY_DELETES_PER_DOCUMENT * ledger.corpus.documents as f64) as u64;
+    let batches = part.share(all.div_ceil(DELETES_PER_BATCH)).map(|n| batch(n, DELETES_PER_BATCH, 0..all));
+    let delete = |_, number| vec![Op::delete(document_id(FIRST_RETIRED + number), Revision(1))];
+    let count = write_all(client, "deleting", batches.collect(), Arc::new(delete)).await?;
+    println!("Left {count} tombstones in each index.");
     Ok(())
 }
 

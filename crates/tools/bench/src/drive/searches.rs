@@ -42,7 +42,7 @@ pub(super) struct Analysts {
 }
 
 pub(super) async fn run(driver: Arc<Driver>) -> Result<Searches> {
-    let top_rate = driver.plan.traffic.searches.iter().max().map_or(0, |rate| rate / driver.part.count);
+    let top_rate = driver.plan.top_search_rate() / driver.part.count;
     let place_count = ((f64::from(top_rate) * IN_FLIGHT_SECONDS) as u32).max(MIN_PLACES);
     let windows = driver.plan.windows().map(|_| Window::default()).collect();
     let sessions = (0..SESSIONS.div_ceil(driver.part.count)).map(|_| Mutex::default()).collect();

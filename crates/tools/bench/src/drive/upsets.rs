@@ -7,10 +7,7 @@ use tidemark_core::{Revision, limits::MAX_REVISION};
 use tidemark_workload::document_id;
 
 use super::{Driver, PATIENCE};
-use crate::{
-    plan::{LOSS_SECONDS, MASS_SEAL_INDEX},
-    record::MassSeal,
-};
+use crate::{plan::MASS_SEAL_INDEX, record::MassSeal};
 
 const DELETES_PER_BATCH: usize = 10_000;
 
@@ -32,11 +29,10 @@ pub(super) async fn mass_seal(driver: &Driver) -> Result<Vec<MassSeal>> {
     try_join_all(documents.chunks(DELETES_PER_BATCH).map(seal)).await
 }
 
-/// Runs the user's commands that kill a node and start it again.
+/// Runs the user's commands that kill a node or a zone and start it again.
 pub(super) async fn loss(driver: &Driver) -> Result<()> {
     let Driver { plan, part, clock, .. } = driver;
-    let times = [plan.upset_time(), plan.upset_time() + LOSS_SECONDS];
-    for (command, time) in plan.traffic.loss.iter().zip(times).filter(|_| part.is_first()) {
+    for (command, time) in plan.loss().filter(|_| part.is_first()) {
         clock.sleep_until(time).await;
         let status = tokio::process::Command::new("sh").args(["-c", command]).status().await?;
         ensure!(status.success(), "`{command}` failed ({status})");

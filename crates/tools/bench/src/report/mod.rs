@@ -1,6 +1,7 @@
 //! A run's figures, and whether it counts.
 
 mod costs;
+mod hard_cases;
 mod print;
 mod verdict;
 mod writes;
@@ -20,7 +21,7 @@ use self::{
 use crate::{
     latency::{Latency, Summary},
     plan::{Plan, Seconds},
-    record::{Findings, Run, Searches},
+    record::{Findings, Run, Searches, Tally},
     verify::{Verification, verify},
 };
 
@@ -95,11 +96,10 @@ impl Period {
     }
 }
 
-fn slow_spells(parts: &[Searches]) -> Vec<Range<usize>> {
+fn slow_spells(seconds: &[Tally]) -> Vec<Range<usize>> {
     let mut spells: Vec<Range<usize>> = Vec::new();
-    for second in 0..parts.iter().map(|part| part.seconds.len()).max().unwrap_or(0) {
-        let tallies = || parts.iter().filter_map(|part| part.seconds.get(second));
-        if 100 * tallies().map(|it| it.slow).sum::<u64>() > tallies().map(|it| it.searches).sum() {
+    for (second, tally) in seconds.iter().enumerate() {
+        if tally.misses_goal() {
             match spells.last_mut().filter(|spell| spell.end == second) {
                 Some(spell) => spell.end += 1,
                 None => spells.push(second..second + 1),
@@ -120,12 +120,13 @@ impl Report {
         let pages = merged(|part| &part.pages);
         let of_kind = |kind| parts().filter_map(|part| part.kinds.get(kind)).sum::<Latency>().summary();
         let page_rate = (pages.count - pages.misses) as f64 / (plan.measured().end - plan.measured().start);
+        let seconds = run.seconds();
         let mut report = Self {
             version: REPORT_VERSION,
             plan: plan.clone(),
             steps: (0..plan.traffic.searches.len()).map(|step| Period::new(run, plan.step(step))).collect(),
             windows: plan.windows().map(|window| Period::new(run, window)).collect(),
-            slow_spells: slow_spells(&run.searches),
+            slow_spells: slow_spells(&seconds),
             kinds: parts().flat_map(|part| part.kinds.keys()).map(|kind| (*kind, of_kind(kind))).collect(),
             pages,
             peak_paged_commits: parts().map(|part| part.peak_paged_commits).max().unwrap_or(0),
@@ -141,7 +142,7 @@ impl Report {
             conditions: Vec::new(),
             counts: false,
         };
-        report.conditions = verdict::conditions(&report);
+        report.conditions = verdict::conditions(&report, &seconds);
         report.counts = report.conditions.iter().all(|condition| condition.met);
         report
     }

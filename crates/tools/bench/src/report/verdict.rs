@@ -3,9 +3,10 @@
 use serde::Serialize;
 use tidemark_core::Index;
 
-use super::{Period, Report, writes::WRITE_LIMIT_MS};
+use super::{Period, Report, hard_cases, writes::WRITE_LIMIT_MS};
 use crate::{
     plan::SEARCH_GOAL_MS,
+    record::Tally,
     verify::{Quality, Share},
 };
 
@@ -49,7 +50,7 @@ impl Report {
     }
 }
 
-pub fn conditions(report: &Report) -> Vec<Condition> {
+pub fn conditions(report: &Report, seconds: &[Tally]) -> Vec<Condition> {
     let (verification, measured) = (&report.verification, report.plan.measured());
     let no_backlog =
         |index| report.writes[index].backlog_growth_ms.is_some_and(|growth| growth < BACKLOG_LIMIT_MS);
@@ -62,8 +63,11 @@ pub fn conditions(report: &Report) -> Vec<Condition> {
         .iter()
         .all(|share| share.of > 0);
     let is_good = |share: &Share| share.value().is_none_or(|value| value >= LEAST_QUALITY);
-    let mut conditions = vec![
-        ("search p99 is under 200 ms", report.overall.searches.p99_under(SEARCH_GOAL_MS)),
+    let mut conditions = hard_cases::conditions(&report.plan.traffic, seconds);
+    if report.plan.overload().is_none() {
+        conditions.push(("search p99 is under 200 ms", report.overall.searches.p99_under(SEARCH_GOAL_MS)));
+    }
+    conditions.extend([
         (
             "no promise is broken in the checked answers",
             verification.violations.total() == 0 && verification.answers_checked > 0,
@@ -83,7 +87,7 @@ pub fn conditions(report: &Report) -> Vec<Condition> {
                 && verification.recall_by_kind.values().all(is_good),
         ),
         (STEADY, level && measured.end - measured.start >= STEADY_SECONDS),
-    ];
+    ]);
     conditions.extend(report.disturbance.iter().map(|disturbance| {
         (
             "the lagging index drains within 120 s",

@@ -89,6 +89,18 @@ async fn runs_follow_one_another_also_after_an_interruption() {
 }
 
 #[tokio::test]
+async fn an_aged_cluster_has_its_tombstones_and_answers_rightly() {
+    let bench = Bench::start().await;
+    assert!(bench.run("age URL").await.unwrap_err().contains("empty"));
+    bench.assert_checked(&format!("run URL {TRAFFIC} --documents 2000 --seconds 3 --fresh-load")).await;
+    assert!(bench.run("age URL --days 0.25").await.unwrap().contains("12960 tombstones"));
+    let read = bench.cluster.read("dense", serde_json::json!({"ids": ["d10000012959"]})).await;
+    assert_eq!(read["documents"][0]["deleted_revision"], 1);
+    assert!(bench.run("run URL --fresh-load").await.unwrap_err().contains("has had a run"));
+    bench.assert_checked(&format!("run URL {TRAFFIC} --seconds 3")).await;
+}
+
+#[tokio::test]
 async fn a_run_splits_into_parts_and_merges() {
     let bench = Bench::start().await;
     let load = async |part| bench.run(&format!("load URL --documents 2000 --part {part}/2")).await;
