@@ -25,6 +25,8 @@ pub struct Progress {
     pub documents_to_resplit: u64,
     /// The dense codebooks in use at `applied`, newest last.
     pub generations: Vec<Generation>,
+    /// So many dense rows have no good cell that puts must wait. Only the replica that trains says so.
+    pub awaits_cells: bool,
     pub room: Room,
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that only holds keep.

@@ -159,6 +159,12 @@ impl Survey {
         self.standings.iter().flat_map(|partition| live_reports(partition))
     }
 
+    /// Whether dense puts must wait for the trainer. A replica that takes no searches, as when it lags, holds up nobody.
+    pub fn awaits_cells(&self) -> bool {
+        let sound = self.standings.iter().flatten().filter(|standing| standing.is_sound());
+        sound.filter_map(|standing| standing.progress.as_deref()).any(|report| report.awaits_cells)
+    }
+
     /// Whether enough disks have room for puts: two of each partition, since the log is trimmed only once
     /// two have the data. One full disk among three holds up nobody.
     pub fn has_room_for_puts(&self) -> bool {

@@ -96,6 +96,11 @@ impl Ingest {
         if !wave.survey.has_room_for_puts() {
             return Some(disks_full());
         }
+        if index == Index::Dense && wave.survey.awaits_cells() {
+            let message = "vectors have come faster than the dense index files them in cells, and more would make \
+                 searches slow. Nothing was saved. Send the batch again shortly, and its deletes alone at once";
+            return Some(ApiError::new(ErrorCode::IndexLagging, message));
+        }
         let lags = wave.survey.lags_ms(index, self.views.barriers.seen()?.newest[index]);
         // A partition that has never reported to this gateway has been away for at least as long as it has run.
         let lags = lags.map(|lag| lag.unwrap_or_else(|| self.started.elapsed().as_millis() as u64));
