@@ -35,7 +35,7 @@ machine. The dense index has no codebook there, so it scans every row.
 So an ineligible row costs about 70 ns in each stage. The same pass yields `left_out`. The weak case is an index that has almost
 nothing, as in a very uneven load: no threshold forms, and one pass would visit every match. Stopping early would make
 `left_out` wrong, and a list of the eligible rows alone would not give it. So such a search takes two passes
-([`scarce.rs`](../crates/index/store/src/read/scarce.rs)): one over a list of the rare documents, and one whose threshold comes from those left out.
+([`scarce.rs`](../crates/index/store/src/view/scarce.rs)): one over a list of the rare documents, and one whose threshold comes from those left out.
 At a million documents, a gather then takes 1.2-1.7 ms instead of 237 if the token index has 10 of them, and 3 ms instead of 15 if it has 10,000.
 
 ## Saying what is missing

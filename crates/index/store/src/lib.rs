@@ -11,7 +11,9 @@
 //! - `gaps` finds the documents that one index has and another lacks.
 //! - `projection` keeps fields in dense row order, for filtered dense search.
 //! - `erasure` finds sealed rows, and drops those that nothing keeps.
-//! - `read` answers requests.
+//! - `view` pins the three indexes, and decides which documents a search may have.
+//! - `stages` gathers and reranks a search's candidates.
+//! - `read` answers the other requests.
 
 mod assignments;
 mod config;
@@ -28,10 +30,12 @@ mod read;
 mod retention;
 mod segment;
 mod shelf;
+mod stages;
 mod store;
 mod table;
 mod timeline;
 mod tombstones;
+mod view;
 mod write;
 
 pub use config::{Shape, StoreConfig};

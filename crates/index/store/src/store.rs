@@ -17,7 +17,9 @@ use crate::{
     formats::KeywordFormat,
     index::{self, IndexStore, Reopened, Shared},
     projection::Projector,
-    read::{Links, LongTexts, RecentViews},
+    read::LongTexts,
+    stages::Links,
+    view::RecentViews,
 };
 
 /// Runs the same code on whichever index is named.

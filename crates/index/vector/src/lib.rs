@@ -17,8 +17,8 @@ pub use cells::{
     Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
 };
 pub use dense::{
-    DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Subset, encode_dense,
-    is_same_dense,
+    DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Shortcuts, Standing,
+    Subset, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};

@@ -11,8 +11,12 @@ use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{Count, Counted, FacetPart, FacetWanted, PageWanted, ReadError, SortPlace};
 use tidemark_segment::Stopped;
 
-use super::{Reader, check};
-use crate::{Store, formats::KeywordFormat, segment::Segment};
+use crate::{
+    Store,
+    formats::KeywordFormat,
+    segment::Segment,
+    view::{Reader, check},
+};
 
 /// What a facet's value takes besides its text.
 const VALUE_BYTES: usize = 8;

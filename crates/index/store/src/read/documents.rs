@@ -7,14 +7,14 @@ use tidemark_requests::{
 };
 use tidemark_text::{Snippet, Snippets};
 
-use super::{Halt, Pinned, Reader, check};
 use crate::{
     Store,
     formats::{IndexFormat, KeywordFormat},
     index::IndexStore,
-    segment::{self, Location, Segment},
+    segment::{Location, Segment},
     store::with_index,
     table::{Document, Ordinal, Version},
+    view::{Halt, Pinned, Reader, check},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
@@ -54,13 +54,6 @@ impl Found<'_> {
             fields: self.segment.format.text.fields(self.row).into(),
             snippet,
         }
-    }
-}
-
-impl<F> Pinned<F> {
-    pub(super) fn row(&self, ordinal: Ordinal, born: Commit) -> Result<(&Segment<F>, u32), Halt> {
-        let location = segment::locate(&self.snapshot.segments, ordinal, born).ok_or(Halt::RowGone)?;
-        Ok((&self.snapshot.segments[location.segment], location.row))
     }
 }
 

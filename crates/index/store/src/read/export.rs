@@ -8,8 +8,14 @@ use tidemark_core::{
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
 
-use super::{Halt, Pinned, check};
-use crate::{Store, formats::IndexFormat, index::IndexStore, store::with_index, table::Ordinal};
+use crate::{
+    Store,
+    formats::IndexFormat,
+    index::IndexStore,
+    store::with_index,
+    table::Ordinal,
+    view::{Halt, Pinned, check},
+};
 
 /// About a millisecond of work.
 const DOCUMENTS_BETWEEN_CHECKS: u32 = 1 << 14;

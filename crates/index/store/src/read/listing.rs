@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use tidemark_core::{Index, MatchedValues};
 use tidemark_requests::{List, Listed, ReadError};
 
-use super::check;
-use crate::Store;
+use crate::{Store, view::check};
 
 /// A few milliseconds of work.
 const ROWS_BETWEEN_CHECKS: usize = 1 << 14;

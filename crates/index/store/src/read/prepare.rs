@@ -3,8 +3,7 @@
 use tidemark_core::View;
 use tidemark_requests::{Prepare, Prepared, ReadError};
 
-use super::check;
-use crate::Store;
+use crate::{Store, view::check};
 
 impl Store {
     pub fn prepare(&self, request: &Prepare, stop: &dyn Fn() -> bool) -> Result<Prepared, ReadError> {

@@ -5,6 +5,7 @@
 
 mod alive;
 mod catalog;
+mod gone;
 mod locator;
 mod write;
 
@@ -20,6 +21,7 @@ use std::{
 use alive::Alive;
 pub use catalog::{Catalog, Span};
 use fixedbitset::FixedBitSet;
+pub use gone::Gone;
 use locator::Locator;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, PutVersion, record::Put};
@@ -28,7 +30,6 @@ pub use write::{Blanks, Merge, NewRow, build};
 
 use crate::{
     formats::IndexFormat,
-    read::Gone,
     retention::Retention,
     table::{Ordinal, Table},
 };

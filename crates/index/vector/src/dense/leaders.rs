@@ -34,8 +34,8 @@ pub(crate) struct Leaders {
     tracked: usize,
     /// How many more eligible rows must be seen before the search is surely not short.
     lacking: usize,
-    /// The scores of the added rows that were sealed after the pinned commits, if those are counted.
-    sealed: Option<Vec<f32>>,
+    /// The scores of the added rows that are withheld, if those are counted.
+    withheld: Option<Vec<f32>>,
 }
 
 fn part_of_all(slots: SlotRange) -> f64 {
@@ -48,14 +48,14 @@ pub(super) fn share_of(best: usize, slots: SlotRange) -> usize {
 }
 
 /// How many of its best rows a partition may put forward from a search for the cluster's `best`. It is more than
-/// a gateway first asks for, with room for a few to be sealed.
+/// a gateway first asks for, with room for a few to be withheld.
 pub(super) fn trusted_rows(best: usize, slots: SlotRange) -> usize {
     let (part, share) = (part_of_all(slots), best as f64 * part_of_all(slots));
     (1.1 * share + 2.0 * SHARE_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize + LEAST_K
 }
 
 /// How many of the cluster's best to search for, so that a partition finds even the last of the rows that it puts forward.
-/// Later seals may leave only those, and a search misses most among its last rows.
+/// All the others may be withheld, and a search misses most among its last rows.
 pub(super) fn best_to_find(trusted: usize, slots: SlotRange) -> usize {
     ((trusted + SPARE_ROWS) as f64 / part_of_all(slots)).ceil() as usize
 }
@@ -73,7 +73,7 @@ impl Leaders {
             kept,
             tracked: kept,
             lacking: candidates,
-            sealed: None,
+            withheld: None,
         }
     }
 
@@ -95,25 +95,23 @@ impl Leaders {
         Self { tracked: count.max(self.kept), ..self }
     }
 
-    /// Also follows which rows have been sealed since the pinned commits, for [`Self::are_much_sealed`].
-    pub fn counting_sealed(self) -> Self {
-        Self { sealed: Some(Vec::new()), ..self }
+    /// Also follows which rows are withheld, for [`Self::are_much_withheld`].
+    pub fn counting_withheld(self) -> Self {
+        Self { withheld: Some(Vec::new()), ..self }
     }
 
-    /// Takes the score of a row that was just added. `is_sealed` is asked only if such rows are counted.
-    pub fn note_if_sealed(&mut self, score: f32, is_sealed: impl FnOnce() -> bool) {
-        if let Some(sealed) = &mut self.sealed
-            && is_sealed()
-        {
-            sealed.push(score);
+    /// Takes the score of a row that was just added, and is withheld.
+    pub fn note_withheld(&mut self, score: f32) {
+        if let Some(withheld) = &mut self.withheld {
+            withheld.push(score);
         }
     }
 
-    /// Whether a quarter of the best `count` rows have been sealed. Rows that tie with the last don't count, since which of
+    /// Whether a quarter of the best `count` rows are withheld. Rows that tie with the last don't count, since which of
     /// them were added depends on their order.
-    pub fn are_much_sealed(&self, count: usize) -> bool {
+    pub fn are_much_withheld(&self, count: usize) -> bool {
         let last = self.score_at(count);
-        self.sealed.iter().flatten().filter(|&&score| score > last).count() >= count.div_ceil(4)
+        self.withheld.iter().flatten().filter(|&&score| score > last).count() >= count.div_ceil(4)
     }
 
     /// Follows nothing, for a scan that has no decision to make.
@@ -125,7 +123,7 @@ impl Leaders {
             kept: 0,
             tracked: 0,
             lacking: 0,
-            sealed: None,
+            withheld: None,
         }
     }
 

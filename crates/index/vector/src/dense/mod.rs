@@ -1,6 +1,7 @@
 //! The dense index: one vector a document, filed by cell, and its search.
 
 mod by_level;
+mod collector;
 mod directory;
 mod entries;
 mod layer;
@@ -15,12 +16,13 @@ mod search;
 mod segment;
 mod sketch;
 
+pub use collector::{DenseCollector, Shortcuts, Standing};
 pub(crate) use leaders::Leaders;
 pub use loose::LooseRow;
 pub use matching::{Matching, Part, Subset};
 pub(crate) use row::{Place, Row, row_width};
 pub use row::{encode_dense, is_same_dense};
 pub use scan::Hopeful;
-pub use search::{DenseCollector, DenseSearch};
+pub use search::DenseSearch;
 pub use segment::DenseSegment;
 pub(crate) use sketch::{Sketcher, sketch_bytes};

@@ -10,7 +10,7 @@ use fixedbitset::FixedBitSet;
 use tidemark_segment::{Paged, Scored, Stopped};
 
 use super::{
-    DenseCollector, DenseSegment,
+    DenseCollector, DenseSegment, Standing,
     by_level::ByLevel,
     leaders::Leaders,
     segment::MOST_COPIED_SKETCH_BYTES,
@@ -117,7 +117,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     ) -> Self {
         let (query, query_scale) = query.first(width);
         Self {
-            gone: (0..segments.len()).map(|segment| collector.gone(segment)).collect(),
+            gone: (0..segments.len()).map(|segment| collector.rows_to_skip(segment)).collect(),
             outcomes: (0, 0),
             collector,
             leaders: Leaders::none(),
@@ -407,17 +407,20 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             let score =
                 if hopeful.at_most < self.score_gate() { hopeful.at_most } else { self.score(hopeful) };
             let is_offered = score >= self.collector.threshold() && self.band.contains(&score);
-            let is_surely_eligible = is_offered && self.collector.offer_one(place, Scored { row, score });
+            let is_surely_eligible = is_offered && self.collector.offer(place, Scored { row, score });
             if !self.leaders.wants(score) {
                 continue;
-            } else if is_surely_eligible || self.collector.eligible(place, row) {
-                self.outcomes.0 += 1;
-                self.leaders.add(score);
-                self.leaders.note_if_sealed(score, || {
-                    !is_surely_eligible && self.collector.is_sealed_since(place, row)
-                });
-            } else {
+            }
+            let standing =
+                if is_surely_eligible { Standing::Eligible } else { self.collector.standing(place, row) };
+            if standing == Standing::Ineligible {
                 self.outcomes.1 += 1;
+                continue;
+            }
+            self.outcomes.0 += 1;
+            self.leaders.add(score);
+            if standing == Standing::Withheld {
+                self.leaders.note_withheld(score);
             }
         }
         self.tested += batch.len();

@@ -4,24 +4,22 @@
 //! choices rest on two facts: the best scores among the eligible rows of the set so far, and whether those rows
 //! number `candidates`. They say whether to go on, and what a row's sketch must promise for it to join the set.
 //! Both follow from the query and the pinned commits. Segment layout, dead rows, the gateway's hints and the
-//! collector's depth have no say. Nor have later seals: their rows count as eligible here, and the collector
-//! drops them.
+//! collector's depth have no say. The collector may *withhold* eligible rows, which count here all the same.
 //!
-//! If it drops many, the set's next best are too poor a guess. So the set serves only a **band** of scores, down to
+//! If it withholds many, the set's next best are too poor a guess. So the set serves only a **band** of scores, down to
 //! a fixed rank, and a search for four times as many serves the next band. A neighbour that the first search missed
 //! stays missed, and so never displaces a hit. The bands too follow from the query and the pinned commits.
 //!
 //! **How** it finds those rows is then free to depend on anything. It scans whole cells and tests the few rows
 //! that score well, or gets the set of rows that pass the filter and scores only those.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use fixedbitset::FixedBitSet;
 use tidemark_core::{SLOTS, SlotRange};
-use tidemark_segment::{Collector, Scored, Stopped};
+use tidemark_segment::Stopped;
 
 use super::{
-    DenseSegment, Hopeful, Matching,
+    DenseCollector, DenseSegment,
     layer::Layer,
     leaders::{Leaders, PROMISED_CANDIDATES, best_to_find, share_of, trusted_rows},
     rounds::Rounds,
@@ -36,63 +34,6 @@ const USUAL_SCAN: usize = 24;
 const BAND_GROWTH: usize = 4;
 /// Past this many, following the best scores takes longer than scoring every row, so the last band is exact.
 const MOST_BANDED: usize = 10_000;
-
-/// What the dense stage asks of the store, beyond collecting.
-pub trait DenseCollector: Collector {
-    /// Whether the row is in every pinned view, passes the filter, and was not sealed by the pinned commits.
-    fn eligible(&mut self, segment: usize, row: u32) -> bool;
-
-    /// Offers one row. It may return true if it has thereby found the row eligible, which spares a call.
-    fn offer_one(&mut self, segment: usize, row: Scored) -> bool {
-        self.offer(segment, &[row]);
-        false
-    }
-
-    /// How many rows it keeps.
-    fn depth(&self) -> usize;
-
-    /// No fewer than the eligible rows that it has been offered, and has dropped because of later seals.
-    fn sealed_since(&self) -> usize;
-
-    /// Whether a seal after the pinned commits has touched this eligible row.
-    fn is_sealed_since(&self, _segment: usize, _row: u32) -> bool {
-        false
-    }
-
-    /// Forgets the rows that this search has offered.
-    fn start_over(&mut self);
-
-    /// Includes those of these strays that the pinned dense commit holds, if they are few. It affects only speed.
-    fn live_strays(&self, _segment: usize, _strays: Range<u32>) -> Option<Arc<[u32]>> {
-        None
-    }
-
-    /// Some of a segment's rows that are known to be dead or sealed at the pinned commits. It affects only speed.
-    fn gone(&self, _segment: usize) -> Option<Arc<FixedBitSet>> {
-        None
-    }
-
-    /// Drops rows that are not eligible, and whose offer would change nothing. A search calls it once it has met many
-    /// such rows, as it is quicker than testing them one by one.
-    fn weed(&mut self, _rows: &mut Vec<Hopeful>) {}
-
-    /// Says that these rows, each with its segment, are about to be offered or tested one by one. They are 64
-    /// at most. It may return a bit for each that fails the filter. No other rows are offered or tested.
-    fn expect(&mut self, _rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64 {
-        0
-    }
-
-    /// If there is a filter: about how many rows could be scanned in the time that [`Self::matching_rows`]
-    /// takes. It affects only speed.
-    fn listing_cost(&self) -> Option<usize> {
-        None
-    }
-
-    /// For each segment, its rows that may pass the filter. A search asks once at most.
-    fn matching_rows<'a>(&mut self) -> Vec<Matching<'a>>
-    where
-        Self: 'a;
-}
 
 pub struct DenseSearch<'a> {
     pub query: &'a Vectors,
@@ -143,17 +84,17 @@ impl DenseSearch<'_> {
 
         // Nearly always, one pass shows that all that is wanted lies in the first band.
         let leaders = self.leaders(best, trusted, candidates);
-        self.pass(rounds, if self.is_deep() { leaders } else { leaders.counting_sealed() }, ALL_SCORES)?;
-        // An earlier codebook's search misses many rows below its share, and these seals bring those into the list. They also
-        // free far more places than the neighbours that it missed can take.
-        let is_thinned = |wanted| rounds.scan.leaders.are_much_sealed(share_of(wanted, self.slots));
+        self.pass(rounds, if self.is_deep() { leaders } else { leaders.counting_withheld() }, ALL_SCORES)?;
+        // An earlier codebook's search misses many rows below its share, and withholding brings those into the list. It also
+        // frees far more places than the neighbours that it missed can take.
+        let is_thinned = |wanted| rounds.scan.leaders.are_much_withheld(share_of(wanted, self.slots));
         if is_thinned(best) && is_thinned(candidates) {
             rounds.scan.collector.start_over();
             return rounds.scan_all(ALL_SCORES);
         }
-        let sealed = rounds.scan.collector.sealed_since();
-        let has_enough = rounds.is_full() || sealed == 0 && depth <= candidates;
-        if rounds.scan.leaders.lacking() > 0 || has_enough && depth + sealed <= trusted {
+        let withheld = rounds.scan.collector.withheld();
+        let has_enough = rounds.is_full() || withheld == 0 && depth <= candidates;
+        if rounds.scan.leaders.lacking() > 0 || has_enough && depth + withheld <= trusted {
             return Ok(());
         }
 
@@ -171,10 +112,10 @@ impl DenseSearch<'_> {
                 if found.lacking() > 0 { f32::NEG_INFINITY } else { found.lowest(trusted).min(above) };
             self.pass(rounds, leaders(), lowest..above)?;
             best = BAND_GROWTH * best.max(1);
-            // A search misses most among its last rows, and seals may leave only those. So half of them go unused.
+            // A search misses most among its last rows, and all the others may be withheld. So half of them go unused.
             (trusted, least_rows, above) = (trusted_rows(best / 2, self.slots), best, lowest);
         }
-        // So much is sealed that only the neighbours that were missed can keep the list from being short.
+        // So much is withheld that only the neighbours that were missed can keep the list from being short.
         if !rounds.is_full() && depth <= candidates {
             rounds.scan.collector.start_over();
             return rounds.scan_all(ALL_SCORES);

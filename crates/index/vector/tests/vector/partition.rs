@@ -5,11 +5,11 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, SlotRange};
-use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
+use tidemark_segment::{Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
     Assignment, Codebook, CodebookVersion, Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment,
-    Directive, Effect, Matching, Moved, Part, Probes, Sample, Settler, Subset, Trainer, Vectors,
-    encode_dense,
+    Directive, Effect, Matching, Moved, Part, Probes, Sample, Settler, Shortcuts, Standing, Subset, Trainer,
+    Vectors, encode_dense,
 };
 
 pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
@@ -298,24 +298,49 @@ struct Top<'a> {
     sealed_since: usize,
 }
 
-impl Collector for Top<'_> {
+impl DenseCollector for Top<'_> {
+    fn depth(&self) -> usize {
+        self.search.depth
+    }
+
     fn threshold(&self) -> f32 {
         self.best.get(self.search.depth - 1).map_or(f32::NEG_INFINITY, |&(score, _)| score)
     }
 
-    fn offer(&mut self, segment: usize, rows: &[Scored]) {
-        for &Scored { row, score } in rows {
-            if score >= self.threshold() && self.eligible(segment, row) {
+    fn expect(&mut self, _: impl Iterator<Item = (usize, u32)> + Clone) -> u64 {
+        0
+    }
+
+    fn offer(&mut self, segment: usize, Scored { row, score }: Scored) -> bool {
+        match self.standing(segment, row) {
+            Standing::Ineligible => {}
+            Standing::Withheld => self.sealed_since += 1,
+            Standing::Eligible => {
                 let document = self.partition.segments[segment].1[row as usize];
-                if self.search.sealed.is_some_and(|sealed| sealed.contains(document as usize)) {
-                    self.sealed_since += 1;
-                    continue;
-                }
                 let place = self.best.partition_point(|&(s, d)| s > score || s == score && d < document);
                 self.best.insert(place, (score, document));
                 self.best.truncate(self.search.depth);
             }
         }
+        false
+    }
+
+    fn standing(&self, segment: usize, row: u32) -> Standing {
+        let passes = |&document: &u32| self.search.eligible.is_none_or(|set| set.contains(document as usize));
+        let is_sealed = |document| self.search.sealed.is_some_and(|set| set.contains(document as usize));
+        match self.partition.live_document(segment, row).filter(passes) {
+            None => Standing::Ineligible,
+            Some(document) if is_sealed(document) => Standing::Withheld,
+            Some(_) => Standing::Eligible,
+        }
+    }
+
+    fn withheld(&self) -> usize {
+        self.sealed_since
+    }
+
+    fn start_over(&mut self) {
+        self.best.clear();
     }
 
     fn check(&mut self) -> Result<(), Stopped> {
@@ -323,30 +348,7 @@ impl Collector for Top<'_> {
     }
 }
 
-impl DenseCollector for Top<'_> {
-    fn eligible(&mut self, segment: usize, row: u32) -> bool {
-        let document = self.partition.segments[segment].1[row as usize];
-        self.search.eligible.is_none_or(|set| set.contains(document as usize))
-            && self.partition.live_document(segment, row).is_some()
-    }
-
-    fn depth(&self) -> usize {
-        self.search.depth
-    }
-
-    fn sealed_since(&self) -> usize {
-        self.sealed_since
-    }
-
-    fn is_sealed_since(&self, segment: usize, row: u32) -> bool {
-        let document = self.partition.segments[segment].1[row as usize];
-        self.search.sealed.is_some_and(|set| set.contains(document as usize))
-    }
-
-    fn start_over(&mut self) {
-        self.best.clear();
-    }
-
+impl Shortcuts for Top<'_> {
     fn listing_cost(&self) -> Option<usize> {
         self.search.listing_cost
     }

@@ -22,7 +22,7 @@ const BATCH: usize = 256;
 /// Finding a suspect's row takes as long as looking up this many matches.
 const SUSPECT_COST: usize = 2;
 
-pub(super) struct Selected {
+pub struct Selected {
     /// By keyword segment.
     pub rows: Vec<FixedBitSet>,
     pub left_out: PerIndex<u32>,
@@ -35,7 +35,7 @@ impl Selected {
 }
 
 impl Reader<'_> {
-    pub(super) fn select(&self, selection: &Selection, stop: &dyn Fn() -> bool) -> Result<Selected, Stopped> {
+    pub fn select(&self, selection: &Selection, stop: &dyn Fn() -> bool) -> Result<Selected, Stopped> {
         let mut selected = Selected { rows: self.matching(selection, stop)?, left_out: PerIndex::default() };
         let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
         let same_revision = selection.same_revision;

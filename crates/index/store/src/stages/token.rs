@@ -3,8 +3,11 @@
 use foldhash::{HashMap, HashMapExt};
 use tidemark_vector::{MaxSim, Vectors};
 
-use super::{Halt, Reader, check, collector::Ranked};
-use crate::segment::Location;
+use super::best::Ranked;
+use crate::{
+    segment::Location,
+    view::{Halt, Reader, check},
+};
 
 /// Documents reranked between two checks for a stop.
 const RERANK_BATCH: usize = 192;
@@ -17,13 +20,14 @@ pub(super) fn rerank<'a>(
     stop: &dyn Fn() -> bool,
 ) -> Result<Vec<f32>, Halt> {
     let segments = &reader.token.snapshot.segments;
-    let version =
-        |ranked: &Ranked| (ranked.ordinal, ranked.born.token.expect("a candidate is in every view"));
+    let version = |ranked: &Ranked| {
+        (ranked.document.ordinal, ranked.document.born.token.expect("a candidate is in every view"))
+    };
     // A document that both stages found is scored once.
     let count = candidates.size_hint().0;
     let (mut versions, mut known) = (Vec::with_capacity(count), HashMap::with_capacity(count));
     let place = |ranked: &Ranked| {
-        *known.entry(ranked.ordinal.0).or_insert_with(|| {
+        *known.entry(ranked.document.ordinal.0).or_insert_with(|| {
             versions.push(version(ranked));
             versions.len() - 1
         })

@@ -9,8 +9,12 @@ use tidemark_keyword::Matches;
 use tidemark_segment::{RowFilter, Stopped};
 use tidemark_vector::LooseRow;
 
-use super::{Pinned, Reader, check};
-use crate::{Store, formats::KeywordFormat, segment::Location, table::Ordinal};
+use crate::{
+    formats::KeywordFormat,
+    segment::Location,
+    table::Ordinal,
+    view::{Pinned, Reader, check},
+};
 
 /// A filter, compiled for each keyword segment.
 pub struct SegmentFilters<'a> {
@@ -114,9 +118,9 @@ impl<'a> Conditions<'a> {
 
     /// For each dense segment, the rows of the documents whose keyword rows were born after `after` and pass the filter.
     /// With required words, they include those that have the words.
-    pub fn dense_rows(&mut self, store: &Store, after: Commit) -> Result<Vec<Vec<LooseRow>>, Stopped> {
+    pub fn dense_rows(&mut self, after: Commit) -> Result<Vec<Vec<LooseRow>>, Stopped> {
         let (reader, mut listed) = (self.reader, Vec::new());
-        let mut follower = store.links.follower(reader, store.config.min_projected_rows);
+        let mut follower = reader.store.links.follower(reader, reader.store.config.min_projected_rows);
         let segments = reader.keyword.snapshot.segments.iter().enumerate();
         let begun = segments.take_while(|(_, segment)| segment.span().first <= reader.view.at.keyword);
         for (place, keyword) in begun.filter(|(_, segment)| segment.span().last > after) {

@@ -27,13 +27,13 @@ const PLENTY: usize = 4;
 
 /// Which documents a pass of a stage collects. Each names the indexes that lack plenty.
 #[derive(Clone, Copy)]
-pub enum Pass {
+pub(super) enum Kind {
     All,
     Rare(PerIndex<bool>),
     Plentiful(PerIndex<bool>),
 }
 
-impl Pass {
+impl Kind {
     /// `born` says which indexes have the document.
     #[inline]
     pub fn takes(self, born: &PerIndex<Option<Commit>>) -> bool {
@@ -49,7 +49,7 @@ impl Pass {
     }
 }
 
-pub struct Scarcity {
+pub(super) struct Scarcity {
     pub lacks_plenty: PerIndex<bool>,
     /// The indexes whose stages take two passes.
     is_large: PerIndex<bool>,

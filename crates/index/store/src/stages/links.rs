@@ -16,10 +16,10 @@ use tidemark_segment::{Stopped, prefetch, verify_reads};
 use tidemark_vector::{DenseSegment, LooseRow};
 use zerocopy::transmute;
 
-use super::{Reader, check};
 use crate::{
     formats::KeywordFormat,
     segment::{self, Location, Segment},
+    view::{Reader, check},
 };
 
 /// A link has a dense row's number in a space where each segment starts a new page. The first page means "none".

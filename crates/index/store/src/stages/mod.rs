@@ -1,15 +1,26 @@
 //! The second round of a search: runs the stages, and lists their candidates with token scores.
+//!
+//! A gathering stage scores rows, asks the view's [`Pass`](crate::view::Pass) about those that reach the threshold, and
+//! keeps what that takes in a [`Best`].
 
+mod best;
+mod conditions;
+mod dense;
+mod keyword;
+mod links;
+mod token;
+
+pub use links::Links;
 use tidemark_core::Index;
 use tidemark_requests::{Candidate, Gather, Gathered, ReadError, StageList};
 use tidemark_vector::Vectors;
 
-use super::{
-    collector::{Ranked, Stage, StageCollector},
+use self::{
+    best::{Best, Ranked, Stage},
     conditions::{Conditions, SegmentFilters},
-    dense, keyword, token,
+    keyword::KeywordCollector,
 };
-use crate::Store;
+use crate::{Store, view::Eligibility};
 
 impl Store {
     /// Calls `lap` as each stage that runs ends, so that the caller can time them.
@@ -23,25 +34,32 @@ impl Store {
         self.with_view(request.view, |reader| {
             let gaps = reader.oldest_gaps(request.gaps)?;
             let filters = SegmentFilters::new(&reader.keyword, &request.filter);
-            let scarcity = reader.scarcity(self.config.scarce_documents, reader.needs(request));
-            let (mut keyword, mut dense) = (Stage::default(), Stage::default());
+            let eligibility = Eligibility::new(reader, request);
+            let mut keyword = Stage::default();
             let mut required = None;
             if let Some(stage) = &request.keyword {
                 self.keyword.demand.count_search();
-                let (filters, scarcity) = (filters.as_ref(), scarcity.as_ref());
-                let mut matches = keyword::matches(reader, stage, filters, stop)?;
-                let collector = StageCollector::new(reader, &reader.keyword.snapshot.segments, request, stop);
-                keyword = keyword::search(self, stage, filters, matches.as_mut(), scarcity, collector)?;
+                let mut matches = keyword::matches(reader, stage, filters.as_ref(), stop)?;
+                let mut best = Best::new(request);
+                eligibility.each_pass(&reader.keyword.snapshot.segments, false, |pass| {
+                    best.begin_pass(pass.fills_left_out());
+                    let collector = KeywordCollector { pass, best: &mut best, stop };
+                    keyword::search(stage, filters.as_ref(), matches.as_mut(), collector)
+                })?;
+                keyword = best.finish();
                 required = matches.filter(|_| stage.query.binds());
                 lap(Index::Keyword);
             }
+            let mut dense = Stage::default();
             if let Some(stage) = &request.dense {
                 self.dense.demand.count_search();
-                let conditions = Conditions::new(reader, filters.as_ref(), required, stop);
-                let segments = &reader.dense.snapshot.segments;
-                let mut collector = StageCollector::new(reader, segments, request, stop);
-                dense::search(self, stage, request, conditions, scarcity.as_ref(), &mut collector)?;
-                dense = collector.finish()?;
+                let mut conditions = Conditions::new(reader, filters.as_ref(), required, stop);
+                let mut best = Best::new(request);
+                eligibility.each_pass(&reader.dense.snapshot.segments, conditions.is_some(), |pass| {
+                    best.begin_pass(pass.fills_left_out());
+                    dense::search(stage, request, conditions.as_mut(), pass, &mut best, stop)
+                })?;
+                dense = best.finish();
                 lap(Index::Dense);
             }
             let mut token_scores = Vec::new();
@@ -52,8 +70,8 @@ impl Store {
 
             let mut token_scores = token_scores.into_iter();
             let mut list = |(best, left_out): Stage| {
-                let candidates = best.iter().map(|&Ranked { key, score, .. }| Candidate {
-                    key,
+                let candidates = best.iter().map(|&Ranked { document, score }| Candidate {
+                    key: document.key,
                     score,
                     token_score: token_scores.next().unwrap_or(0.0),
                 });

@@ -6,16 +6,16 @@ use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Index};
 use tidemark_fields::Sought;
 use tidemark_requests::{DenseStage, Gather};
-use tidemark_segment::{Collector, Scored, Stopped};
-use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching};
-
-use super::{
-    collector::{Held, StageCollector},
-    conditions::Conditions,
-    gone::Weeded,
-    scarce::{Pass, Scarcity},
+use tidemark_segment::{Scored, Stopped};
+use tidemark_vector::{
+    DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Shortcuts, Standing,
 };
-use crate::{Store, projection::Projected};
+
+use super::{best::Best, conditions::Conditions};
+use crate::{
+    projection::Projected,
+    view::{Pass, Verdict, check},
+};
 
 /// Costs are counted in the time that scanning one row takes. This is that of finding one keyword row's dense row.
 const LOOK_UP_COST: usize = 10;
@@ -29,14 +29,16 @@ const SCANNED_CELLS: f32 = 3.4;
 const KEYS_AT_ONCE: usize = 8192;
 
 pub(super) fn search<'a>(
-    store: &Store,
     stage: &DenseStage,
     request: &Gather,
-    mut conditions: Option<Conditions<'a>>,
-    scarcity: Option<&Scarcity>,
-    collector: &mut StageCollector<'a, DenseSegment>,
+    conditions: Option<&mut Conditions<'a>>,
+    pass: &mut Pass<'a, DenseSegment>,
+    best: &mut Best,
+    stop: &'a dyn Fn() -> bool,
 ) -> Result<(), Stopped> {
-    let (dense, at) = (&collector.reader.dense, collector.reader.view.at);
+    let store = pass.reader.store;
+    let dense = &pass.reader.dense;
+    let at = pass.reader.view.at;
     let segments: Vec<_> = dense.snapshot.segments.iter().map(|segment| &segment.format).collect();
     let search = DenseSearch {
         query: &stage.vector,
@@ -47,19 +49,26 @@ pub(super) fn search<'a>(
         assignment: &dense.snapshot.assignments.at(dense.stamp.commit),
         codebooks: &dense.snapshot.assignments.codebooks,
     };
-    collector.has_conditions = conditions.is_some();
-    if let Some(scarcity) = scarcity
-        && let Some(rare) = scarcity.rare_rows(collector.reader, collector.segments)
-    {
-        collector.pass = Pass::Rare(scarcity.lacks_plenty);
+    let before = best.clone();
+    let mut collector = Dense {
+        pass,
+        best,
+        before,
+        stop,
+        is_stopped: false,
+        withheld: 0,
+        conditions,
+        copies: &[],
+        listing: None,
+    };
+    if let Some(rare) = collector.pass.rows() {
         let rows = rare.iter().map(|rows| Vec::from_iter(rows.ones().map(|row| row as u32)));
         let rare = rows.zip(&segments).map(|(rows, segment)| Matching::only(segment.loose_rows(&rows)));
-        let listing = Some(Listing::Known(rare.collect()));
-        Dense::new(store, collector, conditions.as_mut(), listing).run(&search, &segments)?;
-        collector.pass = Pass::Plentiful(scarcity.lacks_plenty);
+        collector.listing = Some(Listing::Known(rare.collect()));
+        return collector.run(&search, &segments);
     }
-    let Some(conditions) = &mut conditions else {
-        return Dense::new(store, collector, None, None).run(&search, &segments);
+    let Some(conditions) = &collector.conditions else {
+        return collector.run(&search, &segments);
     };
 
     let (matches, rows) =
@@ -70,18 +79,18 @@ pub(super) fn search<'a>(
     if matches <= store.config.min_projected_rows as usize
         || conditions.estimate_with_words().is_some_and(is_scan_dearer)
     {
-        return Dense::new(store, collector, Some(conditions), Some(Listing::LookUp { cost: 0 }))
-            .run(&search, &segments);
+        collector.listing = Some(Listing::LookUp { cost: 0 });
+        return collector.run(&search, &segments);
     }
     let (projections, sought) = (store.projector.at(at.dense), Sought::new(&request.filter));
-    let copies =
-        Vec::from_iter(collector.segments.iter().map(|own| projections.project(own, &sought, at.keyword)));
+    let copies = Vec::from_iter(
+        dense.snapshot.segments.iter().map(|own| projections.project(own, &sought, at.keyword)),
+    );
     let listing = match cost_of_copies(&copies, &segments, matches) < matches * LOOK_UP_COST {
         true => Listing::Copied { through: projections.keyword_through },
         false => Listing::LookUp { cost: matches * LOOK_UP_COST },
     };
-    Dense { copies: &copies, ..Dense::new(store, collector, Some(conditions), Some(listing)) }
-        .run(&search, &segments)
+    Dense { copies: &copies, listing: Some(listing), ..collector }.run(&search, &segments)
 }
 
 /// Rows that the copies name in vain have to be scanned if they lie in the chosen cells, and tested if they score well.
@@ -108,46 +117,38 @@ enum Listing {
 }
 
 struct Dense<'c, 'a> {
-    store: &'c Store,
-    weeded: Weeded,
-    collector: &'c mut StageCollector<'a, DenseSegment>,
+    pass: &'c mut Pass<'a, DenseSegment>,
+    best: &'c mut Best,
+    /// What an earlier pass left in `best`.
+    before: Best,
+    stop: &'a dyn Fn() -> bool,
+    /// A test was cut short, so the lists may be wrong.
+    is_stopped: bool,
+    /// How many of the rows offered were touched by seals after the pinned commits.
+    withheld: usize,
     /// What the rows have yet to be tested for.
     conditions: Option<&'c mut Conditions<'a>>,
     /// By dense segment, if they were consulted.
     copies: &'c [Option<Projected<'c>>],
     listing: Option<Listing>,
-    /// From an earlier pass.
-    before: Held,
 }
 
-impl<'c, 'a> Dense<'c, 'a> {
-    fn new(
-        store: &'c Store,
-        collector: &'c mut StageCollector<'a, DenseSegment>,
-        conditions: Option<&'c mut Conditions<'a>>,
-        listing: Option<Listing>,
-    ) -> Self {
-        let (weeded, before) = (Weeded::default(), collector.held());
-        Self { store, weeded, before, collector, conditions, copies: &[], listing }
-    }
-
+impl Dense<'_, '_> {
     /// For each dense segment, the rows of the documents whose keyword rows were born after `after` and may pass.
     fn look_up(&mut self, after: Commit) -> Vec<Vec<LooseRow>> {
         let conditions = self.conditions.as_mut().expect("a listing has conditions");
-        conditions.dense_rows(self.store, after).unwrap_or_else(|Stopped| {
-            self.collector.is_stopped = true;
-            vec![Vec::new(); self.collector.segments.len()]
+        conditions.dense_rows(after).unwrap_or_else(|Stopped| {
+            self.is_stopped = true;
+            vec![Vec::new(); self.pass.segments.len()]
         })
     }
 
     fn run(mut self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
-        if search.query.is_zero() {
-            return self.offer_lowest_keys(segments);
+        match search.query.is_zero() {
+            true => self.offer_lowest_keys(segments)?,
+            false => search.run(segments, &mut self)?,
         }
-        // What it has weeded by then is of use to others even if it is stopped.
-        let outcome = search.run(segments, &mut self);
-        self.weeded.leave_with_segments(self.store, self.collector);
-        outcome
+        if self.is_stopped { Err(Stopped) } else { Ok(()) }
     }
 
     /// A zero vector scores 0 with every row and favours no cell. Ties go by key, so only keys need be read.
@@ -156,12 +157,14 @@ impl<'c, 'a> Dense<'c, 'a> {
             self.matching_rows().iter().zip(segments).map(|(rows, segment)| rows.to_set(segment)).collect()
         });
         let mut rows = Vec::new();
-        for (place, segment) in self.collector.segments.iter().enumerate() {
+        for (place, segment) in self.pass.segments.iter().enumerate() {
             for (first, keys) in (0..).step_by(KEYS_AT_ONCE).zip(segment.catalog.keys().chunks(KEYS_AT_ONCE))
             {
-                self.collector.check()?;
-                let limit =
-                    self.collector.last_wanted().map_or(u128::MAX, |last| u128::from_be_bytes(last.key.0));
+                self.check()?;
+                let limit = self
+                    .best
+                    .last_wanted()
+                    .map_or(u128::MAX, |last| u128::from_be_bytes(last.document.key.0));
                 let low = (first..).zip(keys).filter(|&(_, &key)| u128::from_be_bytes(key) <= limit);
                 let listed =
                     low.filter(|&(row, _)| masks.as_ref().is_none_or(|masks| masks[place][row as usize]));
@@ -170,7 +173,7 @@ impl<'c, 'a> Dense<'c, 'a> {
                 for batch in rows.chunks(u64::BITS as usize) {
                     let failed = self.expect(batch.iter().map(|scored| (place, scored.row)));
                     for (_, &scored) in batch.iter().enumerate().filter(|(bit, _)| failed >> bit & 1 == 0) {
-                        self.collector.offer_one(place, scored);
+                        self.offer(place, scored);
                     }
                 }
             }
@@ -179,71 +182,20 @@ impl<'c, 'a> Dense<'c, 'a> {
     }
 }
 
-impl Collector for Dense<'_, '_> {
+impl DenseCollector for Dense<'_, '_> {
+    fn depth(&self) -> usize {
+        self.best.depth()
+    }
+
     #[inline]
     fn threshold(&self) -> f32 {
-        self.collector.threshold()
-    }
-
-    fn offer(&mut self, segment: usize, rows: &[Scored]) {
-        self.collector.offer(segment, rows);
-    }
-
-    fn check(&mut self) -> Result<(), Stopped> {
-        self.collector.check()
-    }
-}
-
-impl DenseCollector for Dense<'_, '_> {
-    fn eligible(&mut self, segment: usize, row: u32) -> bool {
-        self.collector.is_eligible(segment, row)
-    }
-
-    fn offer_one(&mut self, segment: usize, row: Scored) -> bool {
-        self.collector.offer_one(segment, row)
-    }
-
-    fn depth(&self) -> usize {
-        self.collector.depth()
-    }
-
-    fn sealed_since(&self) -> usize {
-        self.collector.sealed_since
-    }
-
-    fn is_sealed_since(&self, segment: usize, row: u32) -> bool {
-        let reader = self.collector.reader;
-        let ordinal = self.collector.segments[segment].ordinal(row);
-        let born = |view| reader.documents.table.sight(ordinal, &view).born;
-        born(reader.view) != born(self.collector.as_pinned())
-    }
-
-    fn start_over(&mut self) {
-        self.collector.go_back_to(self.before.clone());
-    }
-
-    fn listing_cost(&self) -> Option<usize> {
-        self.listing.as_ref().map(|listing| if let Listing::LookUp { cost } = listing { *cost } else { 0 })
-    }
-
-    fn live_strays(&self, segment: usize, strays: Range<u32>) -> Option<Arc<[u32]>> {
-        let (segment, at) = (&self.collector.segments[segment], self.collector.reader.view.at.dense);
-        segment.gone.live_strays(at, || segment.few_visible(strays, at))
-    }
-
-    fn gone(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
-        self.collector.segments[segment]
-            .gone
-            .at(self.collector.reader.documents, self.collector.reader.view.at)
-    }
-
-    fn weed(&mut self, rows: &mut Vec<Hopeful>) {
-        self.weeded.weed(self.collector, rows);
+        self.best.threshold()
     }
 
     fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64 {
-        let (segments, reader) = (self.collector.segments, self.collector.reader);
-        let (table, at) = (&reader.documents.table, reader.view.at);
+        let segments = self.pass.segments;
+        let table = &self.pass.reader.documents.table;
+        let at = self.pass.reader.view.at;
         let copy = |segment: usize| self.copies.get(segment).and_then(Option::as_ref);
         for (segment, row) in rows.clone() {
             segments[segment].prefetch_row(row);
@@ -265,9 +217,58 @@ impl DenseCollector for Dense<'_, '_> {
             );
         }
         let failed = if count == 0 { Ok(0) } else { conditions.failing(&versions[..count]) };
-        self.collector.is_stopped |= failed.is_err();
+        self.is_stopped |= failed.is_err();
         let failed = failed.unwrap_or(u64::MAX);
         (0..count).fold(0, |all, place| all | (failed >> place & 1) << bits[place])
+    }
+
+    fn offer(&mut self, segment: usize, Scored { row, score }: Scored) -> bool {
+        let Some(ordinal) = self.pass.visible(segment, row) else { return false };
+        let mut is_eligible = false;
+        if let Verdict::Taken(document) = self.pass.judge(ordinal) {
+            self.best.keep(document, score);
+            is_eligible = document.is_eligible();
+        }
+        self.withheld += usize::from(!is_eligible && self.pass.is_sealed_since(ordinal));
+        is_eligible
+    }
+
+    fn standing(&self, segment: usize, row: u32) -> Standing {
+        match self.pass.visible(segment, row).filter(|&ordinal| self.pass.counts(ordinal)) {
+            None => Standing::Ineligible,
+            Some(ordinal) if self.pass.is_sealed_since(ordinal) => Standing::Withheld,
+            Some(_) => Standing::Eligible,
+        }
+    }
+
+    fn withheld(&self) -> usize {
+        self.withheld
+    }
+
+    fn start_over(&mut self) {
+        self.best.clone_from(&self.before);
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        if self.is_stopped { Err(Stopped) } else { check(self.stop) }
+    }
+}
+
+impl Shortcuts for Dense<'_, '_> {
+    fn rows_to_skip(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
+        self.pass.rows_to_skip(segment)
+    }
+
+    fn live_strays(&self, segment: usize, strays: Range<u32>) -> Option<Arc<[u32]>> {
+        self.pass.live_strays(segment, strays)
+    }
+
+    fn weed(&mut self, rows: &mut Vec<Hopeful>) {
+        self.pass.weed(rows, |lacking, at_most| self.best.is_unreported(lacking, at_most));
+    }
+
+    fn listing_cost(&self) -> Option<usize> {
+        self.listing.as_ref().map(|listing| if let Listing::LookUp { cost } = listing { *cost } else { 0 })
     }
 
     fn matching_rows<'m>(&mut self) -> Vec<Matching<'m>>

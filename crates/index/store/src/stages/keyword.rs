@@ -1,0 +1,131 @@
+//! The keyword stage.
+
+use fixedbitset::FixedBitSet;
+use tidemark_keyword::{Matches, Ranking, Source};
+use tidemark_requests::KeywordStage;
+use tidemark_segment::{Collector, Scored, Stopped};
+
+use super::{best::Best, conditions::SegmentFilters};
+use crate::{
+    formats::KeywordFormat,
+    table::Ordinal,
+    view::{Pass, Reader, Remaining, Verdict, check},
+};
+
+/// Rows are tested this many at a time, with their cache misses overlapped.
+const BATCH: usize = 32;
+
+/// The segments that may have rows at the view, each with the filter, or with `rows` in its place.
+fn sources<'a>(
+    reader: &'a Reader<'_>,
+    filters: Option<&'a SegmentFilters<'_>>,
+    rows: Option<&'a [FixedBitSet]>,
+) -> Vec<Source<'a>> {
+    // A replica may be well ahead of the view, and its newest segments then have nothing to offer.
+    let segments = reader.keyword.snapshot.segments.iter();
+    let begun = segments.take_while(|segment| segment.span().first <= reader.view.at.keyword);
+    let sources = begun.enumerate().map(|(place, segment)| Source {
+        segment: &segment.format.text,
+        filter: rows.map(|rows| &rows[place] as _).or(filters.map(|filters| filters.of_segment(place))),
+    });
+    sources.collect()
+}
+
+/// If the query has a condition or a very short root, the rows that match and pass the filter. Both stages may use them.
+pub(super) fn matches<'a>(
+    reader: &'a Reader<'_>,
+    stage: &'a KeywordStage,
+    filters: Option<&'a SegmentFilters<'_>>,
+    stop: &dyn Fn() -> bool,
+) -> Result<Option<Matches<'a>>, Stopped> {
+    let (query, statistics) = (&stage.query, &stage.statistics);
+    if query.condition().is_none() && !query.terms().iter().any(|term| term.root) {
+        return Ok(None);
+    }
+    let sources = sources(reader, filters, None);
+    let find = || Matches::new(&sources, query, statistics, &mut || check(stop));
+    Matches::suits(&sources, query, statistics).then(find).transpose()
+}
+
+pub(super) fn search(
+    stage: &KeywordStage,
+    filters: Option<&SegmentFilters<'_>>,
+    matches: Option<&mut Matches<'_>>,
+    mut collector: KeywordCollector<'_, '_>,
+) -> Result<(), Stopped> {
+    let pass = &*collector.pass;
+    let mut rows = pass.rows().map(<[_]>::to_vec);
+    if let Some((rows, filters)) = rows.as_mut().zip(filters) {
+        rows.iter_mut().enumerate().for_each(|(place, rows)| *rows &= filters.rows(place));
+    }
+    if let Some(matches) = matches {
+        return matches.rank(rows.as_deref(), &mut collector);
+    }
+    let mut sources = sources(pass.reader, filters, rows.as_deref());
+    let remaining = (sources.iter().enumerate())
+        .map(|(place, source)| Some(Remaining { filter: source.filter, gone: pass.rows_to_skip(place)? }));
+    let remaining = Vec::from_iter(remaining);
+    for (source, remaining) in sources.iter_mut().zip(&remaining) {
+        source.filter = remaining.as_ref().map(|remaining| remaining as _).or(source.filter);
+    }
+    tidemark_keyword::search(&sources, &stage.query, &stage.statistics, &mut collector)
+}
+
+/// Takes scored rows to the pass for a verdict, and on to the lists.
+pub(super) struct KeywordCollector<'c, 'a> {
+    pub pass: &'c mut Pass<'a, KeywordFormat>,
+    pub best: &'c mut Best,
+    pub stop: &'a dyn Fn() -> bool,
+}
+
+impl Collector for KeywordCollector<'_, '_> {
+    #[inline]
+    fn threshold(&self) -> f32 {
+        self.best.threshold()
+    }
+
+    fn offer(&mut self, segment: usize, rows: &[Scored]) {
+        for batch in rows.chunks(BATCH) {
+            let threshold = self.best.threshold();
+            let contenders = || batch.iter().filter(|scored| scored.score >= threshold);
+            contenders().for_each(|scored| self.pass.segments[segment].prefetch_row(scored.row));
+
+            let mut visible = [(Ordinal(0), Scored { row: 0, score: 0.0 }); BATCH];
+            let mut count = 0;
+            for &scored in contenders() {
+                if let Some(ordinal) = self.pass.visible(segment, scored.row) {
+                    self.pass.prefetch(ordinal);
+                    visible[count] = (ordinal, scored);
+                    count += 1;
+                } else {
+                    self.pass.note_invisible(segment, scored.row);
+                }
+            }
+
+            for &(ordinal, Scored { row, score }) in &visible[..count] {
+                if score < self.best.threshold() {
+                    continue;
+                }
+                match self.pass.judge(ordinal) {
+                    Verdict::Taken(document) => self.best.keep(document, score),
+                    Verdict::Sealed => self.pass.note_sealed(segment, row),
+                    Verdict::Passed => {}
+                }
+            }
+        }
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        check(self.stop)
+    }
+}
+
+impl Ranking for KeywordCollector<'_, '_> {
+    fn places(&self) -> usize {
+        self.best.depth()
+    }
+
+    fn score_after(&self, ahead: usize) -> Option<f32> {
+        self.best.score_after(ahead)
+    }
+}

@@ -1,0 +1,138 @@
+//! The three indexes at one view, and which documents are eligible there.
+//!
+//! A request registers no pin. It holds one snapshot of each index, whose segments cannot be taken from it.
+//! The document table can forget an expired commit while the request runs, so the commits are checked again
+//! at the end, and an answer that may have been affected is thrown away.
+
+mod eligibility;
+mod gone;
+mod lag;
+mod needs;
+mod scarce;
+mod selection;
+
+use std::sync::Arc;
+
+use arc_swap::Guard;
+pub use eligibility::{Eligibility, Pass, Taken, Verdict};
+pub use gone::Remaining;
+pub use lag::RecentViews;
+use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
+use tidemark_requests::ReadError;
+use tidemark_segment::Stopped;
+use tidemark_vector::{DenseSegment, TokenSegment};
+
+use crate::{
+    Store,
+    documents::Documents,
+    formats::{IndexFormat, KeywordFormat},
+    index::{IndexStore, Snapshot},
+    segment::{self, Segment},
+    store::with_index,
+    table::Ordinal,
+};
+
+/// Why a request ended without an answer.
+pub enum Halt {
+    Stopped,
+    Overloaded,
+    /// The table named a version that has no row, which can only be because a commit expired.
+    RowGone,
+    Refused(ReadError),
+}
+
+impl From<Stopped> for Halt {
+    fn from(_: Stopped) -> Self {
+        Self::Stopped
+    }
+}
+
+impl From<Halt> for ReadError {
+    fn from(halt: Halt) -> Self {
+        match halt {
+            Halt::Stopped => Self::Stopped,
+            Halt::Overloaded => Self::Overloaded,
+            Halt::Refused(refusal) => refusal,
+            Halt::RowGone => panic!("a version that a readable commit holds has no row"),
+        }
+    }
+}
+
+pub fn check(stop: &dyn Fn() -> bool) -> Result<(), Stopped> {
+    if stop() { Err(Stopped) } else { Ok(()) }
+}
+
+/// One index at one readable commit.
+pub struct Pinned<F> {
+    pub snapshot: Guard<Arc<Snapshot<F>>>,
+    pub stamp: CommitStamp,
+}
+
+impl<F: IndexFormat> Pinned<F> {
+    pub fn new(store: &IndexStore<F>, commit: Commit) -> Result<Self, ReadError> {
+        let snapshot = store.snapshot();
+        snapshot.check_readable(commit)?;
+        let stamp =
+            if commit == snapshot.applied.commit { Some(snapshot.applied) } else { store.stamp(commit) };
+        let expired = || ReadError::Expired {
+            index: F::INDEX,
+            wanted: commit,
+            oldest: store.snapshot().retention.floor,
+        };
+        Ok(Self { stamp: stamp.ok_or_else(expired)?, snapshot })
+    }
+}
+
+impl<F> Pinned<F> {
+    pub fn row(&self, ordinal: Ordinal, born: Commit) -> Result<(&Segment<F>, u32), Halt> {
+        let location = segment::locate(&self.snapshot.segments, ordinal, born).ok_or(Halt::RowGone)?;
+        Ok((&self.snapshot.segments[location.segment], location.row))
+    }
+}
+
+/// The three indexes at one view.
+pub struct Reader<'a> {
+    pub view: View,
+    pub documents: &'a Documents,
+    pub store: &'a Store,
+    pub keyword: Pinned<KeywordFormat>,
+    pub dense: Pinned<DenseSegment>,
+    pub token: Pinned<TokenSegment>,
+}
+
+impl Reader<'_> {
+    pub fn stamps(&self) -> PerIndex<CommitStamp> {
+        PerIndex::from_fn(|index| with_index!(self, index, |pinned| pinned.stamp))
+    }
+
+    /// The view as it was before any later seal.
+    fn as_pinned(&self) -> View {
+        View { at: self.view.at, seals: self.view.at }
+    }
+}
+
+impl Store {
+    pub(crate) fn with_view<T>(
+        &self,
+        view: View,
+        answer: impl FnOnce(&Reader<'_>) -> Result<T, Halt>,
+    ) -> Result<T, ReadError> {
+        let view = View { at: view.at, seals: view.seals.merge(view.at) };
+        let reader = Reader {
+            view,
+            documents: &self.documents,
+            store: self,
+            keyword: Pinned::new(&self.keyword, view.at.keyword)?,
+            dense: Pinned::new(&self.dense, view.at.dense)?,
+            token: Pinned::new(&self.token, view.at.token)?,
+        };
+        for index in Index::ALL {
+            with_index!(self, index, |store| store.check_seals(view.seals[index]))?;
+        }
+        let answer = self.answer(|| Ok(answer(&reader)))?;
+        for index in Index::ALL {
+            with_index!(self, index, |store| store.snapshot().check_readable(view.at[index]))?;
+        }
+        Ok(answer?)
+    }
+}

@@ -1,0 +1,68 @@
+//! What a dense search asks of its caller, which alone knows about documents and commits.
+
+use std::{ops::Range, sync::Arc};
+
+use fixedbitset::FixedBitSet;
+use tidemark_segment::{Scored, Stopped};
+
+use super::{Hopeful, Matching};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// The search goes on as if the row were not there.
+    Ineligible,
+    /// The row steers the search like an eligible one, but the collector will not list it.
+    Withheld,
+    Eligible,
+}
+
+/// Keeps the best rows. A row is named by its segment's place in the list being searched, and its number there.
+pub trait DenseCollector: Shortcuts {
+    /// How many rows it keeps.
+    fn depth(&self) -> usize;
+
+    /// A row whose score is strictly below this cannot be kept. It only rises, until [`Self::start_over`].
+    fn threshold(&self) -> f32;
+
+    /// Says that these rows, each with its segment, are about to be offered or tested one by one. They are 64
+    /// at most. It returns a bit for each that fails the filter. No other rows are offered or tested.
+    fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64;
+
+    /// It may return true if it has thereby found the row [`Standing::Eligible`], which spares a call.
+    fn offer(&mut self, segment: usize, row: Scored) -> bool;
+
+    fn standing(&self, segment: usize, row: u32) -> Standing;
+
+    /// No fewer than the rows that it has been offered and has withheld.
+    fn withheld(&self) -> usize;
+
+    /// Forgets the rows that this search has offered.
+    fn start_over(&mut self);
+
+    /// A search calls this about every 100 µs of work.
+    fn check(&mut self) -> Result<(), Stopped>;
+}
+
+/// Ways past ineligible rows that are quicker than testing each. They never change an answer.
+pub trait Shortcuts {
+    /// Some of a segment's ineligible rows, whose offer would change nothing.
+    fn rows_to_skip(&self, _segment: usize) -> Option<Arc<FixedBitSet>> {
+        None
+    }
+
+    /// Includes those of these strays that are alive, if they are few.
+    fn live_strays(&self, _segment: usize, _strays: Range<u32>) -> Option<Arc<[u32]>> {
+        None
+    }
+
+    /// Drops ineligible rows whose offer would change nothing. A search calls it once it has met many such rows.
+    fn weed(&mut self, _rows: &mut Vec<Hopeful>) {}
+
+    /// If there is a filter: about how many rows could be scanned in the time that [`Self::matching_rows`] takes.
+    fn listing_cost(&self) -> Option<usize>;
+
+    /// For each segment, its rows that may pass the filter. A search asks once at most.
+    fn matching_rows<'a>(&mut self) -> Vec<Matching<'a>>
+    where
+        Self: 'a;
+}
