@@ -46,7 +46,9 @@ One store had 400,000 short filings, of which 300,000 were then sealed. These ar
 
 ## Erasure
 
-An erasure deletes the revisions that veils still hide. At first a correction could land between the listing of those rows and their delete, and was deleted too.
+This section tells of the first design, which [removals](erasure-leaves-the-veil.md) have replaced.
+
+An erasure deleted the revisions that veils still hid. At first a correction could land between the listing of those rows and their delete, and was deleted too.
 In a simulation that sent 100 corrections across an erasure, all were acknowledged and 25 survived.
 
 | Option | Outcome |

@@ -192,7 +192,8 @@ pub struct WriteResponse {
     pub commit_time: Timestamp,
     pub session: Session,
     /// The ids of puts that lost to a higher revision, a higher stamp or a seal. Without `"wait": "searchable"` it has only
-    /// the corrections that came after an erasure had deleted their veiled filings, and is left out if there are none.
+    /// the corrections that came after an earlier release's erasure had deleted their veiled filings, and is left out
+    /// if there are none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded: Option<Vec<String>>,
 }

@@ -39,9 +39,9 @@ pub enum OrderChange {
     Lift(RuleId),
     /// Adds the orders and ends of another cluster, or of lost commits. Repeating it changes nothing.
     Unite { standing: Vec<StandingOrder>, ended: Vec<EndedOrder>, kinship: Kinship },
-    /// Holds back the puts of these veiled filings, for an erasure. See [`Conversions`].
+    /// Only in the logs of earlier releases: see [`Conversions`].
     Reserve { reservation: u64, keys: Vec<DocKey> },
-    /// Deletes some of the reserved filings, and frees them all. It is refused unless that reservation still stands.
+    /// Likewise. It deletes some of the reserved filings, and is refused unless that reservation still stands.
     Convert { reservation: u64, deletes: Vec<Delete> },
 }
 
@@ -191,7 +191,6 @@ impl OrderBook {
                 self.standing_edition = now.edition;
                 Ok(())
             }
-            // The version stays. A gateway that has not heard of this goes on holding back the same puts, and so asks.
             OrderChange::Convert { reservation, deletes } => {
                 self.conversions.reservation().filter(|it| it == reservation).ok_or(Refused::NotReserved)?;
                 Arc::make_mut(&mut self.conversions).convert(deletes, now.commit);

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, SlotRange, Timestamp};
-pub use tidemark_requests::{FindSealed, SealedFound};
+pub use tidemark_requests::{FindSealed, Removal, Removals, SealedFound};
 
 use crate::{Call, Link, log::Hold};
 

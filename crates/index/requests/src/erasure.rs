@@ -1,16 +1,17 @@
 //! What keeps sealed content in a partition.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Commits, DocKey, PerIndex, Revision, record::Delete};
+use tidemark_core::{Commit, Commits, DocKey, PerIndex, PutVersion, record::Delete};
 
 /// Looks for the rows that these commits' deletes have sealed, and that an index or a hold still keeps.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FindSealed {
     pub seals: Commits,
     pub holds: Vec<Commits>,
-    /// The most deletes wanted for each index, and the most veiled filings.
+    /// The most deletes, and the most veiled rows, that are wanted for each index.
     pub limit: u32,
 }
 
@@ -18,12 +19,38 @@ pub struct FindSealed {
 pub struct SealedFound {
     /// What each index must delete to stop holding revisions that another has sealed.
     pub deletes: PerIndex<Vec<Delete>>,
-    /// The filings with live rows that only veils seal, and the highest revision of those rows. A correction may yet save them.
-    pub veiled: BTreeMap<DocKey, Revision>,
+    /// The live rows that only veils seal. A correction may yet save the vectors among them.
+    pub veiled: PerIndex<Vec<Removal>>,
     /// For each hold, whether its scores rest on a sealed row.
     pub keeping: Vec<bool>,
     /// The dense commits that use a codebook whose centroids may copy a sealed row.
     pub old_codebooks: Vec<Range<Commit>>,
+}
+
+/// Takes one put out of an index, if the index still holds it. Unlike a delete, it seals nothing. Part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Removal {
+    pub key: DocKey,
+    pub version: PutVersion,
+}
+
+/// A directive of version 5, by which an erasure ends veiled rows in any index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Removals(pub Vec<Removal>);
+
+impl Removals {
+    /// Every directive begins with its version less one.
+    const LEAD: u32 = 4;
+
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(&(Self::LEAD, self)).expect("writing to memory cannot fail").into()
+    }
+
+    /// Nothing, if it is any other directive.
+    pub fn decode(directive: &[u8]) -> Option<Self> {
+        let (Self::LEAD, rest) = postcard::take_from_bytes(directive).ok()? else { return None };
+        postcard::from_bytes(rest).ok()
+    }
 }
 
 impl SealedFound {

@@ -19,7 +19,7 @@ pub use dense::DenseStage;
 pub use documents::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadReply, Standing,
 };
-pub use erasure::{FindSealed, SealedFound};
+pub use erasure::{FindSealed, Removal, Removals, SealedFound};
 pub use error::ReadError;
 pub use exhaustive::{Count, Counted, FacetPart, FacetWanted, PageWanted, Selection, SortPlace};
 pub use export::{ExportPuts, Inventory, Stocked};

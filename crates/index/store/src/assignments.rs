@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use tidemark_core::Commit;
+use tidemark_requests::Removals;
 use tidemark_segment::Damaged;
 use tidemark_vector::{Assignment, Codebooks, Effect, Generation, Moved};
 
@@ -30,7 +31,7 @@ impl Assignments {
     pub fn follow(&mut self, commit: Commit, directives: &[Bytes], dims: usize) -> Vec<Moved> {
         let mut assignment = self.at(commit);
         let mut moves = Vec::new();
-        for directive in directives {
+        for directive in directives.iter().filter(|it| Removals::decode(it).is_none()) {
             match assignment.apply(directive, &self.codebooks, dims) {
                 Effect::Ignored | Effect::Tuned => {}
                 Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),

@@ -10,8 +10,8 @@ use tidemark_core::{
 };
 
 use crate::{
-    gaps::{Gaps, OpenGaps},
-    table::{Born, Contender, Document, Joining, Ordinal, Table},
+    gaps::{Change, Gaps, OpenGaps},
+    table::{Born, Contender, Document, Joining, NotedRemoval, Ordinal, Table},
     tombstones::SavedTombstones,
 };
 
@@ -89,6 +89,7 @@ impl Documents {
         let oldest = self.oldest_saved.lock().keyword;
         let is_saved = |document: &Document| {
             document.veiled_through(Commit::NEVER).vectors <= document.deleted(Index::Keyword, oldest)
+                && document.has_deleted_all_removed()
                 && document
                     .tombstones()
                     .iter()
@@ -115,6 +116,17 @@ impl Documents {
                 self.gaps.after_delete(ordinal, &document, &before, (index, commit), revision);
             }
         });
+    }
+
+    /// Ends the version that the index holds, and returns its birth.
+    pub fn remove(&self, ordinal: Ordinal, removal: NotedRemoval) -> Commit {
+        let NotedRemoval { index, commit, .. } = removal;
+        let mut document = self.table.lock(ordinal);
+        let born = document.held(index, commit).expect("only a held row is removed").born();
+        let before = OpenGaps::of(&document);
+        document.add_removal(removal);
+        self.gaps.after_veiled_change(ordinal, &document, &before, Change::Seal(index, commit));
+        born
     }
 
     /// The last commit that gave a keyword row to a document with veils, and so may have brought its vectors back.

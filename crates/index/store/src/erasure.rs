@@ -1,8 +1,8 @@
 //! The store's part in an erasure: finding what keeps sealed rows, and dropping those that nothing keeps.
 //!
 //! The store never drops a row that a readable commit sees, so no answer depends on how far a replica has got. A row
-//! that only another index has sealed is first ended like any other, by a delete that comes through the log. So is a
-//! row that only a veil seals.
+//! that only another index has sealed is first ended like any other, by a delete that comes through the log. A row that
+//! only a veil seals is ended by a removal, which comes the same way.
 //!
 //! A hold can see a dense or token row that was already sealed at its commits. Such a row takes no part in any score, so
 //! it stays, with zeros for its vectors and no id. A centroid that may be a copy of a sealed row does take part, so it goes
@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, ops::Range};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Commits, Index, Revision, View, record::Delete};
-use tidemark_requests::{FindSealed, ReadError, SealedFound};
+use tidemark_requests::{FindSealed, ReadError, Removal, SealedFound};
 use tidemark_vector::{encode_dense, encode_tokens};
 
 use crate::{
@@ -31,9 +31,12 @@ struct SealedRow {
     since: [Commit; 3],
 }
 
-fn revision_of<F: IndexFormat>(document: &Document, segment: &Segment<F>, row: u32) -> Option<Revision> {
-    let mut versions = document.versions_above(F::INDEX, Revision(0));
-    versions.find(|version| version.born() == segment.born(row)).map(Version::revision)
+fn version_of<'a, F: IndexFormat>(
+    document: &'a Document,
+    segment: &Segment<F>,
+    row: u32,
+) -> Option<&'a Version> {
+    document.versions_above(F::INDEX, Revision(0)).find(|version| version.born() == segment.born(row))
 }
 
 impl Store {
@@ -119,25 +122,17 @@ impl Store {
     ) {
         let document = self.documents.table.lock(segment.ordinal(row));
         let veiled = document.veiled_through(request.seals.keyword).vectors;
-        let Some(revision) = revision_of(&document, segment, row).filter(|&it| it <= veiled) else { return };
+        let Some(version) = version_of(&document, segment, row).filter(|it| it.revision() <= veiled) else {
+            return;
+        };
         let seals = request.seals.merge(self.oldest_seals());
         let is_sealed_in = |view| document.unsealed(&view)[F::INDEX].is_none();
-        // Even a correction that is not published yet spares the row, as the delete would take the correction too.
-        let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == segment.born(row));
-        let needs_delete = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
-        // The erasure's own delete comes after the request's seals.
-        let is_deleted = revision <= document.all_sealed();
-        let limit = request.limit as usize;
-        if is_deleted {
-            let deletes = &mut found.deletes[F::INDEX];
-            if is_held && deletes.len() < limit {
-                deletes.push(Delete { key: document.key, revision });
-            }
-        } else if needs_delete && found.veiled.len() < limit {
-            let highest = found.veiled.entry(document.key).or_default();
-            *highest = revision.max(*highest);
+        // Even a correction that is not published yet spares the vectors.
+        let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == version.born());
+        let must_go = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
+        if must_go && found.veiled[F::INDEX].len() < request.limit as usize {
+            found.veiled[F::INDEX].push(Removal { key: document.key, version: version.put_version() });
         }
-        let must_go = needs_delete || is_deleted;
         for hold in holds {
             let at = request.holds[hold];
             // A vector that a public text now uses is no sealed content, even if the hold's view hides it.
@@ -154,7 +149,9 @@ impl Store {
     ) -> Option<SealedRow> {
         let document = self.documents.table.lock(segment.ordinal(row));
         let sealed = document.sealed(&seals.merge(self.oldest_seals()));
-        let revision = revision_of(&document, segment, row).filter(|&revision| revision <= sealed)?;
+        let revision = version_of(&document, segment, row)
+            .map(Version::revision)
+            .filter(|&revision| revision <= sealed)?;
         let since = |index| {
             let first =
                 document.tombstones().iter().find(|it| it.index == index && it.revision.get() >= revision);

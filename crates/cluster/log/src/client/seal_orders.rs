@@ -53,10 +53,6 @@ impl LogClient {
         Ok(Orders { standing: standing.unwrap_or(known.standing), ended: ended.unwrap_or(known.ended) })
     }
 
-    pub(crate) fn random_nonce(&self) -> u64 {
-        self.env.random_id() as u64
-    }
-
     /// Places a [`tidemark_core::Fence`].
     pub async fn place_fence(&self, deadline: Instant) -> Result<CommitStamp, LogError> {
         self.order(Index::Keyword, Action::PlaceFence, deadline).await

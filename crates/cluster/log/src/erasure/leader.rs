@@ -11,11 +11,10 @@ use std::{
 
 use futures::future::try_join_all;
 use tidemark_consensus::Group;
-use tidemark_core::{Commit, Commits, DocKey, Index, Timestamp, limits::MAX_BATCH_OPS, record::Delete};
-use tidemark_seals::OrderChange;
+use tidemark_core::{Commit, Commits, Index, Timestamp, limits::MAX_BATCH_OPS};
 use tidemark_wire::{
     Address, Refusal,
-    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Step},
+    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Removal, Removals, Step},
     log::Rejection,
     map::{ClusterMap, Member, Role},
 };
@@ -147,10 +146,6 @@ impl Leader {
     }
 
     async fn advance(&self, roll: &mut Roll, extension: &mut Option<Extension>) -> Result<(), Failure> {
-        // Writers wait for a reservation that a failure or a former leader has left.
-        if let Some(reservation) = self.group.read(|state| state.seal_orders().conversions().reservation()) {
-            self.convert(reservation, Vec::new()).await?;
-        }
         let (Erasures { latest, required }, now) =
             self.group.read(|state| (state.erasures().clone(), state.newest()));
         let is_due = |last_ms| Duration::from_millis(now.elapsed_ms - last_ms) >= *self.interval.borrow();
@@ -217,7 +212,7 @@ impl Leader {
         Ok(is_latest.then_some(goal))
     }
 
-    /// Has each index delete the sealed revisions that it still holds. Returns commits at which none does, and at
+    /// Has each index delete or remove the sealed rows that it still holds. Returns commits at which none does, and at
     /// which no codebook in use can have a copy of one.
     async fn spread_deletes(&self, seals: Commits) -> Result<Commits, Failure> {
         let request = FindSealed { seals, holds: Vec::new(), limit: SURVEYED_DELETES };
@@ -240,15 +235,8 @@ impl Leader {
                         sleep(PAUSE).await;
                     }
                 }
-                if !found.veiled.is_empty() {
-                    if self.awaits_corrections() {
-                        return Err(Failure::AwaitsCorrections);
-                    }
-                    let keys = found.veiled.into_keys().take(MAX_BATCH_OPS).collect();
-                    applied.keyword = self.delete_uncorrected(partition, applied, &request, keys).await?;
-                    // The next survey lists their vectors as deleted by another index.
-                    has_more = true;
-                    sleep(PAUSE).await;
+                if found.veiled.values().any(|rows| !rows.is_empty()) {
+                    has_more |= self.remove_veiled(partition, &mut applied, &request).await?;
                 }
             }
         }
@@ -267,26 +255,34 @@ impl Leader {
         terms.closure.is_some() || terms.refilled_since.is_some_and(is_refilling)
     }
 
-    /// Deletes from the keyword index those of a partition's veiled filings that no put has corrected, and returns that
-    /// commit. [`tidemark_seals::Conversions`] keeps any put from landing between the survey and the deletes.
-    async fn delete_uncorrected(
+    /// Removes a partition's rows that only veils seal, and moves `applied` past that. Returns whether there are more.
+    async fn remove_veiled(
         &self,
         partition: u16,
-        mut applied: Commits,
+        applied: &mut Commits,
         request: &FindSealed,
-        keys: Vec<DocKey>,
-    ) -> Result<Commit, Failure> {
-        let reservation = self.client.random_nonce();
-        let reserve = OrderChange::Reserve { reservation, keys: keys.clone() };
-        applied.keyword = self.client.change_orders(reserve, soon()).await?.commit;
-        let found = self.client.survey(partition, applied, request, Instant::now() + SURVEY_TIME).await?;
-        let deletes =
-            keys.into_iter().filter_map(|key| Some(Delete { key, revision: *found.veiled.get(&key)? }));
-        self.convert(reservation, deletes.collect()).await
+    ) -> Result<bool, Failure> {
+        if self.awaits_corrections() {
+            return Err(Failure::AwaitsCorrections);
+        }
+        // Every correction that has been saved so far must spare its vectors.
+        *applied = self.client.commit_nothing(soon()).await?;
+        let found = self.client.survey(partition, *applied, request, Instant::now() + SURVEY_TIME).await?;
+        for (index, rows) in found.veiled.iter() {
+            for rows in rows.chunks(MAX_BATCH_OPS) {
+                applied[index] = self.remove(index, rows).await?;
+            }
+        }
+        Ok(found.veiled.values().any(|rows| rows.len() == request.limit as usize))
     }
 
-    async fn convert(&self, reservation: u64, deletes: Vec<Delete>) -> Result<Commit, Failure> {
-        Ok(self.client.change_orders(OrderChange::Convert { reservation, deletes }, soon()).await?.commit)
+    async fn remove(&self, index: Index, rows: &[Removal]) -> Result<Commit, Failure> {
+        // The sequencer can't see that this batch has no puts to screen.
+        let screened =
+            (index == Index::Keyword).then(|| self.group.read(|state| state.seal_orders().version()));
+        let directives = vec![Removals(rows.to_vec()).encode()];
+        let submission = Submission { directives, screened, ..Submission::default() };
+        Ok(self.client.submit(index, submission, soon()).await?.commit)
     }
 
     /// Lists and then ends the holds that keep sealed content, if the erasure may. Returns whether there were any.

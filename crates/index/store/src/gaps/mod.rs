@@ -161,6 +161,10 @@ impl Gaps {
 
     /// Adds the gaps of a document that has been read back from disk, for the views from `oldest` on.
     pub fn restore(&self, ordinal: Ordinal, document: &Document, oldest: &Commits) {
+        if document.has_veils() {
+            let everything = Change::Seal(Index::Keyword, Commit::ZERO);
+            return self.after_veiled_change(ordinal, document, &OpenGaps::default(), everything);
+        }
         let sealed = document.all_sealed();
         let arrival = |index| document.versions_above(index, sealed).next().map(Version::born);
         if Index::ALL.into_iter().all(|index| arrival(index).is_some_and(|born| born <= oldest[index])) {

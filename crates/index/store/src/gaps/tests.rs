@@ -6,7 +6,7 @@ use tidemark_core::{CommitStamp, DocKey, MatchedValues, Veil, record::Delete};
 use super::*;
 use crate::{
     documents::Documents,
-    table::{Contender, Joining},
+    table::{Contender, Joining, NotedRemoval},
 };
 
 const COMMITS: u64 = 5;
@@ -63,6 +63,10 @@ fn random_history(random: &mut StdRng, with_veils: bool) -> (Documents, Ordinal)
             let stamp = &mut applied[index];
             (stamp.commit, stamp.time) =
                 (stamp.commit.next(), stamp.time.plus_millis(random.random_range(0..3)));
+            let held = documents.table.lock(ordinal).held(index, stamp.commit).map(Version::put_version);
+            if let Some(version) = held.filter(|_| with_veils && random.random_bool(0.2)) {
+                documents.remove(ordinal, NotedRemoval { index, commit: stamp.commit, version });
+            }
             if random.random_bool(0.6) {
                 // Whichever arrivals this joins, the gaps must follow.
                 let oldest = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
@@ -104,8 +108,7 @@ fn check_leads(with_veils: bool) {
             let Some(since) = document.missing_since(index, &view) else { continue };
             let wanted =
                 Wanted { table: &documents.table, view, times: PerIndex::from_fn(|_| since), lacking: index };
-            // Opening notes the veils again after it has restored the gaps, which the random histories test.
-            for gaps in [&documents.gaps].into_iter().chain((!with_veils).then_some(&restored)) {
+            for gaps in [&documents.gaps, &restored] {
                 let mut is_found = false;
                 gaps.visit(&wanted, since, |_, _| {
                     is_found = true;

@@ -16,7 +16,7 @@ use crate::table::{Document, Ordinal, Version};
 #[derive(Clone, Copy)]
 pub enum Change {
     Put(Index, Commit),
-    /// A delete, or a veil in the keyword index.
+    /// A delete, a removal, or a veil in the keyword index.
     Seal(Index, Commit),
 }
 
@@ -130,7 +130,8 @@ fn closing_events(
     let veiled = if is_text { Revision(0) } else { document.veiled_through(Commit::NEVER).vectors };
     // And whatever seals a revision as high as the holder's leaves the holder nothing to wait with.
     let enough = document.all_sealed().max(veiled).min(Revision(version.revision().0 - 1));
-    if let Some(arrived) = document.versions_above(lacking, enough).next() {
+    let removed = document.removals(lacking).last().map_or(Commit::ZERO, |it| it.commit);
+    if let Some(arrived) = document.versions_above(lacking, enough).find(|it| it.born() >= removed) {
         return smallvec![Event::put(lacking, arrived.born())];
     }
     let veils = document.veils(Commit::NEVER);
@@ -148,7 +149,10 @@ fn last_events(document: &Document) -> SmallVec<[Event; 6]> {
         let deleted = document.tombstone_at(index, Commit::NEVER).map(|tombstone| tombstone.commit.get());
         let veiled = veils.last().filter(|_| index == Index::Keyword).map(|noted| noted.commit);
         events.extend(deleted.max(veiled).map(|commit| Event::delete(index, commit)));
-        events.extend(document.latest(index).map(|latest| Event::put(index, latest.born())));
+        // A view includes a removal as it does a put: by the commit that it pins.
+        let removed = document.removals(index).last().map(|it| it.commit);
+        let applied = document.latest(index).map(Version::born).max(removed);
+        events.extend(applied.map(|commit| Event::put(index, commit)));
     }
     events
 }

@@ -20,6 +20,8 @@ use tidemark_core::{
     record::{Delete, Put, Record},
 };
 
+use tidemark_requests::Removal;
+
 use super::{IndexStore, Snapshot};
 use crate::{
     assignments::Assignments,
@@ -53,15 +55,16 @@ pub struct Outcome {
     winners: Vec<Winner>,
     tombstones: Vec<StoredTombstone>,
     veils: Vec<(Commit, Veil)>,
+    pub(super) removals: Vec<(Commit, Removal)>,
     /// Each version that ends, by its birth; and for each, the commit that ends it.
     pub ended: Vec<(Ordinal, Commit)>,
     pub ended_by: Vec<Commit>,
     /// Documents that will have something to forget once a commit is the floor.
-    superseded: Vec<(Commit, Ordinal)>,
+    pub(super) superseded: Vec<(Commit, Ordinal)>,
 }
 
 impl Outcome {
-    fn end(&mut self, ordinal: Ordinal, born: Commit, commit: Commit) {
+    pub(super) fn end(&mut self, ordinal: Ordinal, born: Commit, commit: Commit) {
         self.ended.push((ordinal, born));
         self.ended_by.push(commit);
     }
@@ -73,7 +76,11 @@ impl Outcome {
 
     /// Nothing, if the commits change nothing.
     pub fn build<F: IndexFormat>(&self, steps: &[Step<'_>]) -> Option<Arc<Segment<F>>> {
-        if self.winners.is_empty() && self.tombstones.is_empty() && self.veils.is_empty() {
+        if self.winners.is_empty()
+            && self.tombstones.is_empty()
+            && self.veils.is_empty()
+            && self.removals.is_empty()
+        {
             return None;
         }
         let rows = self.winners.iter().map(|Winner { ordinal, version, put }| NewRow {
@@ -81,7 +88,8 @@ impl Outcome {
             version,
             put: &steps[self.place_of(version.born())].puts[*put],
         });
-        let segment = segment::build(self.span, &Vec::from_iter(rows), &self.tombstones, &self.veils);
+        let segment =
+            segment::build(self.span, &Vec::from_iter(rows), &self.tombstones, &self.veils, &self.removals);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
     }
 }
@@ -97,8 +105,8 @@ impl<F: IndexFormat> IndexStore<F> {
     pub fn decide(&self, steps: &[Step<'_>]) -> Outcome {
         let commit = |place: usize| steps[place].record.stamp.commit;
         let span = Span { first: commit(0), last: commit(steps.len() - 1) };
-        let (winners, tombstones, veils, ended, ended_by, superseded) = Default::default();
-        let mut outcome = Outcome { span, winners, tombstones, veils, ended, ended_by, superseded };
+        let (winners, tombstones, veils, removals, ended, ended_by, superseded) = Default::default();
+        let mut outcome = Outcome { span, winners, tombstones, veils, removals, ended, ended_by, superseded };
         for step @ Step { record, .. } in steps {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
             assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
@@ -106,6 +114,7 @@ impl<F: IndexFormat> IndexStore<F> {
             self.waiver_times.lock().follow(step.directives);
             self.decide_deletes(record, &mut outcome);
             outcome.veils.extend(self.new_veils(record));
+            self.decide_removals(step, &mut outcome);
             self.decide_puts(step, &mut outcome);
         }
         outcome

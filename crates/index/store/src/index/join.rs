@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use smallvec::SmallVec;
 use tidemark_core::{Commit, DocKey, Index, PerIndex};
+use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Sections, prefetch};
 
+use super::removals::SavedRemovals;
 use crate::{
     documents::Documents,
     retention::Retention,
@@ -38,6 +40,7 @@ pub struct SortedFile {
     section: TombstoneSection,
     /// Those of the section that may belong to a row.
     tombstones: Vec<Vec<StoredTombstone>>,
+    pub removals: Vec<(Commit, Removal)>,
 }
 
 /// A bit for the key of each row of any file. About one other key in 25 finds its bit set too.
@@ -92,7 +95,15 @@ impl SortedFile {
             rows[*place] = Row { key, version, number, ordinal: Ordinal::default(), died: Commit::NEVER };
             *place += 1;
         }
-        Ok(Self { index, rows, row_counts, section: catalog.tombstones, tombstones: vec![Vec::new(); PARTS] })
+        let removals = catalog.removals.read()?;
+        Ok(Self {
+            index,
+            rows,
+            row_counts,
+            section: catalog.tombstones,
+            tombstones: vec![Vec::new(); PARTS],
+            removals,
+        })
     }
 
     pub fn rows(&self) -> usize {
@@ -149,6 +160,7 @@ impl Part<'_> {
         mut self,
         Documents { table, gaps, .. }: &Documents,
         retentions: &PerIndex<Retention>,
+        removals: &SavedRemovals,
     ) -> PerIndex<Vec<(Commit, Ordinal)>> {
         let mentions = self.mentions();
         let is_row =
@@ -168,7 +180,11 @@ impl Part<'_> {
                     .inspect(|&row| prefetch(row));
             }
             let mut document = table.lock(ordinal);
-            let has_past = self.fill(&mut document, ordinal, own);
+            let mut has_past = self.fill(&mut document, ordinal, own);
+            for &removal in removals.of(document.key) {
+                has_past[removal.index] = true;
+                document.add_removal(removal);
+            }
             for index in Index::ALL.into_iter().filter(|&index| has_past[index]) {
                 self.end_rows(&document, index, own);
                 let retention = &retentions[index];

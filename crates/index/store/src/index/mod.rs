@@ -23,6 +23,7 @@ mod join;
 mod open;
 mod policy;
 mod pruner;
+mod removals;
 mod reopen;
 mod replacement;
 mod soundness;

@@ -19,6 +19,7 @@ use super::{
     IndexStore, Pruner, Shared, files,
     join::{self, SortedFile},
     open::read_manifest,
+    removals::SavedRemovals,
 };
 use crate::{
     StoreError,
@@ -75,12 +76,14 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
         documents.gaps.follow(index, retention.floor, Some(timeline.held()));
     }
     documents.gaps.prune();
+    let mut removals = SavedRemovals::default();
+    files.iter().for_each(|File { sorted, .. }| removals.extend(sorted.index, &sorted.removals));
     let mut sorted = Vec::from_iter(files.iter_mut().map(|file| &mut file.sorted));
     join::sort_tombstones(&mut sorted, |files, work| {
         _ = spread(threads, files, |file| file.rows() as u64, |file| work(file))
     });
     let parts = join::parts(sorted.into_iter());
-    let successions = spread(threads, parts, |_| 0, |part| part.enter(documents, &retentions));
+    let successions = spread(threads, parts, |_| 0, |part| part.enter(documents, &retentions, &removals));
     let pruner = |index: Index| {
         let mut all = Vec::from_iter(successions.iter().flat_map(|part| &part[index]).copied());
         all.sort_unstable();
@@ -110,6 +113,7 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
         token: IndexStore::open(shared.clone(), manifests.token, token.into(), pruner(Index::Token))?,
         tally: Tally::sum(commit, shares),
     };
+    removals.note_those_without_rows(documents);
     reopened.keyword.note_saved_veils()?;
     Ok(reopened)
 }

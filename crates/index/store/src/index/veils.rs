@@ -106,7 +106,8 @@ impl<F: IndexFormat> IndexStore<F> {
             })
         };
         for segment in snapshot.segments.iter() {
-            let saved = segment.catalog.veils().map_err(StoreError::damaged(&files::folder(F::INDEX)))?;
+            let saved =
+                segment.catalog.veils.read().map_err(StoreError::damaged(&files::folder(F::INDEX)))?;
             let needed =
                 saved.iter().filter(|(_, veil)| is_needed(veil)).map(|(commit, veil)| (*commit, veil));
             self.note_veils(&Vec::from_iter(needed));

@@ -1,11 +1,14 @@
-//! The store's own sections of a segment: whose each row is, and the deletes and veils of the segment's commits.
+//! The store's own sections of a segment: whose each row is, and the deletes, veils and removals of the segment's commits.
 
 use std::{
     io::{self, Write},
+    marker::PhantomData,
     ops::Range,
 };
 
+use serde::{Serialize, de::DeserializeOwned};
 use tidemark_core::{Commit, DocKey, PutStamp, Veil};
+use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes,
@@ -69,6 +72,61 @@ fn read_compressed<T: FromBytes + IntoBytes + Default + Clone>(
     if bytes.ok() == Some(count * size_of::<T>()) { Ok(items) } else { Err(Damaged::Malformed(name)) }
 }
 
+/// Something that a few commits have, and that merges keep for ever.
+pub trait Lasting: Serialize + DeserializeOwned {
+    const SECTION: &'static str;
+}
+
+impl Lasting for Veil {
+    const SECTION: &'static str = "s.veils";
+}
+
+impl Lasting for Removal {
+    const SECTION: &'static str = "s.gone";
+}
+
+/// In postcard, one after another with its commit, in commit order. A segment that has none lacks the section.
+pub struct LastingList<T>(Option<Paged>, PhantomData<T>);
+
+impl<T: Lasting> LastingList<T> {
+    pub fn write(items: &[(Commit, T)], out: &mut SectionWriter<'_>) -> io::Result<()> {
+        if items.is_empty() {
+            return Ok(());
+        }
+        out.begin(T::SECTION)?;
+        write_each(items.iter(), out, |item, buffer| {
+            postcard::to_io(item, buffer).expect("writing to memory cannot fail");
+        })
+    }
+
+    /// Joins the lists of neighbouring segments, which come in commit order.
+    fn merge<'a>(inputs: impl Iterator<Item = &'a Self>, out: &mut SectionWriter<'_>) -> io::Result<()>
+    where
+        T: 'a,
+    {
+        let mut sections = inputs.filter_map(|input| input.0.as_ref()).peekable();
+        if sections.peek().is_some() {
+            out.begin(T::SECTION)?;
+        }
+        sections.try_for_each(|section| out.write_all(section.read_all()))
+    }
+
+    fn open(sections: &Sections) -> Self {
+        Self(sections.paged(T::SECTION).ok(), PhantomData)
+    }
+
+    pub fn read(&self) -> Result<Vec<(Commit, T)>, Damaged> {
+        let mut rest = self.0.as_ref().map_or(&[][..], Paged::read_all);
+        let mut items = Vec::new();
+        while !rest.is_empty() {
+            let item;
+            (item, rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged::Malformed(T::SECTION))?;
+            items.push(item);
+        }
+        Ok(items)
+    }
+}
+
 pub struct Catalog {
     pub span: Span,
     keys: Paged,
@@ -81,8 +139,8 @@ pub struct Catalog {
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
-    /// In postcard, one veil after another with its commit, in commit order. A segment that has none lacks it.
-    veils: Option<Paged>,
+    pub veils: LastingList<Veil>,
+    pub removals: LastingList<Removal>,
 }
 
 impl Catalog {
@@ -118,37 +176,13 @@ impl Catalog {
         out.section("s.idends", id_ends.as_bytes())
     }
 
-    pub fn write_veils(veils: &[(Commit, Veil)], out: &mut SectionWriter<'_>) -> io::Result<()> {
-        if veils.is_empty() {
-            return Ok(());
-        }
-        out.begin("s.veils")?;
-        write_each(veils.iter(), out, |veil, buffer| {
-            postcard::to_io(veil, buffer).expect("writing to memory cannot fail");
-        })
-    }
-
-    /// Writes the veils of neighbouring segments, which come in commit order.
-    pub fn merge_veils<'a>(
-        inputs: impl Iterator<Item = &'a Self>,
+    /// Writes the veils and removals of neighbouring segments.
+    pub fn merge_lasting<'a>(
+        inputs: impl Iterator<Item = &'a Self> + Clone,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
-        let mut sections = inputs.filter_map(|input| input.veils.as_ref()).peekable();
-        if sections.peek().is_some() {
-            out.begin("s.veils")?;
-        }
-        sections.try_for_each(|section| out.write_all(section.read_all()))
-    }
-
-    pub fn veils(&self) -> Result<Vec<(Commit, Veil)>, Damaged> {
-        let mut rest = self.veils.as_ref().map_or(&[][..], Paged::read_all);
-        let mut veils = Vec::new();
-        while !rest.is_empty() {
-            let veil;
-            (veil, rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged::Malformed("s.veils"))?;
-            veils.push(veil);
-        }
-        Ok(veils)
+        LastingList::merge(inputs.clone().map(|input| &input.veils), out)?;
+        LastingList::merge(inputs.map(|input| &input.removals), out)
     }
 
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
@@ -163,7 +197,8 @@ impl Catalog {
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
-            veils: sections.paged("s.veils").ok(),
+            veils: LastingList::open(sections),
+            removals: LastingList::open(sections),
         };
         let fits = catalog.id_ends.len() == catalog.rows() * size_of::<U32>();
         if fits { Ok(catalog) } else { Err(Damaged::Malformed("catalog")) }

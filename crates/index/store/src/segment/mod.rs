@@ -386,7 +386,7 @@ mod tests {
         for later in [1, u64::from(u32::MAX) - 2, u64::from(u32::MAX) - 1, u32::MAX.into(), 1 << 40] {
             let rows = [NewRow { ordinal: Ordinal(0), version: &version, put }];
             let span = Span { first: Commit(7), last: Commit(7) };
-            let segment = build::<TokenSegment>(span, &rows, &[], &[]).unwrap();
+            let segment = build::<TokenSegment>(span, &rows, &[], &[], &[]).unwrap();
             segment.end(0, Commit(7 + later));
             assert!(segment.is_visible(0, Commit(6 + later)) && !segment.is_visible(0, Commit(7 + later)));
         }

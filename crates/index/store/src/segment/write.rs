@@ -5,9 +5,10 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use itertools::Itertools;
 use tidemark_core::{Commit, Veil, record::Put};
+use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, Segment, Span};
+use super::{Catalog, Segment, Span, catalog::LastingList};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -27,6 +28,7 @@ pub fn build<F: Format>(
     rows: &[NewRow<'_>],
     tombstones: &[StoredTombstone],
     veils: &[(Commit, Veil)],
+    removals: &[(Commit, Removal)],
 ) -> io::Result<Segment<F>> {
     let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
     // All that a vector index needs, and a good start for a keyword segment.
@@ -38,7 +40,8 @@ pub fn build<F: Format>(
     Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
     let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
     TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
-    Catalog::write_veils(veils, &mut out)?;
+    LastingList::write(veils, &mut out)?;
+    LastingList::write(removals, &mut out)?;
     out.finish()?;
     let lives = ordered.map(|row| (row.ordinal, row.version.born(), Commit::NEVER));
     Sections::open(bytes.into_boxed_slice().into())
@@ -86,7 +89,7 @@ impl<'a, F: Format> Merge<'a, F> {
         Self { inputs, blanks: Blanks::default(), retention, death_counts, origins: Vec::new() }
     }
 
-    /// Writes exactly the rows and deletes that a readable commit can see, and all the veils.
+    /// Writes exactly the rows and deletes that a readable commit can see, and all the veils and removals.
     pub fn write(&mut self, mut out: SectionWriter<'_>) -> io::Result<()> {
         let visible = |input: &Arc<Segment<F>>| -> Vec<u32> {
             (0..input.rows()).filter(|&row| self.retention.sees(input.born(row), input.died(row))).collect()
@@ -115,7 +118,7 @@ impl<'a, F: Format> Merge<'a, F> {
         Catalog::write(span, keys, versions, ids, &mut out)?;
         let at_most = self.inputs.iter().map(|input| input.catalog.tombstones.count()).sum();
         TombstoneSection::write(self.tombstones(), at_most, &mut out)?;
-        Catalog::merge_veils(self.inputs.iter().map(|input| &input.catalog), &mut out)?;
+        Catalog::merge_lasting(self.inputs.iter().map(|input| &input.catalog), &mut out)?;
         out.finish()
     }
 

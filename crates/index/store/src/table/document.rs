@@ -1,7 +1,7 @@
 //! What the three indexes have been told about one document, and the rules for revisions.
 //!
-//! Only births and deletes are recorded. A version ends when the next is born or a tombstone covers it, so
-//! forgetting a version stretches the one before it over commits that nobody can read any more.
+//! Only births, deletes and [removals](super::removals) are recorded. A version ends when the next is born, a tombstone covers
+//! it or a removal follows it, so forgetting a version stretches the one before it over commits that nobody can read any more.
 
 use smallvec::SmallVec;
 use tidemark_core::{
@@ -111,6 +111,12 @@ impl Document {
             .map(|entry| &entry.1)
     }
 
+    /// The same, unless an erasure had removed it by then.
+    #[inline]
+    fn unremoved_at(&self, index: Index, commit: Commit) -> Option<&Version> {
+        self.version_at(index, commit).filter(|it| self.removed_by(index, it).is_none_or(|by| by > commit))
+    }
+
     pub fn tombstone_at(&self, index: Index, commit: Commit) -> Option<&Tombstone> {
         let all = self.tombstones();
         let end =
@@ -145,7 +151,7 @@ impl Document {
 
     /// What the index holds at `commit`, whatever the other indexes have deleted.
     pub fn held(&self, index: Index, commit: Commit) -> Option<&Version> {
-        self.version_at(index, commit).filter(|version| version.revision() > self.deleted(index, commit))
+        self.unremoved_at(index, commit).filter(|version| version.revision() > self.deleted(index, commit))
     }
 
     /// Whether the index is known to have held no revision from `first`, however old, up to the readable commit `last`.
@@ -153,6 +159,7 @@ impl Document {
         let is_between =
             |it: &&Tombstone| it.index == index && (first.next()..=last).contains(&it.commit.get());
         self.held(index, last).is_none()
+            && !self.had_removal(index, first, last)
             && self.tombstones.iter().filter(is_between).all(|it| it.held_nothing)
     }
 
@@ -167,7 +174,7 @@ impl Document {
         // An index's own deletes are among the seals, which are never behind the pinned commits.
         let sealed = self.sealed(&view.seals);
         let undeleted = PerIndex::from_fn(|index| {
-            self.version_at(index, view.at[index]).filter(|version| version.revision() > sealed)
+            self.unremoved_at(index, view.at[index]).filter(|version| version.revision() > sealed)
         });
         if !self.has_veils()
             || undeleted.keyword.is_some_and(|text| !self.is_veiled(text, view.seals.keyword))
@@ -200,7 +207,7 @@ impl Document {
         self.awaiting_others(view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
     }
 
-    /// Applies a put, unless it is deleted or its version is no higher than the held one. The commit's deletes must have been
+    /// Applies a put, unless it is deleted or its version is no higher than a held or removed one. The commit's deletes must have been
     /// noted, and a commit may bring only one put.
     pub fn put(
         &mut self,
@@ -212,7 +219,11 @@ impl Document {
         let deleted = self.deleted(index, stamp.commit);
         let replaced = self.held(index, stamp.commit).cloned();
         let held = replaced.as_ref().map(Version::put_version);
-        let wins = if is_move { held == Some(put) } else { held < Some(put) };
+        let wins = if is_move {
+            held == Some(put)
+        } else {
+            held < Some(put) && !self.is_below_a_removal(index, put)
+        };
         if put.revision <= deleted || !wins {
             return None;
         }
@@ -279,14 +290,18 @@ impl Document {
         let versions = move || self.versions_above(index, Revision(0));
         let next_births = versions().skip(1).map(Version::born).chain([Commit::NEVER]);
         versions().zip(next_births).filter_map(move |(version, next_born)| {
-            let died = self.deleted_by(index, version).map_or(next_born, |deleted| deleted.min(next_born));
+            let died = self.taken_by(index, version).map_or(next_born, |taken| taken.min(next_born));
             (died != Commit::NEVER).then_some((version.born(), died))
         })
     }
 
-    /// The commit that deleted the index's latest version.
-    fn latest_deleted(&self, index: Index) -> Option<Commit> {
-        self.deleted_by(index, self.latest(index)?)
+    /// The commit that deleted or removed the index's latest version.
+    fn latest_taken(&self, index: Index) -> Option<Commit> {
+        self.taken_by(index, self.latest(index)?)
+    }
+
+    fn taken_by(&self, index: Index, version: &Version) -> Option<Commit> {
+        self.deleted_by(index, version).into_iter().chain(self.removed_by(index, version)).min()
     }
 
     /// The commit of the index's first tombstone that covers a version.
@@ -302,7 +317,7 @@ impl Document {
         let tombstones = self.tombstones().iter().filter(move |tombstone| tombstone.index == index);
         let births = self.versions_above(index, Revision(0)).skip(1).map(Version::born);
         births
-            .chain(self.latest_deleted(index))
+            .chain(self.latest_taken(index))
             .chain(tombstones.skip(1).map(|tombstone| tombstone.commit.get()))
     }
 
@@ -329,7 +344,7 @@ impl Document {
         self.earlier.drain(kept..place);
 
         // While a hold keeps an earlier version, the latest is what ends it.
-        if let Some(died) = self.latest_deleted(index).filter(|&died| !held && died <= retention.floor) {
+        if let Some(died) = self.latest_taken(index).filter(|&died| !held && died <= retention.floor) {
             held = retention.sees(self.latest[index].born(), died);
             if !held {
                 self.latest[index] = Version::default();

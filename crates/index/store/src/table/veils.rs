@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision, Veil};
 
-use super::{Document, Version};
+use super::{Document, NotedRemoval, Version};
 
 /// A veil that covers a version with no fields covers it whatever fields it has.
 const NO_FIELDS: &str = "{}";
@@ -52,16 +52,23 @@ pub(super) struct Veils {
     /// The birth of each remembered keyword version that is covered, and the commit of the first veil that covers it.
     /// The births ascend.
     covered: Vec<(Commit, Commit)>,
+    /// By index and then commit. A vector's may be applied before its veil is noted.
+    pub(super) removals: Vec<NotedRemoval>,
 }
 
 impl Document {
+    /// Whether it has a veil, or the [removal](super::removals) that follows one.
     pub fn has_veils(&self) -> bool {
         self.veils.is_some()
     }
 
-    /// Whether it has veils, and no public text has outlived them. Otherwise they hide none of its latest versions.
+    /// Whether it has veils that no public text has outlived, or an erasure has removed one of its latest versions.
+    /// Otherwise its veils hide none of those.
     pub(super) fn is_still_veiled(&self) -> bool {
-        self.has_veils() && self.latest(Index::Keyword).is_none_or(|text| self.veiled_at(text).is_some())
+        let is_removed = |index| self.latest(index).is_some_and(|it| self.removed_by(index, it).is_some());
+        self.has_veils()
+            && (self.latest(Index::Keyword).is_none_or(|text| self.veiled_at(text).is_some())
+                || Index::ALL.into_iter().any(is_removed))
     }
 
     /// The veils that the keyword index had at `commit`, oldest first.
@@ -129,7 +136,7 @@ impl Document {
     ) -> Option<Commit> {
         let version = self.version_at(Index::Keyword, born).filter(|version| version.born() == born);
         let version = version?.put_version();
-        let Veils { noted, covered } = self.veils.as_deref_mut()?;
+        let Veils { noted, covered, .. } = self.veils.as_deref_mut()?;
         let place = covered.binary_search_by_key(&born, |entry| entry.0).err()?;
         let start = noted.partition_point(|it| it.commit < from || it.through.vectors < version.revision);
         let first = noted[start..].iter().find(|it| it.veil.covers(version, &fields))?;

@@ -101,7 +101,11 @@ impl Reader<'_> {
                         .veiled_at(text)
                         .is_some_and(|veiled| veiled.max(text.born()) > granted_at.keyword)
                 });
+            // Once an erasure has removed the text, nothing shows since when it was veiled.
+            let is_erased_since = lacking == Index::Keyword
+                && document.had_removal(lacking, granted_at.keyword, self.view.at.keyword);
             let was_lacking = !is_veiled_since
+                && !is_erased_since
                 && document.sealed(&self.view.seals) <= document.sealed(&granted_at)
                 || document.held_nothing(lacking, granted_at[lacking], self.view.at[lacking]);
             came_in_time && was_lacking

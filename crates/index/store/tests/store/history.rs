@@ -10,6 +10,7 @@ use tidemark_core::{
     record::{Changes, Delete, HeldChange, Put, Record},
 };
 use tidemark_env::MemoryDisk;
+use tidemark_requests::{Removal, Removals};
 use tidemark_store::{Store, StoreConfig, Tier};
 
 pub const DENSE_DIMS: usize = 8;
@@ -68,6 +69,7 @@ pub enum Op {
     Stamped(u32, u64, PutStamp, Filing),
     Delete(u32, u64),
     Veil(Veil),
+    Remove(Removal),
 }
 
 impl Op {
@@ -162,6 +164,8 @@ impl History {
                 record.deletes.push(Delete { key: key(document), revision: Revision(revision) });
             } else if let Op::Veil(veil) = op {
                 record.veils.push(veil);
+            } else if let Op::Remove(removal) = op {
+                changes.directives.push(Removals(vec![removal]).encode());
             }
         }
         self.commits[index].push((record, changes));

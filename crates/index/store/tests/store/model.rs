@@ -6,7 +6,9 @@ use tidemark_core::{
     CommitStamp, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil,
     View,
 };
-use tidemark_requests::{Content, Fetch, GetStandings, Inventory, List, Missing, MissingDocument, StageList};
+use tidemark_requests::{
+    Content, Fetch, GetStandings, Inventory, List, Missing, MissingDocument, Removal, StageList,
+};
 use tidemark_store::Store;
 use tidemark_text::Statistics;
 
@@ -45,6 +47,7 @@ struct State {
     held: BTreeMap<u32, Held>,
     deleted: BTreeMap<u32, u64>,
     veils: BTreeMap<DocKey, Vec<Veil>>,
+    removed: Vec<Removal>,
 }
 
 pub struct Model {
@@ -71,6 +74,14 @@ impl Model {
                 }
             }
         }
+        for op in ops {
+            if let &Op::Remove(removal) = op {
+                let is_named = |&document: &u32, held: &mut Held| {
+                    removal == Removal { key: key(document), version: held.version() }
+                };
+                state.removed.extend(state.held.extract_if(.., is_named).map(|_| removal));
+            }
+        }
         let before = state.held.clone();
         for op in ops {
             let Some((document, version, filing)) = op.as_put(stamp.commit) else { continue };
@@ -80,7 +91,12 @@ impl Model {
             let wins = before.get(&document).is_none_or(|held| order(held).is_gt())
                 && state.held.get(&document).is_none_or(|held| order(held).is_ge());
             let deleted = state.deleted.get(&document).copied().unwrap_or(0);
-            if revision > deleted && wins {
+            let is_late = state.removed.iter().filter(|it| it.key == key(document)).any(|removed| {
+                let fills_a_lack = index != Index::Keyword
+                    && version == PutVersion { stamp: PutStamp::ZERO, ..removed.version };
+                version <= removed.version && !fills_a_lack
+            });
+            if revision > deleted && wins && !is_late {
                 let veils = state.veils.get(&key(document)).map_or(&[][..], Vec::as_slice);
                 let unbroken = before.get(&document).filter(|old| !old.is_plainly_under(veils));
                 let mut arrivals = unbroken.map(|old| old.arrivals.clone()).unwrap_or_default();
@@ -141,6 +157,17 @@ impl Model {
     pub fn swept(&self, document: u32) -> Option<Veil> {
         let held = self.states.keyword.last().unwrap().held.get(&document)?;
         Some(crate::history::veil(document, held.revision, held.stamp, held.filing.court))
+    }
+
+    /// What an erasure may ask of an index now. A correction can have overtaken it, so a vector need not be sealed any more.
+    pub fn erased(&self, index: Index, document: u32) -> Option<Removal> {
+        let held = self.states[index].last().unwrap().held.get(&document)?;
+        let veils = self.states.keyword.last().unwrap().veils.get(&key(document))?;
+        let is_veiled = match index {
+            Index::Keyword => held.is_under(veils),
+            _ => veils.iter().any(|veil| held.revision <= veil.version.revision.0),
+        };
+        is_veiled.then(|| Removal { key: key(document), version: held.version() })
     }
 
     fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {

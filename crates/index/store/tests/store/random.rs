@@ -118,6 +118,7 @@ impl World {
             2 if self.extras == Extras::Veils && index == Index::Keyword => {
                 Op::Veil(self.random_veil(document, revision))
             }
+            6 | 7 if let Some(removal) = self.model.erased(index, document) => Op::Remove(removal),
             2 if self.extras == Extras::Blanks => {
                 let filing = Filing::from_seed(self.random.random());
                 Op::Put(document, revision, Filing { tokens: vec![0.0; filing.tokens.len()], ..filing })

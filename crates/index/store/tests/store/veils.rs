@@ -40,13 +40,9 @@ fn missing(store: &Store, view: View, index: Index, waiver: Option<Waiver>) -> V
 /// Does an erasure's work in the log and in the store.
 fn erase_all(history: &mut History, store: &Store) {
     let request = FindSealed { seals: history.newest(), holds: Vec::new(), limit: 100 };
-    let veiled = store.find_sealed(&request).unwrap().veiled;
-    assert!(veiled.keys().all(|&it| it == key(FILING)));
-    history.commit(Index::Keyword, veiled.values().map(|revision| Op::Delete(FILING, revision.0)));
-    history.feed(store);
-    for (index, deletes) in store.find_sealed(&request).unwrap().deletes.iter() {
-        assert!(deletes.iter().all(|delete| delete.key == key(FILING)));
-        history.commit(index, deletes.iter().map(|delete| Op::Delete(FILING, delete.revision.0)));
+    for (index, rows) in store.find_sealed(&request).unwrap().veiled.iter() {
+        assert!(rows.iter().all(|row| row.key == key(FILING)));
+        history.commit(index, rows.iter().copied().map(Op::Remove));
     }
     let cut = history.newest();
     history.expire();
@@ -233,10 +229,14 @@ fn a_waiver_does_not_cover_a_filing_that_a_later_veil_takes_from_the_keyword_ind
         let waiver = Some(Waiver { through, granted_at });
         assert_eq!(missing(&store, history.view(), Index::Keyword, waiver), [(through, is_waived)]);
     }
+
+    erase_all(&mut history, &store);
+    let waiver = Some(Waiver { through, granted_at: earlier });
+    assert_eq!(missing(&store, history.view(), Index::Keyword, waiver), [(through, false)]);
 }
 
 #[test]
-fn an_erasure_deletes_a_veiled_filing_and_then_frees_its_entry() {
+fn an_erasure_removes_a_veiled_filing_and_leaves_its_revision_to_a_correction() {
     for indexes in [&Index::ALL[..], &[Index::Dense, Index::Token]] {
         let (mut history, disk, store) = loaded(20);
         let unaffected = history.newest();
@@ -252,17 +252,48 @@ fn an_erasure_deletes_a_veiled_filing_and_then_frees_its_entry() {
         erase_all(&mut history, &store);
         assert_eq!(files_with(&disk, id(FILING).as_bytes()), [""; 0]);
         let store = restart(store, &disk);
-        assert_eq!(store.table_entries(), 20);
-        for (revision, is_shown) in [(1, false), (2, true)] {
-            history.commit_to_all([in_court(revision, PUBLIC_COURT)]);
-            history.feed(&store);
-            assert_eq!(finds(&store, history.view(), FILING), is_shown);
-            assert_eq!(
-                read(&store, history.view(), Index::Keyword, [FILING])[0].revision.is_some(),
-                is_shown
-            );
+        assert_eq!(read(&store, history.view(), Index::Keyword, [FILING])[0], Default::default());
+
+        let corrected = later(&mut history, Index::Keyword, in_court(1, PUBLIC_COURT));
+        history.feed(&store);
+        for lacking in [Index::Dense, Index::Token] {
+            assert_eq!(missing(&store, history.view(), lacking, None), [(corrected, false)]);
         }
+        history.commit(Index::Dense, [in_court(1, PUBLIC_COURT)]);
+        history.commit(Index::Token, [Op::Stamped(FILING, 1, PutStamp::ZERO, Filing::from_seed(1))]);
+        history.feed(&store);
+        assert!(finds(&store, history.view(), FILING));
     }
+}
+
+#[test]
+fn a_put_that_had_lost_to_an_erased_row_still_loses() {
+    let (mut history, disk, store) = loaded(3);
+    history.commit_to_all([in_court(2, SEALED_COURT)]);
+    let sparing = Veil { spares_earlier: true, ..Veil::whole(key(FILING), Revision(2)) };
+    history.commit(Index::Keyword, [Op::Veil(sparing)]);
+    history.feed(&store);
+    erase_all(&mut history, &store);
+    let store = restart(store, &disk);
+    history.commit_to_all([in_court(1, PUBLIC_COURT)]);
+    history.feed(&store);
+    for index in Index::ALL {
+        assert_eq!(read(&store, history.view(), index, [FILING])[0].revision, None);
+    }
+}
+
+#[test]
+fn an_erased_filing_gives_up_its_entry_once_every_index_has_deleted_it() {
+    let (mut history, disk, store) = loaded(20);
+    history.commit_to_all([in_court(1, SEALED_COURT)]);
+    veil_all(&mut history, [FILING], 1);
+    history.feed(&store);
+    erase_all(&mut history, &store);
+    history.commit_to_all([Op::Delete(FILING, 1)]);
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    assert_eq!(restart(store, &disk).table_entries(), 20);
 }
 
 #[test]

@@ -82,10 +82,14 @@ async fn an_erasure_removes_what_veils_hide_and_spares_a_correction() {
     assert_eq!(deleted_revision(&cluster, 0).await, Value::Null);
 
     Desk::new().run(&cluster, "erase --wait --timeout 3min").await.unwrap();
-    assert_eq!(deleted_revision(&cluster, 0).await, 1);
+    assert_eq!(deleted_revision(&cluster, 0).await, Value::Null);
     let late = json!({"ops": [in_docket(0, 1, "open").put("keyword")], "wait": "searchable"});
-    assert_eq!(cluster.try_write("keyword", late).await.unwrap()["superseded"], json!([name(0)]));
+    assert_eq!(cluster.try_write("keyword", late).await.unwrap()["superseded"], json!([]));
     assert_eq!(shown(&cluster).await, names(1..3));
+    let missing = cluster.get("/v1/indexes/dense/missing").await.unwrap();
+    assert_eq!(missing["documents"][0]["id"], json!(name(0)));
+    cluster.load_into(&["dense", "token"], &[in_docket(0, 1, "open")]).await;
+    assert_eq!(shown(&cluster).await, names(0..3));
     cluster.kill_all().await;
     assert!(!is_kept());
 }

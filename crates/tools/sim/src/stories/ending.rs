@@ -31,6 +31,9 @@ impl Stories {
             self.fail(format!("{error:#}"));
         }
         self.callers.note_calm();
+        if erasure_begun.is_some() {
+            self.deliver_vectors_again().await?;
+        }
         for index in Index::ALL {
             self.write_nothing(index).await?;
         }

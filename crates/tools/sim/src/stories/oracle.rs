@@ -166,13 +166,17 @@ impl Case<'_> {
                 order.swept < put.sent && put.saved < order.stands_until && !self.is_new(put);
             !self.is_replaced(put, order.begun) && !is_only_veiled
         });
-        let by_erasure = self.texts().filter(|put| {
+        by_id.chain(by_filter.map(|(_, order)| order.through)).max().unwrap_or(0)
+    }
+
+    /// An erasure removes the vectors through this revision, unless a public text had come to use them.
+    pub fn vectors_may_be_erased_through(&self, by: Tick) -> u64 {
+        let veiled = self.texts().filter(|put| {
             self.erasure_begun < by
                 && self.may_be_veiled(put, by)
                 && !self.is_replaced(put, self.erasure_begun)
         });
-        let by_filter = by_filter.map(|(_, order)| order.through);
-        by_id.chain(by_filter).chain(by_erasure.map(|put| put.revision)).max().unwrap_or(0)
+        veiled.map(|put| put.revision).max().unwrap_or(0)
     }
 
     pub fn may_be_hidden(&self, put: &Put, by: Tick) -> bool {

@@ -101,6 +101,8 @@ impl Sight {
             }
         };
         let is_public = texts.iter().all(|put| !case.may_be_hidden(put, self.ended));
-        Some(is_public && least_revision > case.may_be_deleted_through(self.ended))
+        let needs_vectors = matches!(&self.scope, Scope::View(at) if at.dense.is_some());
+        let has_vectors = !needs_vectors || least_revision > case.vectors_may_be_erased_through(self.ended);
+        Some(is_public && has_vectors && least_revision > case.may_be_deleted_through(self.ended))
     }
 }

@@ -147,6 +147,20 @@ impl Stories {
         futures::future::try_join_all(indexes.map(|index| self.put(id, index, edit))).await.map(drop)
     }
 
+    /// Sends every filing's last vectors again, as writers must for a correction that an erasure has overtaken.
+    pub(super) async fn deliver_vectors_again(&self) -> Result<(), Failure> {
+        for index in [Index::Dense, Index::Token] {
+            let last = |(id, filing): (&String, &Filing)| {
+                let put =
+                    filing.puts.iter().filter(|put| put.index == index).max_by_key(|put| put.version())?;
+                Some((id.clone(), Edit { revision: put.revision, docket: put.docket, has_vectors: true }))
+            };
+            let edits = Vec::from_iter(self.history.borrow().filings.iter().filter_map(last));
+            futures::future::try_join_all(edits.iter().map(|(id, edit)| self.put(id, index, *edit))).await?;
+        }
+        Ok(())
+    }
+
     async fn delete(&self, id: &str, through: u64) -> Result<(), Failure> {
         let place = self.filing(id).deletes.len();
         self.filing(id).deletes.push(Delete { through, sent: self.tick(), saved: NEVER });

@@ -1,10 +1,10 @@
-//! An erasure deletes the filings that veils hide, and loses no correction by that.
+//! An erasure removes the rows that veils hide, and loses no correction by that.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use serde_json::{from_value, json};
-use tidemark_api::{Op, ReadRequest};
+use tidemark_api::{MissingQuery, Op, ReadRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_sim::{Client, Shape, block_on, filings};
@@ -25,7 +25,7 @@ async fn veil_all(client: &Client) {
 }
 
 #[test]
-fn a_correction_that_races_an_erasure_keeps_its_vectors_or_its_writer_is_told_that_it_lost() {
+fn a_correction_that_races_an_erasure_is_kept_and_has_its_vectors_or_is_listed_as_missing() {
     block_on(async {
         let (cluster, client) = loaded(Shape { partitions: 1, gateways: 2, ..Shape::default() }).await;
         let writers = cluster.clients();
@@ -42,14 +42,29 @@ fn a_correction_that_races_an_erasure_keeps_its_vectors_or_its_writer_is_told_th
         let (answers, ()) = tokio::join!(join_all(FILINGS.map(correct)), erase);
         sleep(seconds(20)).await;
 
-        let is_confirmed = Vec::from_iter(answers.iter().map(|answer| answer.superseded.is_none()));
-        for index in Index::ALL {
+        assert!(answers.iter().all(|answer| answer.superseded.is_none()));
+        let lacked_by = async |index| {
             let request = ReadRequest { ids: FILINGS.map(filings::id).collect(), ..ReadRequest::default() };
             let documents = client.read(index, request).await.unwrap().documents;
-            let is_held = Vec::from_iter(documents.iter().map(|it| it.revision.is_some()));
-            assert_eq!(is_held, is_confirmed, "{index}");
-            assert!(documents.iter().all(|it| it.revision.is_some() != it.deleted_revision.is_some()));
+            assert!(documents.iter().all(|it| it.deleted_revision.is_none() && !it.veiled));
+            BTreeSet::from_iter(documents.into_iter().filter(|it| it.revision.is_none()).map(|it| it.id))
+        };
+        assert_eq!(lacked_by(Index::Keyword).await, BTreeSet::new());
+        for index in [Index::Dense, Index::Token] {
+            let lacked = lacked_by(index).await;
+            assert!((1..FILINGS.count()).contains(&lacked.len()), "the erasure missed the race");
+            // These were saved before the erasure began.
+            assert!((0..5).all(|number| !lacked.contains(&filings::id(number))));
+            let list = client.call(|it| async move { it.missing(index, MissingQuery::default()).await });
+            assert_eq!(
+                BTreeSet::from_iter(list.await.unwrap().documents.into_iter().map(|it| it.id)),
+                lacked
+            );
+
+            let again = FILINGS.map(|number| filings::put(index, number, 1));
+            client.write(index, Vec::from_iter(again).into()).await.unwrap();
+            sleep(seconds(2)).await;
+            assert_eq!(lacked_by(index).await, BTreeSet::new());
         }
-        assert!(is_confirmed.contains(&true) && is_confirmed.contains(&false), "the erasure missed the race");
     });
 }

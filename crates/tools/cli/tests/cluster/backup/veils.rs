@@ -78,7 +78,7 @@ async fn an_unrelated_clusters_veil_spares_a_correction_whatever_the_two_cluster
 }
 
 /// Revision 1 was cited, the backup has revision 2 in the docket, and revision 3 had left it before the seal. Returns the
-/// restored cluster, in which an erasure has had the time to delete that filing, and the request that opens the receipt.
+/// restored cluster, in which an erasure has had the time to remove that filing, and the request that opens the receipt.
 async fn erase_after_a_restore(extent: &str) -> (Cluster, Value) {
     let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
     let desk = Desk::new();
@@ -135,12 +135,11 @@ async fn an_erasure_waits_for_the_correction_of_a_filing_that_was_veiled_before_
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known bug: the erasure withholds a public revision")]
 async fn an_erasure_leaves_a_cited_revision_though_the_restored_row_is_never_replaced() {
     let (target, receipt) = erase_after_a_restore("--forever").await;
     catch_up_and_finish_deleting(&target).await;
     let opened = target.post("/v1/receipts/open", receipt).await.unwrap();
-    assert_eq!(ids(&opened), names([0]), "a known bug: the erasure withholds a public revision");
+    assert_eq!(ids(&opened), names([0]));
 }
 
 #[tokio::test]

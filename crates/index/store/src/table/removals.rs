@@ -1,0 +1,62 @@
+//! The rows that erasures have taken from a veiled document.
+//!
+//! A delete would seal the row's whole revision and all below it, which is more than a veil does. A *removal* only ends the
+//! row: the index then holds nothing, and the veils go on deciding what is sealed. So a correction may keep its revision.
+//!
+//! A removal is remembered for good, since the puts that had lost to its row must not win once that is gone.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Index, PutStamp, PutVersion};
+
+use super::{Document, Version};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NotedRemoval {
+    pub index: Index,
+    pub commit: Commit,
+    /// What the index held until that commit.
+    pub version: PutVersion,
+}
+
+impl Document {
+    /// Oldest first.
+    pub fn removals(&self, index: Index) -> &[NotedRemoval] {
+        let all = self.veils.as_ref().map_or(&[][..], |veils| &veils.removals);
+        &all[all.partition_point(|it| it.index < index)..all.partition_point(|it| it.index <= index)]
+    }
+
+    /// Adds one that is known to have ended a row, in any order.
+    pub fn add_removal(&mut self, removal: NotedRemoval) {
+        let all = &mut self.veils.get_or_insert_default().removals;
+        let place = all.partition_point(|it| (it.index, it.commit) < (removal.index, removal.commit));
+        all.insert(place, removal);
+    }
+
+    /// The commit of the index's first removal after a version's birth. The version had ended by then.
+    #[inline]
+    pub(super) fn removed_by(&self, index: Index, version: &Version) -> Option<Commit> {
+        self.removals(index).iter().map(|it| it.commit).find(|&commit| commit > version.born())
+    }
+
+    /// Whether the index lost a row to an erasure after `first`, and by `last`.
+    pub fn had_removal(&self, index: Index, first: Commit, last: Commit) -> bool {
+        self.removals(index).iter().any(|it| (first.next()..=last).contains(&it.commit))
+    }
+
+    /// Whether a put is a late copy of a row that was removed, or had lost to one.
+    ///
+    /// A put with stamp 0 asks to be stored only if the index lacks its revision. That may bring back a correction's vectors.
+    pub(super) fn is_below_a_removal(&self, index: Index, put: PutVersion) -> bool {
+        let fills_a_lack = |removed: PutVersion| {
+            index != Index::Keyword && put.stamp == PutStamp::ZERO && put.revision == removed.revision
+        };
+        self.removals(index).iter().any(|it| put <= it.version && !fills_a_lack(it.version))
+    }
+
+    /// Whether each index's own deletes keep out all the puts that its removals do.
+    pub fn has_deleted_all_removed(&self) -> bool {
+        Index::ALL.into_iter().all(|index| {
+            self.removals(index).iter().all(|it| it.version.revision <= self.deleted(index, Commit::NEVER))
+        })
+    }
+}
