@@ -6,5 +6,27 @@ Every correction of such a put then got 200 and did nothing, for years. Reading 
 
 Each recovery skips a million of the log's own numbers beyond the furthest shard. So the length of the skip bounds how many recoveries a shard can have followed, and the step is now taken that many times, up to 64.
 
-If no such shard answers during the second recovery, nothing tells of the first, and the fault remains. So it does if the voter's log is over a week old, since the count is then at its limit both times.
-Lowering the stamps in a handover is not enough, because the replica that a partition goes on from keeps its files. A whole fix needs each store to know its highest stamp, and the log to step again when a shard returns with one that is too high.
+If no such shard answers during the second recovery, nothing tells of the first, and in 0.4.0 the fault remained. So it did if the voter's log is over a week old, since the count is then at its limit both times.
+Lowering the stamps in a handover is not enough, because the replica that a partition goes on from keeps its files.
+
+## The whole fix
+
+Stepping again when the shard returns is not enough. A correction that was acknowledged while the shard was away has a low stamp already, and so has a batch whose writer took its stamp then.
+
+| Option | Verdict |
+| --- | --- |
+| Step by the time of day | Each recovery must outrun the restarts of the last, at up to 2^36 each. 53 bits hold about a million numbers a second, so a restart is 19 hours' worth. It also trusts clocks |
+| Refuse puts until every partition has a basis | A stamp that was taken meanwhile is still too low when its batch is sent again |
+| Clamp the high stamps in the store | A veil and the correction that it spares become equal. No mapping into a smaller range keeps their order and can be repeated after a crash |
+| Rewrite the files with ranked stamps | It rewrites a partition during an outage, and twin replicas rank differently, since they keep different dead rows |
+| **Step, and lift the stamps from before the step in that partition** | Chosen. It is as if the recovery had taken the longer step. No file changes, and order is kept on both sides |
+
+The lift goes into the log with the basis, in one order, so no replica applies a later commit without it. It can't be global: another partition may have applied the same stamps unlifted, and a late copy of a draft would then win there.
+A shard reads its lifts once when it starts to follow. The log now also remembers the steps of all untrimmed commits, where it kept the last 32.
+
+A replica that is not chosen lowers its high stamps as it hands over. Ties between two such replicas go to the one that came further.
+
+The cost is one pass over the document table in each recovery, a call for each index when a store opens, and formats 7 of the sequencer and 3 of handover files.
+If the two histories used the very same numbers, a lost stamp that comes again in a veil is lifted too. The random steps make that about as likely as the time from the resumption to the shard's return is short against 43 years.
+
+`lost_recoveries` in the simulation has five stories.

@@ -13,7 +13,7 @@ use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, PerIndex};
+use crate::{Commit, Commits, Index, Lift, PerIndex};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Numbering {
@@ -44,6 +44,16 @@ impl Numbering {
     pub fn inner_commits(&self, outer: Commits) -> Commits {
         Commits::from_fn(|index| self.inner(index, outer[index]))
     }
+
+    /// Lifts the stamps from the inner commit `first` on, by the first later step that is `least` long, if there is one.
+    pub fn lift(&self, index: Index, first: Commit, least: u64) -> Option<Lift> {
+        let (stretches, step) = self.steps[index].until_step(first, least)?;
+        let outer = |stretch: &Stretch| {
+            let added = self.offsets[index] + stretch.added;
+            Commit(stretch.commits.start.0 + added)..Commit(stretch.commits.end.0 + added)
+        };
+        Some(Lift { commits: stretches.iter().map(outer).collect(), step })
+    }
 }
 
 /// One index's steps, as the stretches of commits between them, oldest first. It is empty until the first step.
@@ -58,7 +68,7 @@ struct Stretch {
 }
 
 impl Steps {
-    /// Every barrier carries the stretches, so older ones are forgotten unless a hold keeps one of their commits.
+    /// Every barrier carries the stretches, so older ones are forgotten unless a hold or a shard needs one of their commits.
     const KEPT: usize = 32;
 
     /// The inner commit that follows the last step, or 0.
@@ -66,12 +76,29 @@ impl Steps {
         self.0.last().map_or(Commit::ZERO, |stretch| stretch.commits.start)
     }
 
+    /// The inner commit that follows the first step after `commit`.
+    pub fn next_after(&self, commit: Commit) -> Option<Commit> {
+        self.0.iter().map(|stretch| stretch.commits.start).find(|&start| start > commit)
+    }
+
+    /// Whether a step that is `least` long has been taken since the one before `first`.
+    pub fn has_step(&self, first: Commit, least: u64) -> bool {
+        self.until_step(first, least).is_some()
+    }
+
+    /// The stretches from `first` up to the next step that is `least` long, and that step.
+    fn until_step(&self, first: Commit, least: u64) -> Option<(&[Stretch], u64)> {
+        let since = &self.0[self.0.partition_point(|stretch| stretch.commits.start < first)..];
+        let mut steps = since.windows(2).map(|pair| pair[1].added - pair[0].added).enumerate();
+        steps.find(|&(_, step)| step >= least).map(|(last, step)| (&since[..=last], step))
+    }
+
     pub fn sum(&self) -> u64 {
         self.added_to(Commit::NEVER)
     }
 
     /// Adds `step` to the outer numbers of the commits from `first` on, none of which has been made.
-    pub fn take(&mut self, first: Commit, step: u64, is_held: impl Fn(Range<Commit>) -> bool) {
+    pub fn take(&mut self, first: Commit, step: u64, is_needed: impl Fn(Range<Commit>) -> bool) {
         let whole = Stretch { commits: Commit::ZERO..Commit::NEVER, added: 0 };
         let mut stretches = if self.0.is_empty() { vec![whole] } else { self.0.to_vec() };
         stretches.retain(|stretch| stretch.commits.start < first);
@@ -80,8 +107,11 @@ impl Steps {
         }
         stretches.push(Stretch { commits: first..Commit::NEVER, added: self.sum() + step });
         let recent = stretches.split_off(stretches.len().saturating_sub(Self::KEPT));
-        self.0 =
-            stretches.into_iter().filter(|stretch| is_held(stretch.commits.clone())).chain(recent).collect();
+        self.0 = stretches
+            .into_iter()
+            .filter(|stretch| is_needed(stretch.commits.clone()))
+            .chain(recent)
+            .collect();
     }
 
     fn added_to(&self, commit: Commit) -> u64 {
@@ -100,6 +130,7 @@ impl Steps {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Lifts, PutStamp};
 
     const INDEX: Index = Index::Dense;
 
@@ -116,6 +147,34 @@ mod tests {
     fn a_number_that_was_stepped_over_names_the_unused_one_before_the_step() {
         let inner = |outer: u64| after_steps(2).inner(INDEX, Commit(1_000_000 + outer)).0;
         assert_eq!([8, 10, 1009, 1010, 1020, 2020, 9000].map(inner), [8, 9, 9, 10, 19, 20, 7000]);
+    }
+
+    #[test]
+    fn a_lift_puts_the_used_numbers_above_a_lost_historys_and_below_those_after_its_step() {
+        let mut numbering = after_steps(2);
+        let first = numbering.steps[INDEX].next_after(Commit(5)).unwrap();
+        let lost = PutStamp::after(Commit(numbering.outer(INDEX, first).0 + 4000));
+        assert_eq!(numbering.lift(INDEX, first, 4001), None);
+        numbering.steps[INDEX].take(Commit(30), 4001, |_| false);
+        let mut lifts = Lifts::default();
+        lifts.add(numbering.lift(INDEX, first, 4001).unwrap());
+
+        let stamp = |commit| PutStamp::at(numbering.outer(INDEX, Commit(commit)));
+        let log = [
+            stamp(9),
+            lost,
+            stamp(10),
+            PutStamp(stamp(10).0 + 1),
+            stamp(19),
+            stamp(20),
+            stamp(29),
+            stamp(30),
+        ];
+        let stored = log.map(|stamp| lifts.apply(stamp));
+        assert!(stored.is_sorted_by(|earlier, later| earlier < later), "{stored:?}");
+        for unchanged in [PutStamp::ZERO, stamp(9), lost, stamp(30), PutStamp::MAX] {
+            assert_eq!(lifts.apply(unchanged), unchanged);
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, Timestamp, Veil, Waiver,
+    Commit, CommitStamp, Commits, Index, Lift, PerIndex, SlotRange, Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
@@ -130,7 +130,7 @@ pub enum Action {
         /// The time from which writers must deliver again.
         writes_through: Timestamp,
     },
-    /// Makes this the partition's basis, unless it has one for the same recovery.
+    /// [`Self::OfferLiftedBasis`] with no lift. Only the logs of format 6 and earlier have it.
     OfferBasis {
         partition: u16,
         basis: Box<crate::recovery::Basis>,
@@ -154,6 +154,17 @@ pub enum Action {
     /// Interrupts a working index, so that it resumes without these batches, which no log node has.
     GiveUpBatches(BTreeSet<BatchId>),
     ChangeOrders(OrderChange),
+    /// Makes this the partition's basis, with the lifts that it needs, unless it has one for the same recovery.
+    OfferLiftedBasis {
+        partition: u16,
+        basis: Box<crate::recovery::Basis>,
+        lifts: Box<PerIndex<Option<Lift>>>,
+    },
+    /// Takes a step for a [`Lift`], unless one that is `least` long has been taken since the one before `first`.
+    Step {
+        first: Commit,
+        least: u64,
+    },
 }
 
 /// What an index must know of the backup that it is restored from.

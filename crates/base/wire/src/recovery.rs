@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, PerIndex,
+    Commit, CommitStamp, Commits, Index, Lifts, PerIndex,
     record::{BatchId, BatchRef},
 };
 
@@ -59,6 +59,8 @@ pub struct Recoveries {
     pub all: Vec<Recovery>,
     /// What was last chosen for the partition. Only the keyword index keeps it.
     pub basis: Option<Basis>,
+    /// Those of all the bases that were ever chosen for the partition. Only the keyword index keeps them.
+    pub lifts: PerIndex<Lifts>,
     /// The numbers that were lately left unused after roll calls, unless a forced recovery has since named a loss from
     /// before them.
     pub skipped: Vec<Range<Commit>>,

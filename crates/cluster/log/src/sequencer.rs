@@ -54,12 +54,12 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    const FORMAT: u8 = 6;
+    const FORMAT: u8 = 7;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
             1 => Ok(format1::tick(bytes)?),
-            2..=5 => Ok(postcard::from_bytes(bytes)?),
+            2..=6 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -68,6 +68,7 @@ impl StateMachine for State {
         match format {
             1 => Ok(format1::state(bytes)?),
             2..=5 => Ok(state::format5::state(bytes)?),
+            6 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }

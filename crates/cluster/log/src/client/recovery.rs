@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::{join, join_all, try_join_all};
 use tidemark_core::{
-    Commit, CommitStamp, Index, SlotRange, Timestamp,
+    Commit, CommitStamp, Index, Lift, PerIndex, PutStamp, SlotRange, Timestamp,
     record::{BatchId, BatchRef},
 };
 use tidemark_wire::{
@@ -38,10 +38,46 @@ impl LogClient {
         self.ask_leader(index, &GetRecoveries { index, partition }, deadline).await.reply
     }
 
-    /// The first offer for each recovery is chosen.
-    pub async fn offer_basis(&self, partition: u16, basis: Basis, deadline: Instant) -> Result<(), LogError> {
-        let offer = Action::OfferBasis { partition, basis: Box::new(basis) };
+    /// The first offer for each recovery is chosen. `highest` is the basis's highest stamp in each index.
+    pub async fn offer_basis(
+        &self,
+        partition: u16,
+        basis: Basis,
+        highest: PerIndex<PutStamp>,
+        deadline: Instant,
+    ) -> Result<(), LogError> {
+        let mut lifts = Box::<PerIndex<Option<Lift>>>::default();
+        for index in Index::ALL {
+            if let Some(last) = basis.stamps[index] {
+                lifts[index] = self.lift_above(index, last.commit, highest[index], deadline).await?;
+            }
+        }
+        let offer = Action::OfferLiftedBasis { partition, basis: Box::new(basis), lifts };
         self.order(Index::Keyword, offer, deadline).await.map(drop)
+    }
+
+    /// What makes the writes since the recovery beat the `highest` stamp of a replica that stopped at `last`, unless they
+    /// do so already. It has the index take the step that this needs.
+    async fn lift_above(
+        &self,
+        index: Index,
+        last: Commit,
+        highest: PutStamp,
+        deadline: Instant,
+    ) -> Result<Option<Lift>, LogError> {
+        loop {
+            let passed = self.pass_barrier(deadline).await.map_err(LogError::NotSaved)?;
+            let numbering = &passed.terms.numbering;
+            let Some(first) = numbering.steps[index].next_after(last) else { return Ok(None) };
+            let least = highest.commit().next().0.saturating_sub(numbering.outer(index, first).0);
+            if least == 0 {
+                return Ok(None);
+            } else if let Some(lift) = numbering.lift(index, first, least) {
+                return Ok(Some(lift));
+            }
+            tracing::warn!(%index, "a lost history's stamps are above the log's numbers, which will jump past them");
+            self.order(index, Action::Step { first, least }, deadline).await?;
+        }
     }
 
     /// Keeps analysts out until [`Self::end_restore`].

@@ -13,13 +13,16 @@ mod seals;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Fence, Index, Numbering, PerIndex, ReadTerms, Timestamp, WholeThrough,
+    Allowances, Commit, CommitStamp, Fence, Index, Lifts, Numbering, PerIndex, ReadTerms, Timestamp,
+    WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
+    stored::or_default,
 };
 use tidemark_seals::OrderBook;
 use tidemark_wire::{
@@ -123,6 +126,9 @@ pub struct State {
     provenance: Provenance,
     /// The last commit that a release before 0.4.0 made. No record depends on it.
     last_earlier_commit: Commit,
+    /// By partition, for those that have any. Snapshots of format 6 end before it.
+    #[serde(deserialize_with = "or_default")]
+    lifts: BTreeMap<u16, PerIndex<Lifts>>,
 }
 
 impl State {
@@ -138,7 +144,7 @@ impl State {
                 if tick.orders[0].id != 0 && self.provenance.steps[tick.index].sum() < MOST_STEPPED {
                     // A step needs an unused number before it, which stands for all those that it passes over.
                     self.recoveries.skip(previous.commit.next(), tick.time);
-                    self.take_step(&tick, self.recoveries.skipping_through.next(), LEAST_STEP);
+                    self.take_random_step(&tick, self.recoveries.skipping_through.next(), LEAST_STEP);
                 }
                 return Ticked { stamp: previous, outcomes: Vec::new() };
             }
@@ -150,7 +156,7 @@ impl State {
         };
         if let Some(first) = resumed.filter(|_| tick.orders[0].id != 0) {
             let recoveries = super::resumption::recoveries_between(previous.commit, first);
-            self.take_step(&tick, first, recoveries * LEAST_RECOVERY_STEP);
+            self.take_random_step(&tick, first, recoveries * LEAST_RECOVERY_STEP);
         }
         let since = tick.since.filter(|(last, _)| *last == previous.commit);
         let passed_ms = since.map_or(0, |(_, ms)| ms);
@@ -221,13 +227,16 @@ impl State {
 
     /// Makes the numbers that clients see jump at `first`. The random id of the tick's order gives the jump's length. In
     /// the logs of releases that took no steps, that id is 0.
-    fn take_step(&mut self, tick: &Tick, first: Commit, least: u64) {
-        let is_held = |commits| self.holds.announced.range(commits).next().is_some();
-        self.provenance.steps[tick.index].take(
-            first,
-            least + tick.orders[0].id as u64 % RANDOM_STEP,
-            is_held,
-        );
+    fn take_random_step(&mut self, tick: &Tick, first: Commit, least: u64) {
+        self.take_step(tick.index, first, least + tick.orders[0].id as u64 % RANDOM_STEP);
+    }
+
+    fn take_step(&mut self, index: Index, first: Commit, step: u64) {
+        // A replica that has yet to apply some commits may need a lift of their stamps.
+        let is_needed = |commits: Range<Commit>| {
+            commits.end > self.history.trimmed() || self.holds.announced.range(commits).next().is_some()
+        };
+        self.provenance.steps[index].take(first, step, is_needed);
     }
 
     /// Returns the commit to make, unless the index has resumed already.
@@ -327,6 +336,25 @@ impl State {
             }
             Action::OfferBasis { partition, basis } => {
                 self.recoveries.offer_basis(*partition, **basis);
+                Ok(())
+            }
+            Action::OfferLiftedBasis { partition, basis, lifts } => {
+                let is_chosen = self.recoveries.offer_basis(*partition, **basis);
+                for index in Index::ALL {
+                    if let Some(lift) = lifts[index].clone().filter(|_| is_chosen) {
+                        self.lifts.entry(*partition).or_default()[index].add(lift);
+                    }
+                }
+                Ok(())
+            }
+            Action::Step { first, least } => {
+                if !self.provenance.steps[index].has_step(*first, *least) {
+                    // The leader announces the unused number before it goes on. The step has room to spare, so that one
+                    // serves all the partitions, and passes the stamps of the replicas that are still away.
+                    let unused = record.stamp.commit.next();
+                    self.recoveries.skip(unused, record.stamp.time);
+                    self.take_step(index, unused.next(), least + LEAST_RECOVERY_STEP);
+                }
                 Ok(())
             }
             Action::Close => {
@@ -508,7 +536,8 @@ impl State {
     }
 
     pub fn recoveries(&self, partition: u16) -> Recoveries {
-        self.recoveries.of_partition(partition, &self.provenance.loss)
+        let lifts = self.lifts.get(&partition).cloned().unwrap_or_default();
+        self.recoveries.of_partition(partition, &self.provenance.loss, lifts)
     }
 
     /// The time from which writers must deliver again, if these batches are lost.

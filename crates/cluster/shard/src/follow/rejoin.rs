@@ -138,6 +138,7 @@ async fn pass_recovery(
             return Err(wait_for_ready_peer(shard, replica, &feeds.keyword.source, resumed).await);
         }
         save_basis(shard, Some(basis)).await?;
+        feeds.values().for_each(|feed| feed.source.forget_lifts());
         try_join_all(Index::ALL.map(|index| feeds[index].follow_past(&recoveries[index]))).await?;
         save(shard, replica).await?;
     }
@@ -169,13 +170,19 @@ async fn own_basis(
 
 /// The partition's basis for the recovery that `own` names, or for a later one.
 async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, own: Basis) -> Basis {
+    let store = replica.store.clone();
+    let highest = shard.env.run(Lane::Heavy, move || store.highest_stamps()).await;
     let began = Instant::now();
     loop {
         if let Some(chosen) = keyword.recoveries().await.basis.filter(|it| it.resumed.reaches(&own.resumed)) {
             return chosen;
         }
         if began.elapsed() >= patience_for_peers(shard, replica).await
-            && shard.log.offer_basis(replica.partition, own, Instant::now() + CALL_TIME).await.is_ok()
+            && shard
+                .log
+                .offer_basis(replica.partition, own, highest, Instant::now() + CALL_TIME)
+                .await
+                .is_ok()
         {
             continue;
         }

@@ -3,11 +3,14 @@
 //! Parents are only a short cut, but every replica leaving it at once would swamp the log. So a parent that lacks
 //! what was asked for says so, and its child waits with it: the cause is further up, an election say, and the
 //! replica nearest to it finds the way round.
+//!
+//! Puts and veils come with their stamps as the partition stores them: see [`tidemark_core::Lift`].
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tidemark_core::{
-    Commit, CommitStamp, Index,
+    Commit, CommitStamp, Index, Lifts,
     record::{Changes, Record},
 };
 use tidemark_log::LogClient;
@@ -39,11 +42,27 @@ pub(super) struct Source<'a> {
     shard: &'a Shard,
     replica: &'a Replica,
     index: Index,
+    /// They change only when a basis is chosen. Until then no replica gets past the recovery.
+    lifts: Mutex<Option<Lifts>>,
 }
 
 impl<'a> Source<'a> {
     pub fn new(shard: &'a Shard, replica: &'a Replica, index: Index) -> Self {
-        Self { shard, replica, index }
+        Self { shard, replica, index, lifts: Mutex::default() }
+    }
+
+    /// Has the lifts read again, since a basis has been chosen.
+    pub fn forget_lifts(&self) {
+        *self.lifts.lock() = None;
+    }
+
+    async fn lifts(&self) -> Lifts {
+        if let Some(known) = self.lifts.lock().clone() {
+            return known;
+        }
+        // The shard's own client may expect a longer log than there now is.
+        let recoveries = self.recoveries_by(&self.shard.log.afresh(), Index::Keyword).await;
+        self.lifts.lock().insert(recoveries.lifts[self.index].clone()).clone()
     }
 
     /// At least one record, from the commit after `last`.
@@ -52,16 +71,19 @@ impl<'a> Source<'a> {
         let sound = |records: &Vec<Arc<Record>>| {
             !records.is_empty() && records.iter().all(|record| record.digest() == record.stamp.hash)
         };
+        let lifts = self.lifts().await;
+        // A record whose veils a parent has lifted fails this test, and comes from the log.
         if let Some(records) = self.ask_parents(RelayRecords { index, after }).await.filter(sound) {
-            return Ok(records);
+            return Ok(lift_veils(&lifts, records));
         }
         self.records_in_log(last).await
     }
 
     pub async fn records_in_log(&self, last: CommitStamp) -> Result<Vec<Arc<Record>>, Ended> {
+        let lifts = self.lifts().await;
         loop {
             match self.shard.log.records_following(self.index, last, Instant::now() + LOG_PATIENCE).await {
-                Ok(records) => return Ok(records),
+                Ok(records) => return Ok(lift_veils(&lifts, records)),
                 Err(Refusal::Expired { .. }) => return Err(Ended::LeftBehind(self.index)),
                 Err(refusal) => tracing::debug!(index = %self.index, %refusal, "the log did not answer"),
             }
@@ -77,7 +99,7 @@ impl<'a> Source<'a> {
         }
         let is_linked = record.previous_hash == last.hash && record.may_follow(last.commit);
         let log = if is_linked { self.shard.log.clone() } else { self.shard.log.afresh() };
-        if self.recoveries_by(&log).await.resumed() > last.commit {
+        if self.recoveries_by(&log, self.index).await.resumed() > last.commit {
             return Err(Ended::Recovered);
         } else if !is_linked {
             self.shard.env.spawn(log.report_loss(self.index, last));
@@ -88,20 +110,20 @@ impl<'a> Source<'a> {
 
     /// Waits for the index's leader.
     pub async fn recoveries(&self) -> Recoveries {
-        self.recoveries_by(&self.shard.log).await
+        self.recoveries_by(&self.shard.log, self.index).await
     }
 
-    async fn recoveries_by(&self, log: &LogClient) -> Recoveries {
+    async fn recoveries_by(&self, log: &LogClient, index: Index) -> Recoveries {
         loop {
             let deadline = Instant::now() + LOG_PATIENCE;
-            if let Ok(recoveries) = log.recoveries(self.index, self.replica.partition, deadline).await {
+            if let Ok(recoveries) = log.recoveries(index, self.replica.partition, deadline).await {
                 return recoveries;
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// This partition's part of each record's batches.
+    /// This partition's part of each record's batches. A parent has lifted its stamps already.
     pub async fn changes(&self, records: &[Arc<Record>]) -> Result<Vec<Changes>, Ended> {
         let (index, slots) = (self.index, self.replica.slots);
         let (first, last) = (records[0].stamp, records[records.len() - 1].stamp);
@@ -120,10 +142,11 @@ impl<'a> Source<'a> {
     }
 
     pub async fn changes_in_log(&self, records: &[Arc<Record>]) -> Result<Vec<Changes>, Ended> {
-        let Self { shard, replica, index } = *self;
+        let Self { shard, replica, index, .. } = *self;
+        let lifts = self.lifts().await;
         loop {
             match shard.log.changes(index, records, replica.slots, Instant::now() + LOG_PATIENCE).await {
-                Ok(changes) => return Ok(changes),
+                Ok(changes) => return Ok(lift_puts(&lifts, changes)),
                 Err(Refusal::Expired { .. }) => return Err(Ended::LeftBehind(index)),
                 Err(refusal) => tracing::warn!(%index, %refusal, "the shard is waiting for a batch"),
             }
@@ -157,4 +180,20 @@ impl<'a> Source<'a> {
         }
         None
     }
+}
+
+fn lift_veils(lifts: &Lifts, mut records: Vec<Arc<Record>>) -> Vec<Arc<Record>> {
+    for record in records.iter_mut().filter(|record| !lifts.is_empty() && !record.veils.is_empty()) {
+        for veil in &mut Arc::make_mut(record).veils {
+            veil.version.stamp = lifts.apply(veil.version.stamp);
+        }
+    }
+    records
+}
+
+fn lift_puts(lifts: &Lifts, mut changes: Vec<Changes>) -> Vec<Changes> {
+    for put in changes.iter_mut().flat_map(|changes| &mut changes.puts) {
+        put.stamp = lifts.apply(put.stamp);
+    }
+    changes
 }

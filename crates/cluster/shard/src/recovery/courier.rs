@@ -1,13 +1,14 @@
 //! Writes again what the log has lost and a partition lacks. That is safe at any time, and any number of times:
 //!
 //! - Each delete and veil was once committed, and neither is ever withdrawn.
-//! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that.
+//! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that. A stamp
+//!   that a lost history took above the log's numbers is first brought under a [`Ceiling`].
 //! - A put is left out if it has been sealed since, by id or by filter. One that a filter covers leaves a veil.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, PutVersion, SlotRange, Veil, View,
+    Commit, CommitStamp, DocKey, Index, PutStamp, PutVersion, SlotRange, Veil, View,
     record::{Delete, Put},
 };
 use tidemark_env::{Lane, state_file::StateFileError};
@@ -58,6 +59,27 @@ pub(super) fn is_needed(index: Index, version: PutVersion, now: &Standing) -> bo
     version.revision > now.sealed && Some(version) > held
 }
 
+/// Keeps a replica's stamps below those of the writes that were sent after the recovery which it missed.
+struct Ceiling {
+    /// The lowest stamp that the partition stores for such a write.
+    first: PutStamp,
+    /// The replica's last commit is this far before that recovery.
+    commits_before: u64,
+}
+
+impl Ceiling {
+    /// A replica that came further gets a higher stamp, since its put is no older than another's. The numbers just below
+    /// the ceiling were stepped over, so no write has them.
+    fn of_put(&self, stamp: PutStamp) -> PutStamp {
+        if stamp < self.first { stamp } else { PutStamp(self.first.0 - 2 * self.commits_before) }
+    }
+
+    /// A put that the replica hands over is not veiled, so its veils stay just below it.
+    fn of_veil(&self, stamp: PutStamp) -> PutStamp {
+        if stamp < self.first || stamp == PutStamp::MAX { stamp } else { PutStamp(self.of_put(stamp).0 - 1) }
+    }
+}
+
 pub(super) struct Courier<'a> {
     shard: &'a Shard,
     /// The shard's own client may expect a longer log than there now is.
@@ -80,8 +102,16 @@ impl<'a> Courier<'a> {
     pub async fn deliver(&self, parcel: &Parcel, covered: &mut BTreeSet<DocKey>) -> Result<(), Obstacle> {
         match &parcel.contents {
             Contents::Deletes(deletes) => self.send_seals(parcel.index, deletes, &[]).await,
-            Contents::Veils(veils) => self.send_seals(parcel.index, &[], veils).await,
+            Contents::Veils(veils) => {
+                let ceiling = self.ceiling(parcel).await?;
+                let mut veils = veils.clone();
+                veils.iter_mut().for_each(|veil| veil.version.stamp = ceiling.of_veil(veil.version.stamp));
+                self.send_seals(parcel.index, &[], &veils).await
+            }
             Contents::Puts(puts) => {
+                let ceiling = self.ceiling(parcel).await?;
+                let lowered = |put: &Put| Put { stamp: ceiling.of_put(put.stamp), ..put.clone() };
+                let puts = Vec::from_iter(puts.iter().map(lowered));
                 let mut rest = &puts[..];
                 while !rest.is_empty() {
                     rest = &rest[self.send_puts(parcel, rest, covered).await?..];
@@ -89,6 +119,20 @@ impl<'a> Courier<'a> {
                 Ok(())
             }
         }
+    }
+
+    async fn ceiling(
+        &self,
+        &Parcel { partition, index, last_commit, .. }: &Parcel,
+    ) -> Result<Ceiling, Obstacle> {
+        let deadline = Instant::now() + CALL_TIME;
+        let numbering = &self.log.pass_barrier(deadline).await?.terms.numbering;
+        let Some(first) = numbering.steps[index].next_after(last_commit) else {
+            return Ok(Ceiling { first: PutStamp::MAX, commits_before: 0 });
+        };
+        let lifts = &self.log.recoveries(Index::Keyword, partition, deadline).await?.lifts[index];
+        let commits_before = first.0 - last_commit.0;
+        Ok(Ceiling { first: lifts.apply(PutStamp::at(numbering.outer(index, first))), commits_before })
     }
 
     pub async fn send_seals(&self, index: Index, deletes: &[Delete], veils: &[Veil]) -> Result<(), Obstacle> {

@@ -45,7 +45,8 @@ pub(super) async fn unsaved_seals(shard: &Shard, replica: &Replica) -> Result<()
             }
         }
         for part in handover.on_store(|store| store.unsaved_veils()).await.chunks(MAX_BATCH_OPS) {
-            while let Err(obstacle) = handover.courier.send_seals(Index::Keyword, &[], part).await {
+            let parcel = handover.parcel(Index::Keyword, Contents::Veils(part.into()));
+            while let Err(obstacle) = handover.courier.deliver(&parcel, &mut BTreeSet::new()).await {
                 handover.wait_out(obstacle).await?;
             }
         }
@@ -214,10 +215,15 @@ impl<'a> Handover<'a> {
             .await
     }
 
-    async fn send(&mut self, index: Index, contents: Contents) -> Result<(), Ended> {
+    fn parcel(&self, index: Index, contents: Contents) -> Parcel {
         let (partition, last_keyword_commit) =
             (self.replica.partition, self.replica.store.progress().applied.keyword);
-        let parcel = Parcel { partition, index, last_keyword_commit, contents };
+        let last_commit = self.replica.store.sealed()[index];
+        Parcel { partition, index, last_keyword_commit, contents, last_commit }
+    }
+
+    async fn send(&mut self, index: Index, contents: Contents) -> Result<(), Ended> {
+        let parcel = self.parcel(index, contents);
         loop {
             let sent = if self.is_log_full {
                 let parcel = parcel.clone();

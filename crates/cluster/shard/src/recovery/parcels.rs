@@ -17,18 +17,22 @@ use tidemark_env::{
 };
 
 const FOLDER: &str = "handover";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// It lacks [`Parcel::last_commit`], as does the first.
+const UNDATED_VERSION: u32 = 2;
 /// Its puts have no stamps.
 const UNSTAMPED_VERSION: u32 = 1;
 
 /// About one batch of writes that only this replica has. It is never empty.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Parcel<P = Put> {
+pub(super) struct Parcel<P = Put, C = Commit> {
     pub partition: u16,
     pub index: Index,
     /// How far the replica had come, which tells the seals by filter that it has missed.
     pub last_keyword_commit: CommitStamp,
     pub contents: Contents<P>,
+    /// How far the replica had come in the parcel's index, which tells the writes that its own must lose to.
+    pub last_commit: C,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,16 +43,24 @@ pub(super) enum Contents<P = Put> {
 }
 
 /// The first format has the lost commit of each put in place of a stamp.
-impl Parcel<(UnstampedPut, Commit)> {
-    fn stamped(self) -> Parcel {
-        let Self { partition, index, last_keyword_commit, contents } = self;
+impl Parcel<(UnstampedPut, Commit), ()> {
+    fn stamped(self) -> Parcel<Put, ()> {
+        let Self { partition, index, last_keyword_commit, contents, last_commit } = self;
         let stamped = |(put, born): (UnstampedPut, Commit)| put.stamped(PutStamp::before(born));
         let contents = match contents {
             Contents::Deletes(deletes) => Contents::Deletes(deletes),
             Contents::Veils(veils) => Contents::Veils(veils),
             Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
         };
-        Parcel { partition, index, last_keyword_commit, contents }
+        Parcel { partition, index, last_keyword_commit, contents, last_commit }
+    }
+}
+
+impl Parcel<Put, ()> {
+    /// No step follows this commit, so the stamps stay as they are.
+    fn dated(self) -> Parcel {
+        let Self { partition, index, last_keyword_commit, contents, .. } = self;
+        Parcel { partition, index, last_keyword_commit, contents, last_commit: Commit::NEVER }
     }
 }
 
@@ -76,9 +88,13 @@ impl Parcel {
 
     pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Self>, StateFileError> {
         let path = format!("{FOLDER}/{name}");
-        let loaded = match state_file::load(disk, &path, UNSTAMPED_VERSION) {
-            Err(StateFileError::Newer { .. }) => state_file::load(disk, &path, VERSION),
+        let undated = match state_file::load(disk, &path, UNSTAMPED_VERSION) {
+            Err(StateFileError::Newer { .. }) => state_file::load(disk, &path, UNDATED_VERSION),
             unstamped => unstamped.map(|parcel| parcel.map(Parcel::stamped)),
+        };
+        let loaded = match undated {
+            Err(StateFileError::Newer { .. }) => state_file::load(disk, &path, VERSION),
+            undated => undated.map(|parcel| parcel.map(Parcel::dated)),
         };
         match loaded {
             // A power cut came while it was being saved, so the handover began again.
@@ -112,6 +128,20 @@ mod tests {
     use tidemark_env::MemoryDisk;
 
     use super::*;
+
+    #[test]
+    fn parcels_of_the_second_and_third_formats_are_read() {
+        const DELETES_VARIANT: u32 = 0;
+        let disk = MemoryDisk::default();
+        let deletes = vec![Delete { key: DocKey::of("a"), revision: Revision(2) }];
+        let fields = (3u16, Index::Dense, CommitStamp::default(), DELETES_VARIANT, &deletes);
+        state_file::save(&disk, "handover/old", UNDATED_VERSION, &fields).unwrap();
+        let old = Parcel::load(&disk, "old").unwrap().unwrap();
+        assert!(matches!(&old.contents, Contents::Deletes(read) if *read == deletes));
+        let new = Parcel { last_commit: Commit(40), ..old };
+        new.save(&disk).unwrap();
+        assert_eq!(Parcel::load(&disk, &new.name()).unwrap().unwrap().last_commit, Commit(40));
+    }
 
     #[test]
     fn a_put_in_a_parcel_of_the_first_format_is_stamped_by_its_lost_commit() {

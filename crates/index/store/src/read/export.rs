@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, DocKey, Index, Veil,
+    Commit, DocKey, Index, PerIndex, PutStamp, Veil,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -58,6 +58,23 @@ impl Store {
             check_readable()?;
             Ok(page.entries.into_values().collect())
         })
+    }
+
+    /// The stamp that a put must pass to beat each latest version and veil of its own revision. It is one pass over the table.
+    pub fn highest_stamps(&self) -> PerIndex<PutStamp> {
+        let table = &self.documents.table;
+        let mut highest = PerIndex::<PutStamp>::default();
+        for ordinal in (0..table.length()).map(Ordinal) {
+            let document = table.lock(ordinal);
+            for index in Index::ALL {
+                highest[index] =
+                    document.latest(index).map_or(PutStamp::ZERO, |it| it.stamp).max(highest[index]);
+            }
+            let of_veils = document.veils(Commit::NEVER).iter().map(|noted| noted.veil.version.stamp);
+            // No put is meant to beat a veil over a whole revision.
+            highest.keyword = of_veils.filter(|&stamp| stamp < PutStamp::MAX).fold(highest.keyword, Ord::max);
+        }
+        highest
     }
 
     fn list_table(&self, request: &Inventory, page: &mut Page, stop: &dyn Fn() -> bool) -> Result<(), Halt> {

@@ -16,6 +16,7 @@ mod growth;
 mod lag;
 mod last_copies;
 mod lost_batches;
+mod lost_recoveries;
 mod old_disks;
 mod one_log;
 mod paused_gateway;

@@ -13,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Index, Timestamp, WholeThrough,
+    Commit, CommitStamp, Index, Lifts, PerIndex, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
 use tidemark_wire::{
@@ -150,17 +150,20 @@ impl RecoveryBook {
             .find(|lost| lost.contains(&commit))
     }
 
-    pub fn offer_basis(&mut self, partition: u16, basis: Basis) {
-        let chosen = self.bases.entry(partition).or_insert(basis);
-        if !chosen.resumed.reaches(&basis.resumed) {
-            *chosen = basis;
+    /// Returns whether it is chosen.
+    pub fn offer_basis(&mut self, partition: u16, basis: Basis) -> bool {
+        let is_first =
+            self.bases.get(&partition).is_none_or(|chosen| !chosen.resumed.reaches(&basis.resumed));
+        if is_first {
+            self.bases.insert(partition, basis);
         }
+        is_first
     }
 
-    pub fn of_partition(&self, partition: u16, loss: &Loss) -> Recoveries {
+    pub fn of_partition(&self, partition: u16, loss: &Loss, lifts: PerIndex<Lifts>) -> Recoveries {
         let hidden = self.gaps.iter().filter(|gap| !loss.was_named(gap.commits.start, gap.whole));
         let skipped = hidden.map(|gap| gap.commits.clone()).collect();
-        Recoveries { all: self.past.clone(), basis: self.bases.get(&partition).copied(), skipped }
+        Recoveries { all: self.past.clone(), basis: self.bases.get(&partition).copied(), lifts, skipped }
     }
 }
 

@@ -518,3 +518,30 @@ fn puts_land_only_under_the_orders_that_they_were_tested_against() {
     let deletes_by_rule = Write { batch: None, ..puts(with_rule) };
     assert_eq!(log.run(Action::Write(deletes_by_rule)), Err(Rejection::RulesChanged));
 }
+
+#[test]
+fn a_snapshot_of_format_6_is_read_with_no_lifts() {
+    let mut log = Log::default();
+    log.run(write(1)).unwrap();
+    let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    assert_eq!(bytes.pop(), Some(0), "the lifts come last");
+    assert_eq!(
+        <State as tidemark_consensus::StateMachine>::read_older_snapshot(6, &bytes).unwrap(),
+        log.state
+    );
+}
+
+#[test]
+fn one_step_serves_every_lift_that_it_is_long_enough_for() {
+    let mut log = Log::default();
+    log.state.take_step(INDEX, Commit(1), LEAST_STEP);
+    let mut sum_after = |least| {
+        log.run(Action::Step { first: Commit(1), least }).unwrap();
+        log.idle(200);
+        log.state.provenance.steps[INDEX].sum()
+    };
+    let first = sum_after(1000);
+    assert!(first > LEAST_RECOVERY_STEP);
+    assert_eq!(sum_after(2000), first);
+    assert!(sum_after(2 * LEAST_RECOVERY_STEP) > first + 2 * LEAST_RECOVERY_STEP);
+}

@@ -1,0 +1,212 @@
+//! A recovery is forced on a voter that never heard of an earlier one. Shards keep the puts from between the two, whose
+//! stamps can be above the second log's numbers. Corrections must beat them all the same.
+
+use std::{sync::Arc, time::Duration};
+
+use serde_json::{from_value, json};
+use tidemark_api::{Op, ReadRequest, WriteRequest};
+use tidemark_check::Gateway;
+use tidemark_core::{Commit, Index, Revision};
+use tidemark_sim::{Client, Cluster, Shape, within};
+use tidemark_wire::{Address, map::Role};
+use tokio::time::sleep;
+
+use crate::{beyond_the_copies::force_recovery, corrections::stamped, support::*};
+
+const INDEX: Index = Index::Keyword;
+
+struct Story {
+    cluster: Arc<Cluster>,
+    client: Client,
+    logs: Vec<Address>,
+    shards: Vec<Address>,
+}
+
+fn put(id: &str, text: &str) -> WriteRequest {
+    let fields = from_value(json!({"state": text})).unwrap();
+    vec![Op::put_text(id, Revision(1), text, Some(fields))].into()
+}
+
+impl Story {
+    async fn begin(partitions: u16, replicas: u16) -> Self {
+        let shape = Shape { voters: 3, spare_logs: 0, partitions, replicas, gateways: 1, ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        Self { logs: cluster.with_role(Role::Log), shards: cluster.with_role(Role::Shard), cluster, client }
+    }
+
+    async fn recover_on(&self, survivor: usize) {
+        self.logs.iter().chain([&self.client.address]).for_each(|node| self.cluster.kill(node));
+        self.cluster.boot(&self.logs[survivor]);
+        self.cluster.boot(&self.client.address);
+        sleep(seconds(3)).await;
+        force_recovery(&self.cluster, &self.logs[survivor..=survivor]).await;
+    }
+
+    /// Each restart adds a random step, so that chance can't put the second recovery's numbers above the first's.
+    async fn restart(&self, voter: usize, times: usize) {
+        for _ in 0..times {
+            self.cluster.cut_power(&self.logs[voter]);
+            self.cluster.boot(&self.logs[voter]);
+            sleep(seconds(3)).await;
+            self.newest().await;
+        }
+    }
+
+    async fn first_recovery(&self) {
+        self.recover_on(0).await;
+        self.restart(0, 6).await;
+    }
+
+    /// Forces the second recovery while the shards that are `away` are down, and leaves them so.
+    async fn second_recovery(&self, away: &[Address]) {
+        sleep(seconds(15)).await;
+        let lost = self.newest().await;
+        away.iter().for_each(|shard| self.cluster.kill(shard));
+        self.recover_on(1).await;
+        assert!(away.is_empty() || self.newest().await < lost, "no stamp is above the log's numbers");
+    }
+
+    async fn newest(&self) -> Commit {
+        stamped(&self.client, WriteRequest::default()).await.stamp.unwrap()
+    }
+
+    async fn send(&self, write: &WriteRequest) {
+        within(seconds(30), async || self.client.write(INDEX, write.clone()).await).await.unwrap();
+    }
+
+    async fn save(&self, id: &str, text: &str) -> WriteRequest {
+        let write = stamped(&self.client, put(id, text)).await;
+        self.send(&write).await;
+        write
+    }
+
+    async fn boot(&self, shards: &[Address]) {
+        shards.iter().for_each(|shard| self.cluster.boot(shard));
+        for shard in shards {
+            let is_ready = async || self.cluster.is_ready(shard).then_some(()).ok_or("not ready");
+            within(seconds(90), is_ready).await.unwrap();
+        }
+    }
+
+    async fn text_of(&self, id: &str) -> Option<String> {
+        let read = async || {
+            let session = Some(self.client.write(INDEX, WriteRequest::default()).await?.session);
+            self.client.read(INDEX, ReadRequest { ids: vec![id.into()], session, ..Default::default() }).await
+        };
+        within(seconds(30), read).await.unwrap().documents.remove(0).text
+    }
+
+    async fn assert_text(&self, id: &str, expected: &str) {
+        assert_eq!(self.text_of(id).await.as_deref(), Some(expected), "{id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_wins_whether_or_not_a_shard_is_there_to_tell_of_the_first_recovery() {
+    for away in [0, 1] {
+        let story = Story::begin(1, 1).await;
+        story.first_recovery().await;
+        story.save("a", "draft").await;
+        story.second_recovery(&story.shards[..away]).await;
+        story.shards.iter().for_each(|shard| story.cluster.boot(shard));
+        story.save("a", "corrected").await;
+        sleep(seconds(15)).await;
+        story.assert_text("a", "corrected").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_wins_though_the_log_was_over_a_week_old_at_both_recoveries() {
+    let story = Story::begin(1, 1).await;
+    story.cluster.all().iter().for_each(|node| story.cluster.kill(node));
+    sleep(Duration::from_secs(8 * 24 * 3600)).await;
+    story.cluster.boot(&story.shards[0]);
+    story.first_recovery().await;
+    story.save("a", "draft").await;
+    story.second_recovery(&[]).await;
+    story.save("a", "corrected").await;
+    story.assert_text("a", "corrected").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrections_from_before_the_shards_return_win_and_keep_their_order() {
+    let story = Story::begin(2, 2).await;
+    let ids = ["a", "b", "c", "d", "e", "f"];
+    story.first_recovery().await;
+    for id in ids.into_iter().chain(["left", "delayed"]) {
+        story.save(id, "draft").await;
+    }
+    story.second_recovery(&story.shards).await;
+    let mut late_copies = Vec::new();
+    for id in ids {
+        late_copies.push(story.save(id, "second draft").await);
+        late_copies.push(story.save(id, "corrected").await);
+    }
+    story.restart(1, 1).await;
+    let delayed = stamped(&story.client, put("delayed", "corrected")).await;
+    // More steps than a barrier usually carries.
+    story.restart(1, 34).await;
+    story.boot(&story.shards).await;
+    story.assert_text("left", "draft").await;
+
+    // The lifts outlast a restart.
+    story.shards.iter().for_each(|shard| story.cluster.cut_power(shard));
+    story.restart(1, 1).await;
+    story.boot(&story.shards).await;
+    story.send(&delayed).await;
+    story.assert_text("delayed", "corrected").await;
+    story.save(ids[0], "final").await;
+    for write in late_copies.iter().rev() {
+        story.send(write).await;
+    }
+    story.assert_text(ids[0], "final").await;
+    for id in &ids[1..] {
+        story.assert_text(id, "corrected").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_returns_late_hands_over_its_puts_and_undoes_no_correction() {
+    for has_peer_followed in [false, true] {
+        let story = Story::begin(1, 2).await;
+        let (peer, late) = story.shards.split_at(1);
+        peer.iter().filter(|_| !has_peer_followed).for_each(|shard| story.cluster.kill(shard));
+        story.first_recovery().await;
+        story.save("only-there", "draft").await;
+        sleep(seconds(15)).await;
+        story.cluster.kill(&peer[0]);
+        for (id, text) in [("only-there", "corrected"), ("earlier", "draft"), ("later", "draft")] {
+            story.save(id, text).await;
+        }
+        story.second_recovery(late).await;
+        story.boot(peer).await;
+        story.save("earlier", "corrected").await;
+        story.boot(late).await;
+        story.assert_text("later", "draft").await;
+        story.save("later", "corrected").await;
+        for id in ["only-there", "earlier", "later"] {
+            story.assert_text(id, "corrected").await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
+    for replicas in [1, 2] {
+        let story = Story::begin(1, replicas).await;
+        let (away, peers) = story.shards.split_at(1);
+        peers.iter().for_each(|shard| story.cluster.kill(shard));
+        story.first_recovery().await;
+        story.save("hidden", "earlier").await;
+        let rule = from_value(json!({"filter": {"state": "sealed"}, "imported": true})).unwrap();
+        story.client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
+        story.save("hidden", "sealed").await;
+        story.save("a", "sealed").await;
+        story.second_recovery(away).await;
+        story.boot(peers).await;
+        story.save("a", "corrected").await;
+        story.boot(away).await;
+        story.assert_text("a", "corrected").await;
+        assert_eq!(story.text_of("hidden").await, None);
+    }
+}
