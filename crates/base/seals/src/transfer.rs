@@ -6,7 +6,8 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use tidemark_core::Commit;
 
 use crate::{
-    End, EndedOrder, EndedOrders, Fact, InvalidFact, Orders, RulesVersion, StandingOrder, StandingOrders,
+    End, EndedOrder, EndedOrders, Fact, InvalidFact, OrderBook, Orders, Row, RulesVersion, StandingOrder,
+    StandingOrders,
     earlier::{PastSeal, Reach},
 };
 
@@ -88,6 +89,21 @@ impl EndedOrder {
     /// so a cluster that is filled anew stays closed until they have caught up.
     pub fn may_cover_replays(&self) -> bool {
         self.end != End::Withdrawn
+    }
+}
+
+impl EndedOrders {
+    /// Whether one of them covered this row, if it is from before the order.
+    pub fn may_cover_replayed(&self, row: &Row) -> bool {
+        let covers = |order: &EndedOrder| order.may_cover_replays() && row.version.revision <= order.through;
+        self.matching(row.fields).iter().any(|(order, _)| covers(order))
+    }
+}
+
+impl OrderBook {
+    /// How many orders have ended, and how many there are in all.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.ended.len(), self.ended.len() + self.standing.len())
     }
 }
 

@@ -50,7 +50,7 @@ impl Services {
         barrier.recall(keeper.seen_rosters());
         let shards = Shards::start(env.clone(), rpc.clone(), settings.partitions, metrics.clone());
         shards.follow(&first, &keeper.identity().address);
-        let views = Views::start(env.clone(), shards.clone(), barrier.clone(), metrics.clone());
+        let views = Views::start(env.clone(), shards.clone(), log.clone(), metrics.clone());
         let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, map.clone());
         let ring = Ring::new(env.clone(), rpc.clone(), keeper.clone());
         keeper.set_report(Report { ready: true, ..Report::default() });

@@ -21,7 +21,7 @@ use crate::{
     ingest::SUBMIT_TIMEOUT,
     keys::{Key, Role},
     services::Services,
-    view::Wanted,
+    view::{Seen, Views, Wanted},
 };
 
 const MAX_LABEL_BYTES: usize = 1024;
@@ -112,7 +112,7 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
     seen.check_session_kept(session)?;
     let at = match request.at {
         Some(at) if at.reaches(&first) => {
-            seen.check_after_restore(at.keyword)?;
+            views.early_holds.check(&seen, at.keyword, Instant::now() + TIMEOUT).await?;
             at
         }
         Some(_) => return Err(ApiError::invalid("`at` names commit 0, but the first is 1")),
@@ -139,7 +139,20 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
         )),
         error => from_log(error),
     })?;
+    if let Err(refusal) = check_still_open(views, &seen).await {
+        log.release_hold(&hold.id, None, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
+        return Err(refusal);
+    }
     Ok(described((hold, None)))
+}
+
+/// A hold outlasts a closure, so it must not be on a commit from one that began while it was being placed.
+async fn check_still_open(views: &Views, before: &Seen) -> Result<(), ApiError> {
+    let terms = &views.pass_within(SUBMIT_TIMEOUT).await?.terms;
+    match terms.closure.is_none() && terms.restored_at == before.terms.restored_at {
+        true => Ok(()),
+        false => Err(unavailable("the cluster was closed while the hold was being placed; try again")),
+    }
 }
 
 async fn check_hold_budget(services: &Services, owner: &Owner) -> Result<(), ApiError> {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::{join_all, try_join};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
 use tidemark_core::{Commits, DocKey, Index, PerIndex, Veil, limits::MAX_BATCH_OPS, record::Delete};
@@ -199,13 +199,17 @@ async fn unite(
     facts: Vec<ExportedFact>,
 ) -> Result<(), ApiError> {
     let lineage = if facts.is_empty() { BTreeSet::new() } else { lineage(services).await? };
+    let seen = services.views.pass_within(READ_TIMEOUT).await?;
+    let newest = seen.terms.numbering.outer(Index::Keyword, seen.newest.keyword.commit);
     let mut veils = Vec::new();
     let mut of_kin = OrderList::default();
     let mut of_strangers = OrderList::default();
     for exported in facts.iter().cloned() {
         let is_kin = exported.cluster.is_none_or(|cluster| lineage.contains(&cluster));
         let orders = if is_kin { &mut of_kin } else { &mut of_strangers };
-        match exported.imported(services.cluster, is_kin) {
+        // A stamp in this cluster's future is from a history that it has lost, and would hide the corrections to come.
+        let is_lost = matches!(&exported.fact, Fact::Veil(veil) if veil.version.stamp.commit() > newest);
+        match exported.imported(services.cluster, is_kin && !is_lost) {
             Fact::Veil(veil) => veils.push(veil),
             Fact::Standing(order) => orders.standing.push(order),
             Fact::Ended(order) => orders.ended.push(order),
@@ -246,40 +250,7 @@ async fn save(
 }
 
 async fn unite_orders(services: &Services, orders: OrderList, kinship: Kinship) -> Result<(), ApiError> {
-    let log = &services.log;
-    let deadline = || Instant::now() + SUBMIT_TIMEOUT;
-    if !orders.ended.is_empty() && is_being_filled(services).await? {
-        let known = services.seal_orders(deadline()).await?.ended;
-        if orders.ended.iter().any(|order| order.may_cover_replays() && known.get(order.id).is_none()) {
-            log.await_writers(deadline()).await.map_err(from_log)?;
-        }
-    }
-    log.unite_orders(orders.standing, orders.ended, kinship, deadline()).await.map(drop).map_err(from_log)
-}
-
-/// Whether writers have yet to deliver history from before this cluster, or its restore. A cluster with holds counts as
-/// filled, since they could not be read after a closure.
-async fn is_being_filled(services: &Services) -> Result<bool, ApiError> {
-    let Services { log, views, .. } = services;
-    let seen = views.pass_within(READ_TIMEOUT).await?;
-    if seen.terms.is_catching_up || is_empty(services).await? {
-        return Ok(true);
-    }
-    let created = seen.newest.keyword.time.minus_millis(seen.newest.keyword.elapsed_ms);
-    let restored = seen.terms.refilled_since.filter(|_| seen.terms.is_refill_unconfirmed);
+    services.close_for_import(&orders.ended).await?;
     let deadline = Instant::now() + SUBMIT_TIMEOUT;
-    let (status, holds) = try_join(log.status(Index::Keyword, deadline), log.holds(None, deadline))
-        .await
-        .map_err(|refusal| unavailable(refusal.to_string()))?;
-    let is_behind = status.writers.iter().any(|(_, watermark)| *watermark < restored.unwrap_or(created));
-    Ok(is_behind && holds.is_empty())
-}
-
-/// Whether the keyword index has no filing.
-async fn is_empty(Services { views, .. }: &Services) -> Result<bool, ApiError> {
-    let saved = Commits { keyword: views.acknowledged().await?.keyword, ..Commits::default() };
-    let readable = views.readable(saved, Instant::now() + SUBMIT_TIMEOUT).await;
-    readable.ok_or_else(|| unavailable("some partition has no replica that is current; see /v1/status"))?;
-    let wave = views.waves.latest();
-    Ok(wave.survey.furthest(Index::Keyword).flatten().all(|report| report.documents.keyword == 0))
+    services.log.unite_orders(orders.standing, orders.ended, kinship, deadline).await.map_err(from_log)
 }

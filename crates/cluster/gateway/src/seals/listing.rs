@@ -75,8 +75,7 @@ impl Services {
             let call = List {
                 view,
                 filter: filter.clone(),
-                // No view from before the end of a restore can be read.
-                past_revisions_from: past_revisions.then(|| pin.restored_at().keyword),
+                past_revisions_from: if past_revisions { Some(pin.first_readable().await?) } else { None },
                 in_doubt,
                 after,
                 limit: PAGE as u32 + 1,

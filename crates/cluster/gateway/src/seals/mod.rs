@@ -4,6 +4,7 @@
 mod listing;
 mod orders;
 pub mod receipts;
+mod replays;
 mod screen;
 mod sweep;
 
@@ -45,7 +46,7 @@ impl Services {
     }
 
     /// Whether the keyword index's source time, or a batch's own watermark, is still behind the last restore, forced
-    /// recovery or import of a rule.
+    /// recovery or import of an order.
     fn writers_are_behind(&self, watermark: Option<Timestamp>) -> bool {
         self.views.barriers.seen().is_some_and(|seen| {
             let mut reached = seen.keyword_source_time.into_iter().chain(watermark);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode};
 use tidemark_consensus::{Awaited, Barrier, Dating, Passed};
 use tidemark_core::{
-    Closure, Commit, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
+    Closure, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
 };
 use tidemark_env::Env;
 use tidemark_wire::Address;
@@ -74,18 +74,7 @@ impl Seen {
                 return Err(lost_view(index, at));
             }
         }
-        wanted.at.keyword.map_or(Ok(()), |at| self.check_after_restore(at))?;
         self.check_session_kept(wanted.whole_session())
-    }
-
-    /// A restore may have replaced a revision that a seal covers, which earlier keyword commits still have.
-    pub fn check_after_restore(&self, at: Commit) -> Result<(), ApiError> {
-        if at >= self.terms.restored_at.keyword {
-            return Ok(());
-        }
-        let message =
-            "that keyword commit is from before the end of the restore; ask again without `at` or `cursor`";
-        Err(ApiError::new(ErrorCode::ViewExpired, message))
     }
 
     pub fn check_session_kept(&self, session: Commits) -> Result<(), ApiError> {
@@ -255,7 +244,7 @@ impl Barriers {
         self.with_history(History::wall)
     }
 
-    pub(super) fn with_history<T>(&self, read: impl FnOnce(&History, Now) -> T) -> T {
+    pub fn with_history<T>(&self, read: impl FnOnce(&History, Now) -> T) -> T {
         let memory = self.memory.lock();
         read(&memory.history, self.now())
     }

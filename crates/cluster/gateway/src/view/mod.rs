@@ -3,6 +3,7 @@
 mod barriers;
 mod content;
 mod documents;
+mod early_holds;
 mod pin;
 mod stages;
 mod views;

@@ -17,6 +17,7 @@ use tidemark_wire::{
 use super::{
     barriers::{Barriers, Seen},
     content::ContentRoom,
+    early_holds::EarlyHolds,
     wanted::Wanted,
 };
 use crate::{
@@ -42,6 +43,7 @@ impl From<ApiError> for Failure {
 /// One attempt's commits, and the way to the shards.
 pub struct Pin<'a> {
     pub(super) barriers: &'a Barriers,
+    early_holds: &'a EarlyHolds,
     pub content: &'a ContentRoom,
     pub wanted: &'a Wanted,
     pub at: Commits,
@@ -55,12 +57,22 @@ pub struct Pin<'a> {
 impl<'a> Pin<'a> {
     pub(super) fn new(
         barriers: &'a Barriers,
+        early_holds: &'a EarlyHolds,
         content: &'a ContentRoom,
         wanted: &'a Wanted,
         at: Commits,
         seat: Seat,
     ) -> Self {
-        Self { barriers, content, wanted, at, seat, earlier: barriers.seen(), passed: OnceLock::new() }
+        Self {
+            barriers,
+            early_holds,
+            content,
+            wanted,
+            at,
+            seat,
+            earlier: barriers.seen(),
+            passed: OnceLock::new(),
+        }
     }
 
     /// Passes the seal barrier. Shards show and count documents only in a view, and only this makes one.
@@ -68,6 +80,9 @@ impl<'a> Pin<'a> {
         let seen = self.barriers.pass(self.seat.wave.number, self.wanted.deadline).await?;
         let seen = self.passed.get_or_init(|| seen);
         seen.check_kept(self.wanted)?;
+        if let Some(at) = self.wanted.at.keyword {
+            self.early_holds.check(seen, at, self.wanted.deadline).await?;
+        }
         // Replicas differ in what they hold at a lost commit.
         if self.at.iter().any(|(index, &commit)| seen.terms.is_lost(index, commit)) {
             return Err(unavailable("the shards have yet to pass a forced recovery; see /v1/status").into());
@@ -84,9 +99,10 @@ impl<'a> Pin<'a> {
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
     }
 
-    /// The commits that ended a restore, if the pin's barrier has shown any.
-    pub fn restored_at(&self) -> Commits {
-        self.passed.get().map(|seen| seen.terms.restored_at).unwrap_or_default()
+    /// No request can read a keyword commit before this one, as far as the pin's barrier has shown.
+    pub async fn first_readable(&self) -> Result<Commit, ApiError> {
+        let Some(seen) = self.passed.get() else { return Ok(Commit::ZERO) };
+        self.early_holds.first_readable(seen, self.wanted.deadline).await
     }
 
     /// Under the waivers that the pin's barrier showed, or before that the latest.

@@ -8,9 +8,9 @@ use std::{
 
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
-use tidemark_consensus::Barrier;
 use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::Env;
+use tidemark_log::LogClient;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -19,6 +19,7 @@ use tokio::{
 use super::{
     barriers::{Barriers, Seen},
     content::ContentRoom,
+    early_holds::EarlyHolds,
     pin::{Failure, Pin},
     wanted::{READ_TIMEOUT, Wanted},
 };
@@ -60,6 +61,7 @@ const FIRST_BARRIER_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Views {
     pub waves: Arc<Waves>,
     pub barriers: Arc<Barriers>,
+    pub early_holds: EarlyHolds,
     /// The keyword commits of the holds that version 0.1.0 placed.
     pub first_holds: OnceLock<BTreeSet<Commit>>,
     /// The last keyword commit that a release before 0.4.0 made.
@@ -72,8 +74,8 @@ pub struct Views {
 }
 
 impl Views {
-    pub fn start(env: Env, shards: Arc<Shards>, barrier: Barrier, metrics: Arc<Metrics>) -> Arc<Self> {
-        let (barriers, content) = (Barriers::new(env, barrier), ContentRoom::new(shards.partitions()));
+    pub fn start(env: Env, shards: Arc<Shards>, log: LogClient, metrics: Arc<Metrics>) -> Arc<Self> {
+        let (barriers, content) = (Barriers::new(env, log.barrier()), ContentRoom::new(shards.partitions()));
         let of_waves = barriers.clone();
         let waves = Waves::start(shards, move |wave| {
             of_waves.begin(wave);
@@ -83,6 +85,7 @@ impl Views {
         Arc::new(Self {
             waves,
             barriers,
+            early_holds: EarlyHolds::new(log),
             first_holds: OnceLock::new(),
             last_earlier_commit: OnceLock::new(),
             content,
@@ -138,7 +141,7 @@ impl Views {
             let Some((index, commit)) =
                 at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
             else {
-                return Ok(Pin::new(&self.barriers, &self.content, wanted, at, seat));
+                return Ok(Pin::new(&self.barriers, &self.early_holds, &self.content, wanted, at, seat));
             };
             drop(seat);
             self.barriers.pass(wave, wanted.deadline).await?.check_exists(at, wanted.session)?;

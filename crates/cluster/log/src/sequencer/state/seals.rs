@@ -35,10 +35,14 @@ impl State {
         change: impl FnOnce(&mut OrderBook, Moment) -> Result<(), Refused>,
     ) -> Result<(), Rejection> {
         let foreign = |book: &OrderBook| book.standing().filter(|order| !order.is_own).count();
-        let foreign_before = foreign(&self.seal_orders);
+        let (foreign_before, (ended_before, all_before)) =
+            (foreign(&self.seal_orders), self.seal_orders.counts());
         let now = self.moment(record);
         let outcome = change(&mut self.seal_orders, now);
-        if foreign(&self.seal_orders) > foreign_before {
+        let (ended, all) = self.seal_orders.counts();
+        // The end of an order that stood here only moves it from one list to the other.
+        let has_foreign_end = ended > ended_before && all > all_before;
+        if has_foreign_end || foreign(&self.seal_orders) > foreign_before {
             self.provenance.door.refilled_since = Some(now.time);
         }
         outcome.map_err(|refused| match refused {

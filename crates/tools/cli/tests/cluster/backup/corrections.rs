@@ -173,3 +173,28 @@ async fn a_late_copy_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
     cluster.load_into(&["keyword"], &[in_docket(0, 1, "open"), in_docket(0, 1, "old")]).await;
     assert_eq!(shown(&cluster).await, names(1..3));
 }
+
+/// Without the old cluster, the return looks like a late copy of the put that the backup has.
+#[tokio::test]
+async fn a_return_to_a_sealed_docket_needs_a_higher_revision_unless_the_restore_could_ask_the_old_cluster() {
+    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    source.load(&in_old_docket()).await;
+    source.load(&[in_docket(3, 1, "old")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    correct_and_expire(&source).await;
+    Desk::new().run(&source, "seal --where docket=old --through 1").await.unwrap();
+    let returned = [Filing { text: "immunity, redacted".into(), ..in_docket(0, 1, "old") }];
+    source.load(&returned).await;
+    assert_eq!(shown(&source).await, names(0..3));
+
+    let (moved, rescued) = tokio::join!(restore(&place, &source), Cluster::start_with(BRIEF, |_| {}));
+    place.run(RESTORE, Some(&rescued)).await.unwrap();
+    for (target, expected) in [(moved, 0..3), (rescued, 1..3)] {
+        correct(&target).await;
+        target.load(&returned).await;
+        assert_eq!(shown(&target).await, names(expected));
+        target.load(&[in_docket(0, 2, "old")]).await;
+        assert_eq!(shown(&target).await, names(0..3));
+    }
+}

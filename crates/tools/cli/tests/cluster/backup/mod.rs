@@ -5,6 +5,7 @@ mod bucket;
 mod closed_output;
 mod corrections;
 mod histories;
+mod late_writers;
 mod meanwhile;
 mod outages;
 mod past_seals;

@@ -19,7 +19,7 @@ use crate::{
 
 pub(super) const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
 
-const BRIEF: Settings = Settings { retention_ms: 1000, ..SMALL };
+pub(super) const BRIEF: Settings = Settings { retention_ms: 1000, ..SMALL };
 
 pub(super) async fn restore(place: &Place, source: &Cluster) -> Cluster {
     let target = Cluster::start_with(SMALL, |_| {}).await;
@@ -97,59 +97,6 @@ async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_se
         let hold = target.post("/v1/holds", json!({"ttl_seconds": 600, "at": in_replay})).await;
         assert_eq!(hold.unwrap_err().status, 410);
     }
-}
-
-/// The old cluster seals a docket that filing 0 has left, and the new one imports that while its writer is behind. The
-/// writer then delivers the filing's time in the docket.
-async fn import_in_mid_replay(source: &Cluster, target: &Cluster) {
-    let desk = Desk::new();
-    let first = [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")];
-    source.load(&first).await;
-    let then = source.write("keyword", json!([])).await["commit_time"].take();
-    move_out(source, &[0]).await;
-    desk.run(source, "seal --where docket=sealed --through 1").await.unwrap();
-    desk.run(source, "seals export seals.jsonl").await.unwrap();
-
-    let watermark = |time| json!({"ops": [], "writer": "fleet", "complete_through": time});
-    target.try_write("keyword", watermark(json!("2020-01-01T00:00:00Z"))).await.unwrap();
-    target.load(&[in_docket(2, 1, "open")]).await;
-    desk.run(target, "seals import seals.jsonl").await.unwrap();
-    target.load(&first).await;
-    target.try_write("keyword", watermark(then)).await.unwrap();
-    let answer = target.try_search(json!({"session": target.load(&[]).await})).await;
-    assert!(!answer.is_ok_and(|it| ids(&it).contains(&name(0))), "the replay shows the sealed revision");
-
-    target.load(&[in_docket(0, 2, "open")]).await;
-    send_watermark(target, "keyword", "fleet").await;
-    assert_eq!(shown(target).await, names([0, 2]));
-}
-
-#[tokio::test]
-async fn a_cluster_that_waits_for_its_writers_waits_until_they_have_passed_its_latest_import() {
-    let (source, target) =
-        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
-    let desk = Desk::new();
-    source.load(&[in_docket(3, 1, "earlier")]).await;
-    desk.run(&source, "seal --where docket=earlier --through 1").await.unwrap();
-    desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    import_in_mid_replay(&source, &target).await;
-}
-
-#[tokio::test]
-async fn an_import_closes_a_new_cluster_whose_writers_have_begun_to_deliver_history() {
-    let (source, target) =
-        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
-    import_in_mid_replay(&source, &target).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the replay shows the sealed revision")]
-async fn a_seal_that_a_cluster_with_holds_imports_binds_the_history_that_its_writers_have_yet_to_deliver() {
-    let (source, target) =
-        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
-    target.post("/v1/holds", json!({"ttl_seconds": 600})).await.unwrap();
-    import_in_mid_replay(&source, &target).await;
 }
 
 #[tokio::test]

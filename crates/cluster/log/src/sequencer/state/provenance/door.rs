@@ -10,7 +10,7 @@ pub struct Door {
     pub closed_at: Option<Timestamp>,
     /// The time that the writers' watermarks have yet to pass. Only the keyword index has one, since seals test its fields.
     pub catching_up_to: Option<Timestamp>,
-    /// Only this index's commit is set.
+    /// Only this index's commit is used.
     pub restored_at: Commits,
     /// See [`tidemark_core::ReadTerms::refilled_since`].
     pub refilled_since: Option<Timestamp>,
@@ -25,8 +25,8 @@ impl Door {
     /// An opening that was meant for an earlier loss does nothing.
     pub fn open(&mut self, through: Timestamp, now: &CommitStamp) {
         if self.closed_at.or(self.catching_up_to).is_some_and(|since| since <= through) {
-            self.closed_at = None;
-            self.note_caught_up(now);
+            (self.closed_at, self.catching_up_to) = (None, None);
+            self.restored_at.keyword = now.commit;
         }
     }
 
