@@ -38,7 +38,9 @@ A held-up batch waits twice for the shards, so in a burst its answer takes up to
 and 10 got 429. A wait now lasts while the shards advance. All 285 batches were saved, the slowest in 29 s, at about the same rate: 43,000 puts/s against 50,000, in one rough run each.
 Dropping the first wait would halve the time, but a held-up draft could then undo a held-up correction.
 
-## What stays open
+## What stayed open
+[The leader now closes it](rivals-at-the-leader.md), and the look-ups above are gone from the usual path.
+
 A correction that lay unread for a while takes the stamp of that wait's start. If its draft reached another gateway during the wait, was stamped, and was then held up until the correction had been answered, the draft wins.
 0.3.0's leader refused whichever of the two came second. Without its memory of puts, these were considered:
 

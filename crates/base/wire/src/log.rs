@@ -1,5 +1,7 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
+mod arrival;
+
 use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use tidemark_core::{
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
 
+pub use self::arrival::{Arrival, RevisionHashes};
 use crate::{Address, Call, Link, batch::Slice};
 
 /// Asks a log node to keep an encoded batch. The reply comes once it is synced.
@@ -57,6 +60,7 @@ pub struct Submit {
     pub index: Index,
     pub order: Arc<Order>,
     pub leads: Leads,
+    pub arrivals: Vec<Arrival>,
     /// The order is turned away if the index has taken a later [step](tidemark_core::Steps) than this one.
     pub known_step: Option<Commit>,
 }
@@ -306,6 +310,9 @@ pub enum Rejection {
         "the records of past seals by filter have reached their limit of {bytes} bytes; seal by id or by rule"
     )]
     TooManyPastSeals { bytes: u32 },
+    /// The places of those among [`Submit::arrivals`]. Only a leader says this, and no state stores it.
+    #[error("other puts of the same revisions may have come at about the same time")]
+    MayHaveRivals(Vec<u32>),
 }
 
 /// Keeps one commit of each index readable past the retention floor.

@@ -3,6 +3,7 @@
 mod commit_clock;
 mod driver;
 mod holdback;
+mod recent_puts;
 mod resumption;
 mod slack;
 mod state;
@@ -22,7 +23,7 @@ use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
-    log::{Action, Decision, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
+    log::{Action, Arrival, Decision, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
 };
@@ -118,6 +119,7 @@ pub struct Sequencer {
 pub struct Waiting {
     order: Arc<Order>,
     leads: Leads,
+    arrivals: Vec<Arrival>,
     known_step: Option<Commit>,
     done: oneshot::Sender<Result<Outcome, Refusal>>,
     room: OwnedSemaphorePermit,
@@ -149,7 +151,7 @@ impl Sequencer {
 
     /// Decides only by a tick that a majority has applied, also for an order that is already in a commit.
     pub async fn submit(&self, submit: Submit) -> Result<Decision, Refusal> {
-        let Submit { order, leads, known_step, .. } = submit;
+        let Submit { order, leads, arrivals, known_step, .. } = submit;
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
         if let Action::Write(write) = &order.action
@@ -173,7 +175,7 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ = self.queue.send(Waiting { order, leads, known_step, done, room });
+        let _ = self.queue.send(Waiting { order, leads, arrivals, known_step, done, room });
         let outcome =
             outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))?;
         Ok(Decision { outcome, last_step: self.group.read(|state| state.last_step(self.index)) })

@@ -158,7 +158,7 @@ impl Barrier {
                 return Err(BarrierError { index });
             }
             let roster = source.roster.clone();
-            Ok(Dating { started, numbering: terms.numbering, newest: stamps[index].commit, roster, reports })
+            Ok(Dating { started, terms, newest: stamps[index].commit, roster, reports })
         };
         self.gather(index, Some(span), deadline, conclude).await
     }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Numbering};
+use tidemark_core::{Commit, ReadTerms};
 use tidemark_wire::Address;
 use tokio::time::Instant;
 
@@ -28,33 +28,37 @@ pub struct LogTime {
     pub age: Duration,
 }
 
-/// When one voter applied its recent commits, oldest first.
+/// When one voter applied its recent commits.
 #[derive(Default)]
-pub(crate) struct AppliedTimes(VecDeque<(Commit, Instant)>);
+pub(crate) struct AppliedTimes {
+    /// The newest commit, once it has begun to remember.
+    newest: Option<Commit>,
+    /// Oldest first.
+    times: VecDeque<(Commit, Instant)>,
+}
 
 impl AppliedTimes {
-    /// Begins to remember, if it has not yet. A voter must be ready first, since until then it replays commits that it may
-    /// have applied long ago.
+    /// Begins to remember the commits after `newest`, if it has not yet. A voter must be ready first, since until then it
+    /// replays commits that it may have applied long ago.
     pub fn begin(&mut self, newest: Commit) {
-        if self.0.is_empty() {
-            self.0.push_back((newest, Instant::now()));
-        }
+        self.newest.get_or_insert(newest);
     }
 
     pub fn note(&mut self, commit: Commit) {
-        if self.0.back().is_some_and(|(last, _)| *last < commit) {
-            self.0.push_back((commit, Instant::now()));
+        if self.newest.is_some_and(|newest| newest < commit) {
+            self.newest = Some(commit);
+            self.times.push_back((commit, Instant::now()));
         }
-        if self.0.len() > REMEMBERED_COMMITS {
-            self.0.pop_front();
+        if self.times.len() > REMEMBERED_COMMITS {
+            self.times.pop_front();
         }
     }
 
     /// The commits that have been the newest during the last `span`, with their ages.
     pub fn recent(&self, span: Duration) -> Vec<LogTime> {
         let now = Instant::now();
-        let first = self.0.partition_point(|(_, applied)| now - *applied > span).saturating_sub(1);
-        self.0.range(first..).map(|&(commit, applied)| LogTime { commit, age: now - applied }).collect()
+        let first = self.times.partition_point(|(_, applied)| now - *applied > span).saturating_sub(1);
+        self.times.range(first..).map(|&(commit, applied)| LogTime { commit, age: now - applied }).collect()
     }
 }
 
@@ -77,7 +81,7 @@ impl Report {
 /// What one barrier has shown of an index's recent past.
 pub struct Dating {
     pub started: Instant,
-    pub numbering: Numbering,
+    pub terms: ReadTerms,
     pub(crate) newest: Commit,
     pub(crate) roster: Arc<Roster>,
     pub(crate) reports: BTreeMap<Address, Report>,
@@ -94,6 +98,12 @@ impl Dating {
         let unknown = LogTime { commit: self.newest, age: Duration::MAX };
         self.reached_by_quorum(|report| report.and_then(|it| it.at(instant, it.call.start)).or(Some(unknown)))
             .unwrap_or(unknown)
+    }
+
+    /// A commit that had certainly been made by `instant`, if perhaps not yet applied by a quorum.
+    pub fn made_by(&self, instant: Instant) -> Commit {
+        let applied = self.reports.values().filter_map(|it| it.at(instant, it.call.end));
+        applied.map(|time| time.commit).max().unwrap_or_default()
     }
 
     fn reached_by_quorum(&self, reached: impl Fn(Option<&Report>) -> Option<LogTime>) -> Option<LogTime> {
@@ -120,7 +130,7 @@ mod tests {
         let report = |recent: &[LogTime]| Report { call: call.clone(), recent: recent.into() };
         let dating = Dating {
             started,
-            numbering: Numbering::default(),
+            terms: ReadTerms::default(),
             newest: Commit(9),
             roster: Arc::new(Roster::of(nodes("abc"))),
             reports: reports.iter().map(|&(voter, recent)| (voter.into(), report(recent))).collect(),
@@ -156,7 +166,7 @@ mod tests {
             tokio::time::advance(Duration::from_millis(20)).await;
             times.note(Commit(commit));
         }
-        assert_eq!(times.recent(Duration::MAX)[0], time(5, 60));
+        assert_eq!(times.recent(Duration::MAX)[0], time(6, 40));
         assert_eq!(times.recent(Duration::from_millis(30)), [time(6, 40), time(7, 20), time(8, 0)]);
     }
 }

@@ -26,8 +26,6 @@ use tokio::{
 
 use crate::ingest::{Head, Moment};
 
-/// Shorter waits are not dated, since a busy machine has them all the time.
-const LEAST_WAIT: Duration = Duration::from_millis(100);
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 
 /// Knows how far the runtime has got with the kernel's reports of readable sockets.
@@ -160,9 +158,7 @@ impl Dates {
 
     /// Dates a head that has just been read.
     pub fn head(&self) -> Head {
-        let (date, now) = (self.looks.lock().date, self.bell.attention.now());
-        let has_waited = now.instant - date.instant >= LEAST_WAIT;
-        Head { earliest: if has_waited { date } else { now }, read: now }
+        Head { earliest: self.looks.lock().date, read: self.bell.attention.now() }
     }
 
     /// Runs what reads the socket. It must hand on all the heads that it has before it waits for more bytes.
@@ -306,7 +302,7 @@ mod tests {
         until_heard(&attention, idle).await;
         let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let connected = Instant::now();
-        until_heard(&attention, connected + LEAST_WAIT).await;
+        until_heard(&attention, connected + 10 * PROBE_EVERY).await;
         accept.await.unwrap();
         assert!((idle..=connected).contains(&bell.date(before).instant));
     }
@@ -325,7 +321,7 @@ mod tests {
         until_heard(&attention, idle).await;
         client.write_u8(1).await.unwrap();
         let sent = Instant::now();
-        until_heard(&attention, sent + LEAST_WAIT).await;
+        until_heard(&attention, sent + 10 * PROBE_EVERY).await;
         read.await.unwrap();
         assert!((idle..=sent).contains(&dates.head().earliest.instant));
     }

@@ -5,16 +5,17 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::{Awaited, Dating, LogTime};
-use tidemark_core::{Index, PutStamp};
+use tidemark_core::{Commit, Index, PutStamp};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{arrival::Head, queue::SUBMIT_TIMEOUT};
 use crate::view::Views;
 
-/// The voters are asked again unless the bounds are this near, since one call may just have been slow.
+/// Requests that come closer together than this may take either order.
+pub const SIMULTANEOUS: Duration = Duration::from_millis(20);
+/// The voters are asked again unless they date an instant to within this, since one call may just have been slow.
 const TIGHT: Duration = Duration::from_millis(10);
-/// Bounds that stay this near count as exact. They are a round trip apart, and the truth is about half way, so requests
-/// that come 20 ms apart keep their order.
+/// A second answer that is this exact will do.
 const CLOSE: Duration = Duration::from_millis(40);
 /// A barrier fails after this long.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
@@ -24,30 +25,32 @@ const STEP: Duration = Duration::from_millis(5);
 /// The least time between two shared datings, which bounds the calls that many small batches make.
 const PACE: Duration = Duration::from_millis(5);
 
-/// The bounds of the stamp that a request is due.
+/// The bounds of the stamp that a request is due. If `high` is below `low`, every stamp between them is right.
 #[derive(Clone, Copy)]
 pub struct Bounds {
-    /// No higher than the stamp that any later request is due.
+    /// No higher than the stamp of any request that came after it, unless the two were [`SIMULTANEOUS`]. It is 0 if the
+    /// voters have forgotten the time, as in a restart.
     pub low: PutStamp,
     /// Higher than the stamp of any write that was acknowledged before the request came.
     pub high: PutStamp,
-    /// Whether only simultaneous requests can have stamps between the two.
-    pub are_close: bool,
+    /// No put in the commits up to this one came after it, in that sense.
+    pub earlier_through: Commit,
+}
+
+fn stamp(index: Index, dating: &Dating, LogTime { commit, age }: LogTime) -> PutStamp {
+    PutStamp::steps_after(dating.terms.numbering.outer(index, commit), age.div_duration_f64(STEP) as u64)
 }
 
 impl Bounds {
-    /// Gives nothing if the voters have forgotten the time, as in a restart. Nor if the commit numbers have jumped since:
-    /// the log may then have lost earlier puts with higher stamps, which shards can still hand over.
-    fn of(index: Index, Head { earliest, read }: Head, dating: &Dating, near: Duration) -> Option<Self> {
-        dating.at_least(read.instant).filter(|time| time.commit >= dating.numbering.steps[index].last())?;
-        let stamp = |LogTime { commit, age }| {
-            PutStamp::steps_after(dating.numbering.outer(index, commit), age.div_duration_f64(STEP) as u64)
-        };
-        let at_least = |instant| dating.at_least(instant).map_or(PutStamp::ZERO, stamp);
-        let high = stamp(dating.at_most(read.instant));
-        let has_steps_left = high < PutStamp::before(high.commit().next());
-        let are_close = has_steps_left && high <= at_least(earliest.instant + near);
-        Some(Self { low: at_least(earliest.instant), high, are_close })
+    /// The commit `known` is known by other means to be no later than the request.
+    pub fn of(index: Index, Head { earliest, read }: Head, dating: &Dating, known: Commit) -> Self {
+        let at_most = dating.at_most(read.instant);
+        let soon_after = earliest.instant + SIMULTANEOUS;
+        Self {
+            low: dating.at_least(soon_after).map_or(PutStamp::ZERO, |time| stamp(index, dating, time)),
+            high: stamp(index, dating, at_most),
+            earlier_through: dating.made_by(soon_after).max(known).min(at_most.commit),
+        }
     }
 }
 
@@ -66,25 +69,28 @@ impl Dater {
         Self { index, views, wanted_from: Mutex::default(), latest: Default::default() }
     }
 
-    pub async fn bounds(&self, head: Head) -> Result<Option<Bounds>, ApiError> {
+    /// As exact a dating of `head` as the voters can give.
+    pub async fn date(&self, head: Head) -> Result<Arc<Dating>, ApiError> {
         let barriers = &self.views.barriers;
-        let bounds = timeout(SUBMIT_TIMEOUT, self.closest_bounds(head)).await;
+        let dating = timeout(SUBMIT_TIMEOUT, self.closest_dating(head)).await;
         barriers.check_history()?;
-        bounds.map_err(|_| barriers.no_barrier())
+        dating.map_err(|_| barriers.no_barrier())
     }
 
-    async fn closest_bounds(&self, head: Head) -> Option<Bounds> {
-        let mut after = head.read.instant;
+    async fn closest_dating(&self, Head { earliest, read }: Head) -> Arc<Dating> {
+        let mut after = read.instant;
         for near in [TIGHT, CLOSE] {
-            let dating = self.shared_dating(head.earliest.instant, after).await;
-            let bounds = Bounds::of(self.index, head, &dating, near);
-            if bounds.is_some_and(|it| it.are_close) {
-                return bounds;
+            let dating = self.shared_dating(earliest.instant, after).await;
+            let high = stamp(self.index, &dating, dating.at_most(read.instant));
+            if dating
+                .at_least(read.instant + near)
+                .is_some_and(|time| high <= stamp(self.index, &dating, time))
+            {
+                return dating;
             }
             after = dating.started;
         }
-        let dating = self.dating(head.earliest.instant, LONGEST_ROUND_TRIP, Awaited::All).await;
-        Bounds::of(self.index, head, &dating, CLOSE)
+        Arc::new(self.dating(earliest.instant, LONGEST_ROUND_TRIP, Awaited::All).await)
     }
 
     /// A dating that reaches back to `from`, and was started after `after`.

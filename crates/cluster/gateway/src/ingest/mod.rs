@@ -15,6 +15,6 @@ pub use arrival::{Head, Moment};
 pub use batch::{Batch, Prepared};
 pub use prepare::Target;
 pub use queue::{SUBMIT_TIMEOUT, Unsaved};
-pub use rivals::with_other_content;
+pub use rivals::{look_for_rivals, with_other_content};
 pub use save::Ingest;
 pub use stamping::{Upload, apply_stamp};

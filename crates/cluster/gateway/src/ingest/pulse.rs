@@ -57,12 +57,6 @@ impl Pulse {
         beats.last_pause
     }
 
-    /// The length of the last pause, if it ended after `instant`.
-    pub fn pause_since(&self, instant: Instant) -> Option<Duration> {
-        let pause = self.beat().filter(|pause| pause.ended > instant)?;
-        Some(pause.ended - pause.began.instant)
-    }
-
     /// Dates a head from before the last pause, if it may have waited through that.
     pub fn allow_for_pause(&self, head: Head) -> Head {
         let covers = |pause: &Pause| {

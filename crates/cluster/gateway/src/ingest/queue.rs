@@ -3,7 +3,7 @@
 //! A submission lands whole in one commit, so each of its batches does. Every index has one queue for
 //! batches with puts and one for those without, so that deletes never wait behind puts.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
 use tidemark_core::{CommitStamp, Index};
@@ -15,6 +15,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use super::rivals::held_up;
 use crate::{
     error::{from_log, overloaded, unavailable},
     metrics::Metrics,
@@ -41,6 +42,10 @@ pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Unsaved {
     /// It was tested against seal rules that are out of date.
     RulesChanged,
+    /// Its puts may have [rivals](super::rivals), or if it is no suspect, those of a batch that it was joined with.
+    TurnedAway {
+        is_suspect: bool,
+    },
     Other(ApiError),
 }
 
@@ -54,6 +59,7 @@ impl From<LogError> for Unsaved {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Rejected(Rejection::RulesChanged) => Self::RulesChanged,
+            LogError::Rejected(Rejection::MayHaveRivals(_)) => Self::TurnedAway { is_suspect: true },
             error => Self::Other(from_log(error)),
         }
     }
@@ -63,6 +69,7 @@ impl From<Unsaved> for ApiError {
     fn from(unsaved: Unsaved) -> Self {
         match unsaved {
             Unsaved::RulesChanged => from_log(Rejection::RulesChanged.into()),
+            Unsaved::TurnedAway { .. } => held_up("other batches keep putting its revisions"),
             Unsaved::Other(error) => error,
         }
     }
@@ -172,7 +179,7 @@ async fn coalesce(
 
 /// A batch with a last commit would fail its neighbours by being late.
 fn goes_alone(submission: &Submission) -> bool {
-    submission.last_commit.is_some()
+    submission.goes_alone || submission.last_commit.is_some()
 }
 
 fn join<'a>(
@@ -186,6 +193,7 @@ fn join<'a>(
         all.veils.extend(part.veils);
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
+        all.arrivals.extend(part.arrivals);
         all.screened = part.screened;
         all.last_commit = all.last_commit.or(part.last_commit);
         all
@@ -199,6 +207,10 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
     finished("queue");
     // One new writer too many fails a whole submission. None of it is saved, so its batches can be sent again singly.
     let keep = entries.len() > 1 && entries.iter().any(|entry| !entry.submission.watermarks.is_empty());
+    // For each of the arrivals, the place of its entry.
+    let owners =
+        entries.iter().enumerate().flat_map(|(place, it)| it.submission.arrivals.iter().map(move |_| place));
+    let owners = Vec::from_iter(owners);
     let parts = entries.iter_mut().map(|entry| &mut entry.submission);
     let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
     match log.submit_in_steps(index, submission, deadline, finished).await {
@@ -209,6 +221,12 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
                     .send(log.submit(index, entry.submission, deadline).await.map_err(Unsaved::from));
             }))
             .await;
+        }
+        Err(LogError::Rejected(Rejection::MayHaveRivals(suspects))) => {
+            let suspects = BTreeSet::from_iter(suspects.iter().filter_map(|&it| owners.get(it as usize)));
+            for (place, entry) in entries.into_iter().enumerate() {
+                let _ = entry.answer.send(Err(Unsaved::TurnedAway { is_suspect: suspects.contains(&place) }));
+            }
         }
         outcome => {
             let outcome = outcome.map_err(Unsaved::from);

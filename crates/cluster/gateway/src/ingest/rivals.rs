@@ -1,25 +1,20 @@
-//! Finds the rivals of a batch that was held up: puts of one of its revisions, with other content, that may have been sent
-//! either before it or after it. No stamp is safe for a batch that has a rival.
+//! Asks the shards for a batch's rivals: puts of one of its revisions, with other content, that may have been sent either
+//! before it or after it. No stamp is safe for a batch that has a rival.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
-use bytes::Bytes;
-use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, DocKey, Index, PutStamp, Revision, record::Put};
+use tidemark_core::{Commit, DocKey, Index, PutStamp, Veil, record::Put};
 use tidemark_wire::shard::{ExportPuts, GetStandings};
 
 use super::queue::SUBMIT_TIMEOUT;
-use crate::view::{Failure, Pin, Seen, Views, Wanted};
+use crate::{
+    error::unavailable,
+    view::{Failure, Pin, Views, Wanted},
+};
 
 /// A look-up gives up once the shards have applied nothing for this long.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
-const GLANCE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Shards apply a stream several commits at a time.
-const USUAL_LAG_COMMITS: u64 = 10;
 
 fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
     match index {
@@ -28,96 +23,48 @@ fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
     }
 }
 
-/// The puts of the held-up batches that this gateway is saving in one index, which the shards don't know of yet. Each has
-/// its content, and the number of batches that have it.
-#[derive(Default)]
-pub struct Claims(Mutex<BTreeMap<(DocKey, Revision), (Bytes, usize)>>);
-
-/// Keeps one batch's puts among the [`Claims`] until it is dropped.
-pub struct Claim<'a> {
-    claims: &'a Claims,
-    revisions: Vec<(DocKey, Revision)>,
-}
-
-impl Claims {
-    /// Gives nothing if another batch has claimed one of the revisions for other content.
-    pub fn claim(&self, index: Index, puts: &[Put]) -> Option<Claim<'_>> {
-        let mut claims = self.0.lock();
-        let has_rival = |put: &Put| {
-            claims
-                .get(&(put.key, put.revision))
-                .is_some_and(|(content, _)| !is_same_content(index, content, &put.content))
-        };
-        if puts.iter().any(has_rival) {
-            return None;
-        }
-        for put in puts {
-            claims.entry((put.key, put.revision)).or_insert_with(|| (put.content.clone(), 0)).1 += 1;
-        }
-        Some(Claim { claims: self, revisions: puts.iter().map(|put| (put.key, put.revision)).collect() })
-    }
-}
-
-impl Drop for Claim<'_> {
-    fn drop(&mut self) {
-        let mut claims = self.claims.0.lock();
-        for &revision in &self.revisions {
-            if let Entry::Occupied(mut claimed) = claims.entry(revision) {
-                claimed.get_mut().1 -= 1;
-                if claimed.get().1 == 0 {
-                    claimed.remove();
-                }
-            }
-        }
-    }
-}
-
-/// The writes that may be a batch's rivals.
-#[derive(Clone, Copy)]
-pub enum Suspects {
-    /// Before the batch is saved: all that have been saved since the time of its stamp.
-    Since(PutStamp),
-    /// After it is saved with `stamp` in commit `saved`: those that beat it, unless a stamp above `high` shows that they were
-    /// sent later.
-    Beating { stamp: PutStamp, saved: Commit, high: PutStamp },
-}
-
-impl Suspects {
-    fn include_put(self, held: PutStamp, born: Commit) -> bool {
-        match self {
-            Self::Since(stamp) => born > stamp.commit(),
-            // Batches whose stamps have run out of steps can tie in one commit, so the put there may be another's.
-            Self::Beating { stamp, saved, high } => {
-                (stamp..=high).contains(&held) && (stamp == high || (held, born) != (stamp, saved))
-            }
-        }
-    }
-
-    /// A put that matches a seal leaves only a veil, which hides the lower stamps of its revision.
-    fn include_veil(self, veil: PutStamp) -> bool {
-        match self {
-            Self::Since(stamp) => stamp < veil && veil < PutStamp::MAX,
-            Self::Beating { stamp, high, .. } => stamp < veil && veil <= high,
-        }
-    }
-}
-
-/// Whether one of the suspects has other content at one of these revisions, as of every write that has been acknowledged.
-pub async fn is_rival_saved(
+/// Looks through the commits after `clear_through`, up to one that covers every acknowledged write, and returns that one.
+/// Fails if one of these puts has a rival there.
+pub async fn look_for_rivals(
     views: &Views,
     index: Index,
     puts: &[Put],
-    suspects: Suspects,
+    clear_through: Commit,
+) -> Result<Commit, ApiError> {
+    let look = async {
+        let newest = views.pass_within(SUBMIT_TIMEOUT).await?.newest[index].commit;
+        Ok((!has_rival_despite_lag(views, index, puts, clear_through, newest).await?).then_some(newest))
+    };
+    let clear_through = look.await.map_err(|error: ApiError| {
+        let refusal = held_up(&format!("its ids could not be looked up ({})", error.message));
+        // Clients wait out a lag or an overload where they are, and take any other failure to another gateway.
+        if error.code.http_status() == 429 { ApiError::new(error.code, refusal.message) } else { refusal }
+    })?;
+    clear_through.ok_or_else(|| held_up("other content was put at the same revision meanwhile"))
+}
+
+pub fn held_up(cause: &str) -> ApiError {
+    unavailable(format!(
+        "this batch or another was held up on its way without a `stamp`, and {cause}. It might undo a correction, so \
+         nothing was saved. Send it again if it is still wanted"
+    ))
+}
+
+async fn has_rival_despite_lag(
+    views: &Views,
+    index: Index,
+    puts: &[Put],
+    after: Commit,
+    through: Commit,
 ) -> Result<bool, ApiError> {
-    let seen = &views.pass_within(SUBMIT_TIMEOUT).await?;
     let applied = || views.waves.latest().survey.watermark[index];
     loop {
         let before = applied();
         let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
-        wanted.session[index] = seen.newest[index].commit;
-        match look_up(views, seen, &wanted, index, puts, suspects).await {
-            Err(_) if before < seen.newest[index].commit && before < applied() => {}
-            Err(error) if applied() < seen.newest[index].commit => {
+        wanted.session[index] = through;
+        match has_rival(views, &wanted, index, puts, after).await {
+            Err(_) if before < through && before < applied() => {}
+            Err(error) if applied() < through => {
                 return Err(ApiError::new(ErrorCode::IndexLagging, error.message));
             }
             outcome => return outcome,
@@ -125,25 +72,12 @@ pub async fn is_rival_saved(
     }
 }
 
-/// Whether the shards show a rival that was saved since `stamp`. Unlike [`is_rival_saved`], this neither waits out a lag nor
-/// fails, so it may miss one.
-pub async fn is_rival_in_sight(views: &Views, index: Index, puts: &[Put], stamp: PutStamp) -> bool {
-    let Ok(seen) = views.pass_within(GLANCE_TIMEOUT).await else { return false };
-    let (newest, applied) = (seen.newest[index].commit, views.waves.latest().survey.watermark[index]);
-    let mut wanted = Wanted::within(GLANCE_TIMEOUT);
-    if newest.0 <= applied.0 + USUAL_LAG_COMMITS {
-        wanted.session[index] = newest;
-    }
-    look_up(views, &seen, &wanted, index, puts, Suspects::Since(stamp)).await.unwrap_or(false)
-}
-
-async fn look_up(
+async fn has_rival(
     views: &Views,
-    seen: &Seen,
     wanted: &Wanted,
     index: Index,
     puts: &[Put],
-    suspects: Suspects,
+    after: Commit,
 ) -> Result<bool, ApiError> {
     let attempts = views.pinned(wanted, |pin| async move {
         let view = pin.view().await?;
@@ -151,15 +85,13 @@ async fn look_up(
             pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
         let mut put_meanwhile = Vec::new();
         for (put, now) in puts.iter().zip(standings) {
-            let mut veils = now
-                .veils
-                .iter()
-                .filter(|veil| index == Index::Keyword && veil.version.revision == put.revision);
-            if veils.any(|veil| suspects.include_veil(veil.version.stamp)) {
+            // A put that matches a seal may leave only a veil, which shows neither its content nor its commit.
+            let is_rival =
+                |veil: &Veil| veil.version.revision == put.revision && veil.version.stamp < PutStamp::MAX;
+            if index == Index::Keyword && now.veils.iter().any(is_rival) {
                 return Ok(true);
             }
-            let born = seen.terms.numbering.outer(index, now.born[index]);
-            if now.held[index] == Some(put.revision) && suspects.include_put(now.stamps[index], born) {
+            if now.held[index] == Some(put.revision) && now.born[index] > after {
                 put_meanwhile.push(put);
             }
         }

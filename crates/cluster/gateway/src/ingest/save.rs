@@ -77,6 +77,7 @@ impl Ingest {
         audit.end(match &outcome {
             Ok(stamp) => format!("commit {}", self.views.numbering().outer(index, stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
+            Err(Unsaved::TurnedAway { .. }) => "not saved, as a put may have had a rival".into(),
             Err(Unsaved::Other(error)) => error.code.to_string(),
         });
         outcome

@@ -3,44 +3,34 @@
 //! A writer that sends `stamp` has said when it first sent the batch, and the gateway only checks that the commit exists.
 //! Any other batch is stamped by when its head reached this gateway, which the voters give as two [`Bounds`].
 //!
-//! Usually the bounds are close, and the batch takes the higher. But a batch may have been held up, say in a socket while
-//! the gateway was paused. The higher stamp could then undo a correction, and the lower could make a correction lose. So
-//! the gateway looks for [`rivals`]. If there is one, the batch gets 503. If there is none, it takes the lower stamp.
-//! The gateway looks again once the batch is saved, since a rival may have been on its way from another gateway.
+//! Usually the bounds agree. But a batch may have been held up, say in a socket while the gateway was paused. The higher
+//! stamp could then undo a correction, and the lower could make a correction lose. Such a batch takes the lower, and its
+//! [`Arrival`] tells the index's leader of both. The leader lets no [rival](super::rivals) land beside it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_core::{Commit, Index, PerIndex, PutStamp, record::Put};
 use tidemark_env::Env;
+use tidemark_wire::log::{Arrival, RevisionHashes};
 use tokio::time::Instant;
 
 use super::{
     arrival::{Head, Moment},
-    bounds::{Bounds, Dater},
+    bounds::{Bounds, Dater, SIMULTANEOUS},
     pulse::Pulse,
     queue::SUBMIT_TIMEOUT,
-    rivals::{self, Claim, Claims, Suspects},
+    rivals::held_up,
 };
-use crate::{error::unavailable, view::Views};
+use crate::view::Views;
 
 /// A body that comes this long after its head was held up, and whatever held it may have held the head too.
 const SLOW_UPLOAD: Duration = Duration::from_secs(1);
-
-/// A body that takes this much longer than its size explains has stalled, for long enough that a correction can pass it.
-const LEAST_STALL: Duration = Duration::from_millis(20);
-const USUAL_TIME_PER_BYTE: Duration = Duration::from_micros(1);
-/// A batch that waits this long for the voters was held up too.
-const SLOW_DATING: Duration = Duration::from_millis(250);
-/// In this long, a writer can send a draft elsewhere, give it up and send a correction here.
-const LONG_PAUSE: Duration = Duration::from_secs(2);
 /// If the wall clock gains this much on the monotonic one, the machine may have been suspended.
 const LEAST_SUSPENSION: Duration = Duration::from_millis(100);
 
-const RIVAL: &str = "other content was put at the same revision meanwhile";
-
-/// What a gateway knows of when a batch without `stamp` was sent.
+/// What a gateway knows of when a batch was sent.
 #[derive(Clone, Copy)]
 pub struct Upload {
     pub head: Head,
@@ -55,55 +45,75 @@ pub struct Stamper {
     views: Arc<Views>,
     pulse: Arc<Pulse>,
     daters: PerIndex<Dater>,
-    /// The newest commits that this gateway has told writers of, as they see them.
-    acknowledged: Mutex<PerIndex<Commit>>,
-    claims: PerIndex<Claims>,
+    /// The newest commits that this gateway has told writers of, and when.
+    acknowledged: Mutex<PerIndex<Option<(Commit, Instant)>>>,
 }
 
-/// The places of the puts that their own batch does not replace: each document's last put of its highest revision.
-fn winners(puts: &[Put]) -> Vec<usize> {
-    let mut winners = BTreeMap::new();
-    for (place, put) in puts.iter().enumerate() {
-        let winner = winners.entry(put.key).or_insert((put.revision, place));
-        *winner = (put.revision, place).max(*winner);
-    }
-    winners.into_values().map(|(_, place)| place).collect()
-}
-
-/// Gives a batch's stamp to its puts. One that its own batch replaces keeps stamp 0.
+/// Gives a batch's stamp to each document's last put of its highest revision. The puts that those replace keep stamp 0.
 pub fn apply_stamp(puts: &mut [Put], stamp: PutStamp) {
-    winners(puts).into_iter().for_each(|place| puts[place].stamp = stamp);
+    let rank = |(place, put): (usize, &Put)| (u128::from_le_bytes(put.key.0), put.revision, place);
+    let mut ranks = Vec::from_iter(puts.iter().enumerate().map(rank));
+    ranks.sort_unstable();
+    for document in ranks.chunk_by(|one, other| one.0 == other.0) {
+        let (.., winner) = document[document.len() - 1];
+        puts[winner].stamp = stamp;
+    }
 }
 
 impl Stamper {
     pub fn start(env: Env, views: Arc<Views>) -> Arc<Self> {
         let pulse = Pulse::start(&env);
         let daters = PerIndex::from_fn(|index| Dater::new(index, views.clone()));
-        Arc::new(Self {
-            env,
-            views,
-            pulse,
-            daters,
-            acknowledged: Mutex::default(),
-            claims: PerIndex::default(),
-        })
+        Arc::new(Self { env, views, pulse, daters, acknowledged: Mutex::default() })
     }
 
     /// Notes a commit that a writer is about to be told of, which the latest barrier may trail.
     pub fn note_acknowledged(&self, index: Index, commit: Commit) {
         let newest = &mut self.acknowledged.lock()[index];
-        *newest = commit.max(*newest);
+        if newest.is_none_or(|(newest, _)| newest < commit) {
+            *newest = Some((commit, Instant::now()));
+        }
     }
 
-    fn newest(&self, index: Index) -> Commit {
-        let seen = self.views.barriers.seen();
-        let seen = seen.map(|seen| seen.terms.numbering.outer(index, seen.newest[index].commit));
-        seen.unwrap_or_default().max(self.acknowledged.lock()[index])
+    /// The newest commit that this gateway knew of at `instant`.
+    fn known_by(&self, index: Index, instant: Instant) -> Commit {
+        let acknowledged = self.acknowledged.lock()[index].filter(|(_, told)| *told <= instant);
+        let seen = self.views.seen_by(index, instant);
+        acknowledged.map_or(seen, |(commit, _)| commit.max(seen))
+    }
+
+    /// The stamp of a batch with puts, and what the leader must know of it. `named` is the commit that its writer names.
+    pub async fn stamp(
+        &self,
+        index: Index,
+        named: Option<Commit>,
+        upload: Upload,
+        puts: &[Put],
+    ) -> Result<(PutStamp, Option<Arrival>), ApiError> {
+        // Such a batch has asked to lose to any put of its own revision.
+        if named == Some(Commit::ZERO) {
+            return Ok((PutStamp::ZERO, None));
+        }
+        let upload = Upload { head: self.pulse.allow_for_pause(upload.head), ..upload };
+        let revisions = RevisionHashes::of(puts);
+        let Some(commit) = named else {
+            let (stamp, arrival) = self.by_arrival(index, upload, revisions).await?;
+            return Ok((stamp, Some(arrival)));
+        };
+        let stamp = self.given(index, commit).await?;
+        let clear_through = self.known_by(index, upload.head.earliest.instant + SIMULTANEOUS);
+        Ok((
+            stamp,
+            Some(Arrival { clear_through, earliest: stamp, latest: stamp, is_stamped: true, revisions }),
+        ))
     }
 
     /// The stamp of a batch whose writer names a commit. One from the future would beat every correction until then.
-    pub async fn given(&self, index: Index, commit: Commit) -> Result<PutStamp, ApiError> {
-        let newest = || self.newest(index);
+    async fn given(&self, index: Index, commit: Commit) -> Result<PutStamp, ApiError> {
+        let newest = || {
+            let known = self.known_by(index, Instant::now());
+            self.views.numbering().outer(index, known)
+        };
         if commit > newest() {
             self.views.pass_within(SUBMIT_TIMEOUT).await?;
         }
@@ -117,101 +127,32 @@ impl Stamper {
         Ok(PutStamp::at(commit))
     }
 
-    /// The stamp of a batch whose writer names none. If it was held up, the caller must confirm it once it is saved.
-    pub async fn by_arrival(
+    async fn by_arrival(
         &self,
         index: Index,
-        upload: Upload,
-        puts: &[Put],
-    ) -> Result<(PutStamp, Option<HeldUp<'_>>), ApiError> {
-        let head = self.pulse.allow_for_pause(upload.head);
-        let asked = Instant::now();
-        let bounds = self.daters[index].bounds(head).await?;
-        let Bounds { low, high, are_close } =
-            bounds.ok_or_else(|| held_up("the log's voters can't tell when it came"))?;
+        Upload { head, ended, known }: Upload,
+        revisions: RevisionHashes,
+    ) -> Result<(PutStamp, Arrival), ApiError> {
+        let known_here = self.known_by(index, head.earliest.instant + SIMULTANEOUS);
+        let dating = self.daters[index].date(head).await?;
         let now = Moment::now(&self.env);
         if now.since(head.earliest) >= now.instant - head.earliest.instant + LEAST_SUSPENSION {
             return Err(held_up("this gateway was suspended meanwhile, or its clock was set"));
         }
-        // A stamp that is exact can still beat a correction which has been saved meanwhile with one that is too low.
-        let is_late = upload.ended.since(head.read) >= SLOW_UPLOAD
-            || now.instant - asked >= SLOW_DATING
-            || self.pulse.pause_since(head.read.instant).is_some();
-        let winners = || Vec::from_iter(winners(puts).into_iter().map(|place| puts[place].clone()));
-        if are_close && !is_late {
-            let bytes = puts.iter().map(|put| put.content.len() as u32).sum();
-            let has_stalled =
-                upload.ended.since(head.read) >= LEAST_STALL + USUAL_TIME_PER_BYTE.saturating_mul(bytes);
-            if has_stalled && rivals::is_rival_in_sight(&self.views, index, &winners(), high).await {
-                return Err(held_up(RIVAL));
-            }
-            return Ok((high, None));
+        let terms = &dating.terms;
+        let known = known_here.max(terms.numbering.inner(index, known));
+        let Bounds { low, high, earlier_through: clear_through } = Bounds::of(index, head, &dating, known);
+        // Shards may yet hand over the puts of lost commits, and no leader has seen those.
+        let has_lost_since = terms.lost.iter().any(|(of, lost)| *of == index && lost.end > clear_through);
+        if has_lost_since || terms.is_skipped(index, known_here) {
+            return Err(held_up("the log may have lost commits since it came"));
         }
-        if !are_close && self.pulse.pause_since(head.earliest.instant) >= Some(LONG_PAUSE) {
-            return Err(held_up("it may have waited through a long pause of this gateway"));
-        }
-        let stamp = if are_close { high } else { low.max(PutStamp::after(upload.known)).min(high) };
-
-        let puts = winners();
-        let claim = self.claims[index].claim(index, &puts);
-        let claim =
-            claim.ok_or_else(|| held_up("another batch is putting other content at the same revision"))?;
-        let has_rival = rivals::is_rival_saved(&self.views, index, &puts, Suspects::Since(stamp))
-            .await
-            .map_err(|error| {
-                let refusal = held_up(&format!("its ids could not be looked up ({})", error.message));
-                // Clients wait out a lag or an overload where they are, and take any other failure to another gateway.
-                if error.code.http_status() == 429 {
-                    ApiError::new(error.code, refusal.message)
-                } else {
-                    refusal
-                }
-            })?;
-        if has_rival {
-            return Err(held_up(RIVAL));
-        }
-        Ok((
-            stamp,
-            Some(HeldUp { views: &self.views, index, puts, stamp, high, is_exact: are_close, _claim: claim }),
-        ))
+        // One step below `low`, a later request can't even tie with it.
+        let earliest = high.min(PutStamp(low.0.saturating_sub(1)));
+        let stamp = earliest.max(PutStamp::after(terms.numbering.outer(index, clear_through)));
+        let earliest = if ended.since(head.read) >= SLOW_UPLOAD { PutStamp::ZERO } else { earliest };
+        Ok((stamp, Arrival { clear_through, earliest, latest: high, is_stamped: false, revisions }))
     }
-}
-
-/// A batch that was held up, and is being saved. Unless its stamp is exact, that may be too low.
-pub struct HeldUp<'a> {
-    views: &'a Views,
-    index: Index,
-    puts: Vec<Put>,
-    stamp: PutStamp,
-    high: PutStamp,
-    is_exact: bool,
-    _claim: Claim<'a>,
-}
-
-impl HeldUp<'_> {
-    /// Fails if the batch, now `saved` in that commit, has lost to a put that may have been sent before it.
-    pub async fn confirm(self, saved: Commit) -> Result<(), ApiError> {
-        if self.is_exact {
-            return Ok(());
-        }
-        let suspects = Suspects::Beating { stamp: self.stamp, saved, high: self.high };
-        let cause = match rivals::is_rival_saved(self.views, self.index, &self.puts, suspects).await {
-            Ok(false) => return Ok(()),
-            Ok(true) => RIVAL.into(),
-            Err(error) => format!("its ids could not be looked up ({})", error.message),
-        };
-        Err(unavailable(format!(
-            "the batch has no `stamp` and was held up on its way, and {cause}. It was saved, but may have lost to an \
-             earlier put. Send it again if it is still wanted"
-        )))
-    }
-}
-
-fn held_up(cause: &str) -> ApiError {
-    unavailable(format!(
-        "the batch has no `stamp` and was held up on its way, and {cause}. It might undo a correction, so nothing was \
-         saved. Send it again if it is still wanted"
-    ))
 }
 
 #[cfg(test)]

@@ -1,11 +1,11 @@
 //! Writing a batch, and removing a writer.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
 use tidemark_core::{CommitStamp, Commits, Index, PutStamp, PutVersion, record::Put};
-use tidemark_log::LogError;
+use tidemark_log::{LogError, Submission};
 use tidemark_wire::{
     log::Rejection,
     shard::{GetStandings, Standing},
@@ -14,11 +14,12 @@ use tokio::time::Instant;
 
 use super::landing;
 use crate::{
-    audit::Audit,
+    audit::{Audit, DeleteList},
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
     ingest::{
-        Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Upload, apply_stamp, with_other_content,
+        Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Unsaved, Upload, apply_stamp, look_for_rivals,
+        with_other_content,
     },
     services::Services,
     view::{Views, Wanted, session_after},
@@ -26,6 +27,9 @@ use crate::{
 
 /// Several times the usual lag bound, yet within the time for which the commit stays readable.
 const SEARCHABLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A batch is turned away once for a neighbour, and once for each rival or new leader that comes while it looks for the last.
+const MOST_ATTEMPTS: usize = 8;
 
 /// The answer has the numbers that clients see, as `session` does.
 fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
@@ -88,31 +92,20 @@ impl Gateway {
         finished("prepare");
         submission.last_commit = landing::resolve(views, index, landing).await?;
 
-        let (put_stamp, held_up) = match stamp {
-            _ if submission.puts.is_empty() => (PutStamp::ZERO, None),
-            Some(commit) => (ingest.stamper.given(index, commit).await?, None),
-            None => {
-                let upload =
-                    Upload { head, ended: arrived, known: landing.session.unwrap_or_default().0[index] };
-                ingest.stamper.by_arrival(index, upload, &submission.puts).await?
-            }
+        let upload = Upload { head, ended: arrived, known: landing.session.unwrap_or_default().0[index] };
+        let (put_stamp, arrival) = match submission.puts.is_empty() {
+            true => (PutStamp::ZERO, None),
+            false => ingest.stamper.stamp(index, stamp, upload, &submission.puts).await?,
         };
+        submission.arrivals.extend(arrival);
         apply_stamp(&mut submission.puts, put_stamp);
 
         let counts = (submission.puts.len(), submission.deletes.len());
         let puts = (wait == Wait::Searchable).then(|| submission.puts.clone());
-        let outcome = if index == Index::Keyword && !submission.puts.is_empty() {
-            services.save_screened(submission, deletes).await
-        } else {
-            ingest.save(index, submission, deletes).await.map(|it| (it, Vec::new())).map_err(ApiError::from)
-        };
+        let outcome = save_unless_rivalled(services, index, submission, deletes).await;
         let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
-        let commit = views.numbering().outer(index, stamp.commit);
-        ingest.stamper.note_acknowledged(index, commit);
+        ingest.stamper.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, counts);
-        if let Some(held_up) = held_up {
-            held_up.confirm(commit).await?;
-        }
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
             Some(puts) => Some(superseded(views, index, stamp, &puts, put_stamp).await.map_err(|error| {
@@ -145,6 +138,38 @@ impl Gateway {
         };
         audit.around(remove, |saved| format!("commit {}", saved.commit)).await
     }
+}
+
+/// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
+async fn save_unless_rivalled(
+    services: &Services,
+    index: Index,
+    submission: Submission,
+    deletes: DeleteList,
+) -> Result<(CommitStamp, Vec<String>), ApiError> {
+    let mut batch = Arc::new(submission);
+    for attempt in 1.. {
+        let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
+            services.save_screened(&batch, &deletes).await
+        } else {
+            services
+                .ingest
+                .save(index, Submission::clone(&batch), deletes.clone())
+                .await
+                .map(|it| (it, Vec::new()))
+        };
+        let is_suspect = match outcome {
+            Err(Unsaved::TurnedAway { is_suspect }) if attempt < MOST_ATTEMPTS => is_suspect,
+            outcome => return Ok(outcome?),
+        };
+        let Submission { puts, arrivals, goes_alone, .. } = Arc::make_mut(&mut batch);
+        *goes_alone = is_suspect || attempt > 1;
+        for arrival in arrivals.iter_mut().filter(|_| is_suspect) {
+            arrival.clear_through =
+                look_for_rivals(&services.views, index, puts, arrival.clear_through).await?;
+        }
+    }
+    unreachable!("the last attempt returns")
 }
 
 fn has_lost(index: Index, PutVersion { revision, stamp }: PutVersion, now: &Standing) -> bool {

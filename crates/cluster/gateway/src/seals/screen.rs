@@ -2,8 +2,6 @@
 //!
 //! The gateway uses the orders that it last read. If they are out of date, the sequencer rejects the write, and the batch
 //! is tested again. So a write makes no extra call unless the orders have changed or one of them matches.
-//!
-//! The orders come with an erasure's [`tidemark_seals::Conversions`]. A batch waits while one of its filings is reserved.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +14,7 @@ use tidemark_core::{CommitStamp, DocKey, Index, PutVersion, Timestamp, record::P
 use tidemark_log::Submission;
 use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
 use tidemark_wire::shard::{GetStandings, Standing};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{RULES_IN_DOUBT, soon};
 use crate::{audit::DeleteList, error::unavailable, ingest::Unsaved, services::Services, view::Wanted};
@@ -25,8 +23,6 @@ use crate::{audit::DeleteList, error::unavailable, ingest::Unsaved, services::Se
 const INLINE_TESTS: usize = 64;
 /// Longer than the index may lag before its puts are throttled.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
-/// Between two looks at an erasure's reservation, which lasts for about two commits and the keyword index's lag.
-const RESERVATION_PAUSE: Duration = Duration::from_millis(50);
 
 fn row(put: &Put) -> Row<'_> {
     let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
@@ -76,18 +72,16 @@ impl Services {
     /// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
     pub async fn save_screened(
         &self,
-        batch: Submission,
-        listed: DeleteList,
-    ) -> Result<(CommitStamp, Vec<String>), ApiError> {
+        batch: &Arc<Submission>,
+        listed: &DeleteList,
+    ) -> Result<(CommitStamp, Vec<String>), Unsaved> {
         let deadline = soon();
-        let batch = Arc::new(batch);
         let mut standing = self.log.last_standing_orders();
         loop {
-            standing = self.unreserved(standing, &batch.puts, deadline).await?;
             let conversions = standing.conversions.clone();
             let save = async {
                 let mut listed = listed.clone();
-                let screened = self.screen(standing, &batch, &mut listed).await?;
+                let screened = self.screen(standing, batch, &mut listed).await?;
                 self.ingest.save(Index::Keyword, screened, listed).await
             };
             match save.await {
@@ -101,27 +95,6 @@ impl Services {
                 }
             }
         }
-    }
-
-    /// Waits for orders under which an erasure has reserved none of the puts' filings.
-    async fn unreserved(
-        &self,
-        mut standing: Arc<StandingOrders>,
-        puts: &[Put],
-        deadline: Instant,
-    ) -> Result<Arc<StandingOrders>, ApiError> {
-        while let Some(put) = puts.iter().find(|put| standing.conversions.is_reserved(put.key)) {
-            if Instant::now() >= deadline {
-                return Err(unavailable(format!(
-                    "an erasure is deciding whether to delete the veiled filing {:?}. Nothing was saved; send the \
-                     batch again, and its deletes alone at once",
-                    put.id
-                )));
-            }
-            sleep(RESERVATION_PAUSE).await;
-            standing = self.standing_orders().await?;
-        }
-        Ok(standing)
     }
 
     async fn screen(

@@ -99,7 +99,13 @@ impl LogClient {
         let expires = self.expiry(index, last, deadline).await?;
         let order = Arc::new(Order { id: self.env.random_id(), expires, action });
         self.send_order(
-            Submit { index, order, leads: Leads::new(), known_step: last.map(|last| last.known_step) },
+            Submit {
+                index,
+                order,
+                leads: Leads::new(),
+                arrivals: Vec::new(),
+                known_step: last.map(|last| last.known_step),
+            },
             deadline,
         )
         .await

@@ -12,7 +12,7 @@ use tidemark_seals::RulesVersion;
 use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
-    log::{Action, Leads, Order, Screening, StoreBatch, Submit, Write},
+    log::{Action, Arrival, Leads, Order, Screening, StoreBatch, Submit, Write},
 };
 use tokio::time::Instant;
 
@@ -39,6 +39,10 @@ pub struct Submission {
     pub screened: Option<RulesVersion>,
     /// The last commit that they may land in, if their writer names one.
     pub last_commit: Option<LastCommit>,
+    /// One for each writer's batch that the puts come from.
+    pub arrivals: Vec<Arrival>,
+    /// It is not to be joined with others, since the log has turned it away before.
+    pub goes_alone: bool,
 }
 
 impl LogClient {
@@ -70,6 +74,8 @@ impl LogClient {
             leads,
             screened,
             last_commit,
+            arrivals,
+            goes_alone: _,
         } = submission;
         let id = self.env.random_id();
         let expires = self.expiry(index, last_commit, deadline).await?;
@@ -97,6 +103,7 @@ impl LogClient {
             index,
             order: Arc::new(Order { id, expires, action: Action::Write(write) }),
             leads,
+            arrivals,
             known_step: last_commit.map(|last| last.known_step),
         };
         let ordering = self.send_order(submit, deadline);

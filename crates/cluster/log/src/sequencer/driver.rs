@@ -17,7 +17,7 @@ use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
     Refusal,
-    log::Action,
+    log::{Action, Rejection},
     map::{ClusterMap, TrimPoint},
 };
 use tokio::{
@@ -29,6 +29,7 @@ use super::{
     Waiting,
     commit_clock::CommitClock,
     holdback::Holdback,
+    recent_puts::RecentPuts,
     resumption,
     slack::Slack,
     state::{Outcome, Readings, Rules, State, Tick, sole_order},
@@ -74,6 +75,9 @@ impl Watched {
     }
 }
 
+/// An order, with the places of its batches that may have rivals.
+type Suspect = (Waiting, Vec<u32>);
+
 pub struct Driver {
     pub env: Env,
     pub index: Index,
@@ -99,6 +103,8 @@ impl Driver {
         let (mut proposed, mut gap) = (started, SHORTEST_GAP);
         let (mut has_announced_skip, mut held_over) = (false, None);
         let mut last_stamped = Timestamp::default();
+        let mut recent_puts_term = None;
+        let mut recent_puts = RecentPuts::after(Commit::NEVER);
         loop {
             sleep_until(proposed + gap).await;
             // The commit after a skip takes no orders, so that the number before a write's always names a commit.
@@ -128,7 +134,12 @@ impl Driver {
             }
 
             (proposed, gap) = (Instant::now(), gap_after(&waiting));
+            let term = self.group.status().borrow().leading;
             let newest = self.group.read(State::newest);
+            if term.is_none() || term != recent_puts_term {
+                recent_puts_term = term;
+                recent_puts = RecentPuts::after(if term.is_some() { newest.commit } else { Commit::NEVER });
+            }
             let continues = counted.is_some_and(|(last, _)| last == newest.commit);
             commit_clock.take_if(|_| !continues);
             holdback.take_if(|_| !continues);
@@ -148,6 +159,7 @@ impl Driver {
                 continue;
             }
             self.refuse_stepped_over(&mut waiting);
+            let (waiting, suspects) = self.part_suspects(&recent_puts, waiting);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
@@ -189,12 +201,19 @@ impl Driver {
                     let continued = counted.zip(since).filter(|((last, _), _)| last.next() == commit);
                     let at = continued.map(|((_, at), (_, ms))| at + Duration::from_millis(ms));
                     counted = Some((commit, at.unwrap_or_else(Instant::now)));
-                    self.acknowledge(position, waiting, ticked.outcomes);
+                    let landed =
+                        waiting.iter().zip(&ticked.outcomes).filter(|(_, it)| **it == Ok(ticked.stamp));
+                    recent_puts.note_commit(commit, landed.flat_map(|(waiting, _)| &waiting.arrivals));
+                    let mut answers = Vec::from_iter(waiting.into_iter().zip(ticked.outcomes));
+                    answers.extend(self.turn_away(suspects));
+                    self.acknowledge(position, answers);
                 }
                 // A deposed leader's entry may still be committed by a voter that has it.
                 Err(_) => {
                     counted = None;
+                    recent_puts.note_unknown_outcome();
                     refuse(waiting, &lost_majority(self.index));
+                    refuse(suspects.into_iter().map(|(waiting, _)| waiting), &lost_majority(self.index));
                 }
             }
         }
@@ -211,7 +230,7 @@ impl Driver {
 
     /// A client that sees the numbers pass its `land_within` takes its order for dead, and a step passes it at once.
     fn refuse_stepped_over(&self, waiting: &mut Vec<Waiting>) {
-        let late = self.group.read(|state| {
+        let late: Vec<_> = self.group.read(|state| {
             let is_late = |it: &mut Waiting| {
                 it.known_step.is_some_and(|known| known < state.last_step(self.index))
                     && !state.has_decided(&it.order)
@@ -221,18 +240,40 @@ impl Driver {
         refuse(late, &Refusal::Invalid("the log has restarted, and its commit numbers have jumped".into()));
     }
 
+    /// Takes out the orders whose puts may have rivals.
+    fn part_suspects(&self, recent: &RecentPuts, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
+        let undecided = self.group.read(|state| {
+            Vec::from_iter(
+                all.iter().map(|it| if state.has_decided(&it.order) { &[] } else { &it.arrivals[..] }),
+            )
+        });
+        let places = recent.suspects(&undecided);
+        let (clear, suspects): (Vec<_>, _) =
+            all.into_iter().zip(places).partition(|(_, places)| places.is_empty());
+        (clear.into_iter().map(|(waiting, _)| waiting).collect(), suspects)
+    }
+
+    /// The outcomes of the suspects, once the tick that they were left out of is committed.
+    fn turn_away(&self, mut suspects: Vec<Suspect>) -> impl Iterator<Item = (Waiting, Outcome)> {
+        let copies = self.group.read(|state| {
+            Vec::from_iter(suspects.extract_if(.., |(it, _)| state.has_decided(&it.order)).map(|(it, _)| it))
+        });
+        refuse(copies, &Refusal::InDoubt("another copy of the order has just been decided".into()));
+        suspects.into_iter().map(|(waiting, places)| (waiting, Err(Rejection::MayHaveRivals(places))))
+    }
+
     /// Answers once a majority has applied the tick, so that every later barrier covers it. The next tick need
     /// not wait for that.
-    fn acknowledge(&self, position: Position, waiting: Vec<Waiting>, outcomes: Vec<Outcome>) {
-        if waiting.is_empty() {
+    fn acknowledge(&self, position: Position, answers: Vec<(Waiting, Outcome)>) {
+        if answers.is_empty() {
             return;
         }
         let (index, group) = (self.index, self.group.clone());
         self.env.spawn(async move {
             if group.confirm(position, Instant::now() + PROPOSAL_TIME).await.is_err() {
-                return refuse(waiting, &lost_majority(index));
+                return refuse(answers.into_iter().map(|(waiting, _)| waiting), &lost_majority(index));
             }
-            for (waiting, outcome) in waiting.into_iter().zip(outcomes) {
+            for (waiting, outcome) in answers {
                 let _ = waiting.done.send(Ok(outcome));
             }
         });
@@ -309,6 +350,6 @@ fn lost_majority(index: Index) -> Refusal {
     Refusal::InDoubt(format!("the {index} index's leader lost its majority"))
 }
 
-fn refuse(waiting: Vec<Waiting>, refusal: &Refusal) {
+fn refuse(waiting: impl IntoIterator<Item = Waiting>, refusal: &Refusal) {
     waiting.into_iter().for_each(|waiting| drop(waiting.done.send(Err(refusal.clone()))));
 }

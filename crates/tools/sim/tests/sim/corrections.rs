@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_api::{Op, ReadRequest, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision, Timestamp};
@@ -94,11 +96,21 @@ async fn a_draft_that_waits_for_all_the_voters_undoes_no_correction() {
 
 /// Sends a batch without a stamp. Its head lies `unread` in a socket, and its body then takes `upload` to come.
 async fn send_slowly(client: &Client, write: WriteRequest, unread: Duration, upload: Duration) -> bool {
+    send_since(client, Instant::now(), write, unread, upload).await
+}
+
+/// As [`send_slowly`], to a gateway that has not looked at its socket since `earliest`.
+async fn send_since(
+    client: &Client,
+    earliest: Instant,
+    write: WriteRequest,
+    unread: Duration,
+    upload: Duration,
+) -> bool {
     // A wall clock that is ahead shows no suspension, so only the instants count.
-    let now = || Moment { instant: Instant::now(), time: Timestamp(i64::MAX) };
-    let earliest = now();
+    let at = |instant| Moment { instant, time: Timestamp(i64::MAX) };
     sleep(unread).await;
-    let head = Head { earliest, read: now() };
+    let head = Head { earliest: at(earliest), read: at(Instant::now()) };
     sleep(upload).await;
     let body = serde_json::to_vec(&write).unwrap().into();
     client.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await.is_ok()
@@ -172,7 +184,6 @@ async fn a_correction_whose_gateway_was_cut_off_before_the_draft_came_wins() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the draft won")]
 async fn a_correction_that_lay_unread_when_the_draft_came_wins() {
     let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let (second, network) = (cluster.clients().remove(1), &cluster.bed.network);
@@ -203,6 +214,25 @@ async fn a_correction_that_lay_unread_when_the_draft_came_wins() {
     }
 }
 
+/// The stamped batch may be an abandoned draft, or a correction, whose writer sends it again after a 503.
+#[tokio::test(start_paused = true)]
+async fn a_stamped_batch_that_came_while_another_lay_unread_wins_only_if_it_is_sent_again() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let second = cluster.clients().remove(1);
+    let slow = async {
+        sleep(Duration::from_millis(100)).await;
+        let write = stamped(&first, put("a", "stamped")).await;
+        assert!(!send_slowly(&first, write.clone(), Duration::ZERO, seconds(1)).await);
+        write
+    };
+    let unread = send_slowly(&second, put("a", "unread"), Duration::from_millis(500), Duration::ZERO);
+    let (write, is_saved) = tokio::join!(slow, unread);
+    assert!(is_saved);
+    assert_eq!(text_of(&first, "a").await.as_deref(), Some("unread"));
+    first.write(INDEX, write).await.unwrap();
+    assert_eq!(text_of(&first, "a").await.as_deref(), Some("stamped"));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_filing_that_comes_during_an_outage_is_saved_when_that_ends() {
     let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
@@ -215,20 +245,113 @@ async fn a_new_filing_that_comes_during_an_outage_is_saved_when_that_ends() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_without_a_stamp_that_waits_through_a_restart_of_the_voters_must_be_sent_again() {
-    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, replicas: 1, ..Shape::default() }).await;
-    let logs = cluster.with_role(Role::Log);
-    logs.iter().for_each(|log| cluster.kill(log));
-    let boot = async {
-        sleep(seconds(1)).await;
-        logs.iter().for_each(|log| cluster.boot(log));
+async fn batches_without_a_stamp_keep_their_order_through_a_restart_of_the_voters() {
+    for voters in [1, 3] {
+        let (cluster, first) = loaded(Shape { voters, partitions: 1, replicas: 1, ..Shape::default() }).await;
+        let second = cluster.clients().remove(1);
+        first.write(INDEX, put("acknowledged", "draft")).await.unwrap();
+        let logs = cluster.with_role(Role::Log);
+        logs.iter().for_each(|log| cluster.kill(log));
+        let boot = async {
+            sleep(seconds(1)).await;
+            logs.iter().for_each(|log| cluster.boot(log));
+        };
+        let correction = async {
+            sleep(Duration::from_millis(100)).await;
+            within(seconds(30), async || second.write(INDEX, put("abandoned", "corrected")).await).await
+        };
+        let (new, sound, _, correction, ()) = tokio::join!(
+            second.write(INDEX, put("new", "filed")),
+            first.write(INDEX, put("acknowledged", "corrected")),
+            first.write(INDEX, put("abandoned", "draft")),
+            correction,
+            boot
+        );
+        for (outcome, id, text) in [
+            (new, "new", "filed"),
+            (sound, "acknowledged", "corrected"),
+            (correction, "abandoned", "corrected"),
+        ] {
+            outcome.unwrap();
+            assert_eq!(text_of(&second, id).await.as_deref(), Some(text), "{id} with {voters} voters");
+        }
+    }
+}
+
+/// Each request may lie unread from before it is sent until after, and the network cuts off gateways and voters at random.
+#[tokio::test(start_paused = true)]
+async fn no_acknowledged_correction_loses_whatever_holds_it_or_its_draft_up() {
+    let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let clients = cluster.clients();
+    let nodes = [cluster.with_role(Role::Log), cluster.with_role(Role::Gateway)].concat();
+    let end = Instant::now() + seconds(40);
+    let one_of = |random: &mut StdRng, ms: &[u64]| Duration::from_millis(*ms.choose(random).unwrap());
+    let faults = async {
+        let random = &mut StdRng::seed_from_u64(0);
+        while Instant::now() < end {
+            sleep(Duration::from_millis(random.random_range(50..400))).await;
+            let count = random.random_range(1..=2);
+            nodes.choose_multiple(random, count).for_each(|node| cluster.bed.network.isolate(node));
+            sleep(one_of(random, &[60, 200, 600, 2000])).await;
+            cluster.bed.network.heal();
+        }
     };
-    let refusal = tokio::join!(client.write(INDEX, put("a", "new")), boot).0.unwrap_err();
-    assert!(refusal.to_string().contains("can't tell when it came"), "{refusal}");
-    cluster.until_healthy(seconds(30)).await.unwrap();
-    assert_eq!(text_of(&client, "a").await, None);
-    client.write(INDEX, put("a", "new")).await.unwrap();
-    assert_eq!(text_of(&client, "a").await.as_deref(), Some("new"));
+    let send = |random: &mut StdRng, write| {
+        let client = clients.choose(random).unwrap().clone();
+        let waits = [0, 0, 10, 40, 80, 300];
+        let earliest = Instant::now() - one_of(random, &waits);
+        let unread = one_of(random, &waits);
+        let upload = one_of(random, &waits);
+        async move { send_since(&client, earliest, write, unread, upload).await }
+    };
+    let writer = async |seed| {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut drafts = Vec::new();
+        while Instant::now() < end {
+            let id = format!("corrected-{seed}-{}", drafts.len());
+            drafts.push((id.clone(), tokio::spawn(send(random, put(&id, "draft")))));
+            sleep(one_of(random, &[21, 30, 60, 200])).await;
+            while !send(random, put(&id, "corrected")).await {}
+        }
+        drafts
+    };
+    let ((), drafts) = tokio::join!(faults, join_all((1..=24).map(writer)));
+    let (ids, drafts): (Vec<_>, Vec<_>) = drafts.into_iter().flatten().unzip();
+    assert!(ids.len() > 500, "only {} corrections were saved", ids.len());
+    join_all(drafts).await;
+    let session = Some(client.write(INDEX, WriteRequest::default()).await.unwrap().session);
+    for ids in ids.chunks(100) {
+        let read = ReadRequest { ids: ids.into(), session, ..ReadRequest::default() };
+        for held in client.read(INDEX, read).await.unwrap().documents {
+            assert_eq!(held.text.as_deref(), Some("corrected"), "{}", held.id);
+        }
+    }
+}
+
+/// The two are joined into one submission with a third batch, which has nothing to do with them.
+#[tokio::test(start_paused = true)]
+async fn of_two_batches_that_lay_unread_together_one_is_refused_unless_they_agree() {
+    let (_cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let send = |id, text| send_slowly(&client, put(id, text), Duration::from_millis(60), Duration::ZERO);
+    let saved = join_all([
+        send("a", "one"),
+        send("a", "other"),
+        send("b", "same"),
+        send("b", "same"),
+        send("c", "new"),
+    ]);
+    let saved = saved.await;
+    assert_eq!(saved[1..], [!saved[0], true, true, true]);
+    assert_eq!(text_of(&client, "a").await.as_deref(), Some(if saved[0] { "one" } else { "other" }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_up_batch_without_a_rival_does_not_wait_for_a_lagging_shard() {
+    let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(3));
+    let began = Instant::now();
+    assert!(send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO).await);
+    assert!(began.elapsed() < seconds(1), "{:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -237,7 +360,9 @@ async fn a_held_up_batch_waits_out_any_lag_that_is_within_the_bound() {
     let (cluster, client) = loaded(shape).await;
     cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(18));
     sleep(seconds(25)).await;
-    assert!(send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO).await);
+    // Only the shard can tell that the second is a copy of the first.
+    let send = || send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO);
+    assert_eq!(tokio::join!(send(), send()), (true, true));
 }
 
 #[tokio::test(start_paused = true)]
@@ -250,6 +375,23 @@ async fn a_correction_just_after_its_acknowledged_draft_is_taken_though_a_voter_
         second.write(INDEX, put("a", "corrected")).await.unwrap();
         assert_eq!(text_of(&second, "a").await.as_deref(), Some("corrected"));
     }
+}
+
+/// The two voters that are left disagree on whether the draft had been saved when the correction came.
+#[tokio::test(start_paused = true)]
+async fn a_correction_just_after_its_draft_is_taken_though_the_leader_dies_while_another_voter_is_behind() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let second = cluster.clients().remove(1);
+    let status = first.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    let (leader, followers): (Vec<_>, Vec<_>) = (cluster.with_role(Role::Log).into_iter())
+        .partition(|voter| status.indexes[INDEX].leader.as_deref() == Some(&**voter));
+    cluster.bed.network.cut(&leader[0], &followers[0]);
+    for _ in 0..3 {
+        first.write(INDEX, put("a", "draft")).await.unwrap();
+    }
+    cluster.kill(&leader[0]);
+    second.write(INDEX, put("a", "corrected")).await.unwrap();
+    assert_eq!(text_of(&second, "a").await.as_deref(), Some("corrected"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -270,59 +412,6 @@ async fn stamps_keep_their_order_when_a_restart_skips_commit_numbers() {
         client.write(INDEX, write.clone()).await.unwrap();
         assert_eq!(text_of(&client, "a").await.as_deref(), Some(expected));
     }
-}
-
-/// Forces a recovery on one voter, saves a draft, and forces another on a voter that knows nothing of the first. The shard
-/// keeps the draft with its stamp. Returns the text after a correction.
-async fn corrected_after_unrelated_recoveries(is_shard_away: bool) -> Option<String> {
-    let shape =
-        Shape { voters: 3, spare_logs: 0, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() };
-    let (cluster, client) = loaded(shape).await;
-    let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
-    let restart = |node| {
-        cluster.cut_power(node);
-        cluster.boot(node);
-    };
-    let recover_on = async |survivor: usize| {
-        logs.iter().chain([&client.address]).for_each(|node| cluster.kill(node));
-        cluster.boot(&logs[survivor]);
-        cluster.boot(&client.address);
-        sleep(seconds(3)).await;
-        crate::beyond_the_copies::force_recovery(&cluster, &logs[survivor..=survivor]).await;
-    };
-    let save = async |text| {
-        let write = stamped(&client, put("a", text)).await;
-        within(seconds(30), async || client.write(INDEX, write.clone()).await).await.unwrap();
-        sleep(seconds(15)).await;
-    };
-    recover_on(0).await;
-    // Each restart adds a random step, so that chance can't put the second recovery's numbers above the first's.
-    for _ in 0..6 {
-        restart(&logs[0]);
-        sleep(seconds(3)).await;
-        stamped(&client, WriteRequest::default()).await;
-    }
-    save("draft").await;
-    shards.iter().filter(|_| is_shard_away).for_each(|shard| cluster.kill(shard));
-    recover_on(1).await;
-    shards.iter().filter(|_| is_shard_away).for_each(|shard| cluster.boot(shard));
-    save("corrected").await;
-    text_of(&client, "a").await
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_correction_wins_after_a_recovery_that_knew_nothing_of_an_earlier_one() {
-    assert_eq!(corrected_after_unrelated_recoveries(false).await.as_deref(), Some("corrected"));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the draft won")]
-async fn a_correction_wins_after_such_a_recovery_though_no_shard_was_there_to_tell() {
-    assert_eq!(
-        corrected_after_unrelated_recoveries(true).await.as_deref(),
-        Some("corrected"),
-        "the draft won"
-    );
 }
 
 #[tokio::test(start_paused = true)]

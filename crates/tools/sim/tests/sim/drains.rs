@@ -35,8 +35,7 @@ async fn a_drained_log_node_never_gets_the_only_copy_of_a_batch() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "can't tell when it came"]
-async fn known_issue_a_batch_without_a_stamp_outlasts_its_voters_restart() {
+async fn a_batch_without_a_stamp_outlasts_its_voters_restart() {
     write_around_a_drained_log_node(async |_, write| write).await;
 }
 

@@ -1,4 +1,4 @@
-"""A correction that is sent to another gateway just after its draft's 200 gets 503 "a later request has put other content" if the log's leader dies then.
+"""A correction that is sent to another gateway just after its draft's 200 gets 503 "other content was put" if the log's leader dies then.
 --control: the leader lives."""
 
 import sys

@@ -1,0 +1,52 @@
+# The leader keeps apart two puts whose order is in doubt
+
+## The problem
+With [dating by the voters](dating-by-voters.md), writers that send no `stamp` were less protected than in 0.3.0.
+
+1. A correction lay unread in a paused gateway, and took the stamp of the pause's start. Its draft reached another gateway during the pause, and landed after the correction
+   had been answered. The correction's look-ups had both come too early, and the draft, whose stamp was exact, made none.
+2. On real processes, 2 of 3,902 corrections lost, for a cause that was only guessed.
+3. A batch got 503 if most voters restarted while it waited, and a sound correction got 503 if the leader died just after its draft.
+
+`tests/bugs/fixed/abandoned_draft_beats_correction.py` shows the second, and prints the pauses around each loss. 2a2edf87 lost 4 of 2,530 corrections. In all four, the draft and its correction,
+25 ms apart, had both lain in one gateway during a pause of 40 or 70 ms. Waits of under 100 ms were not dated, so the two got the stamps of their reading, in either order.
+
+The common cause is that a gateway judged alone. A look-up sees what has landed, and nothing stopped a rival from landing just afterwards.
+
+## The design
+Every batch has bounds on the stamp that it is due. Its order carries them, with a hash of each put's key and revision. The leader is the one place that every put passes in a known order,
+so it checks the second of two against the first. It knows no content: a suspect goes back to its gateway, which asks the shards, and either answers 503 or sends it again
+as clear through a later commit. That loop ends, since only puts whose bounds overlap can make it a suspect again.
+
+A correction C that gets 200 then can't lose to a draft D that came 20 ms or more before it:
+
+- If both stamps are exact, C's is higher.
+- If D had landed when C came, C's stamp is above that commit.
+- Otherwise, if D's stamp can reach C's, the bounds overlap, and whichever lands second is refused.
+
+So any lower bound is now safe, however poor. That ends both needless 503s: where the voters can't tell, the gateway uses the newest commit that it, the session or any one voter knew of.
+It also lets every wait be dated. [The limit of 100 ms](bugs/late-batches-that-still-win.md#a-wait-of-under-100-ms) was there because a doubt cost a look-up, and was judged by commits alone.
+
+| Option | Why not. All were judged on paper |
+| --- | --- |
+| A fence: after a held-up batch lands, every lower stamp must look first | It needs no hashes. But in a burst most batches are held up, so each would wait for the shards several times |
+| Hashes only for batches in doubt, and for others on demand | It adds no byte to an exact batch. But one in doubt that lands second must still ask the shards. On a busy gateway most are in doubt, so short waits would have stayed undated, and the second loss open |
+| Hashes in the sequencer's replicated state | The state must be bounded, so the look-up is needed anyway. It would add them to Raft's log on every voter |
+| Hashes of content too, as in 0.3.0 | It hashes every text, to spare a look-up that only a retry needs |
+| The store keeps both bounds, and the first to land wins | The result would depend on the order of landing, which handovers and restores don't keep |
+| A batch in doubt takes the higher stamp | An abandoned draft could beat a stamped correction for good, since its retries keep their stamp |
+
+One more hole was found by reading. A voter that had restarted, or whose roster had changed, reported its newest commit as just applied. A later request could then get fewer steps than an earlier one.
+It now reports only the commits that it has seen arrive.
+
+## Limits
+**A stamped batch against one in doubt.** Take two runs. In both, a batch U without a stamp lies unread from time 0 to 3, and is saved. A batch S takes its stamp at time 2, and arrives at time 4.
+
+1. U was sent at time 1, and S corrects it.
+2. S is a draft that a proxy kept, and U, sent just before time 3, corrects it.
+
+The cluster sees the same in both. Only a 503 for every batch that lay unread would avoid the choice, and a busy gateway would then refuse new filings. S wins. If a gateway already had S when U landed,
+that attempt gets 503, so an abandoned one does no harm. A new leader does not do that, since stamped batches should not wait for the shards after an election.
+
+**Old disks.** A batch that waits through a restart is refused if a recovery was forced meanwhile, or if its gateway had seen a commit that is gone. If most voters come back with old disks
+and no running node can tell, it is saved. A shard that returns later may then hand over a lost draft with a higher stamp. That takes more lost disks than the promises allow.
