@@ -49,6 +49,4 @@ now reserves up to 17% of its size in place of 12.5%.
 None of the last three was built.
 
 ## What remains
-**Open.** With fewer than three ready replicas, a disk that is already too full still waits for room. So does one whose file takes over half of the available memory. Between the removal and the write, a power cut and one lost disk would
-lose a partition of two replicas, and an erasure may not risk that. A fix would first save the new file on a third node, such as a log node, and later erasures would have to reach that copy too. It has not been written.
-`two_replicas_that_are_already_too_full_are_erased` is expected to fail.
+With fewer than three ready replicas, or a file that took over half of the available memory, a disk that was already too full still waited for room. [Parking](../parking-a-file.md) deals with both.

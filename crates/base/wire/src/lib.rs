@@ -8,6 +8,7 @@ mod call;
 pub mod erasure;
 pub mod log;
 pub mod map;
+pub mod parking;
 pub mod receipts;
 pub mod recovery;
 pub mod replica;

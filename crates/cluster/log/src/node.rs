@@ -27,6 +27,7 @@ use crate::{
     caretaker::{Caretaker, OwnReplica},
     erasure::{self, Cleaner, DEFAULT_ERASURE_INTERVAL},
     health::Health,
+    parking,
     readiness::Readiness,
     sequencer::{Driver, Sequencer, State},
     store::{self, BatchStore},
@@ -141,6 +142,7 @@ impl LogNode {
         // Whoever started the node gets the same error from the map client, and reports it.
         let Ok(map) = self.map.map().await else { return };
         let mut readiness = Readiness::start(&self.env, self.barrier.clone(), self.map.clone());
+        parking::start(&self.env, rpc.clone(), &router, map.clone());
         let client = LogClient::new(self.env.clone(), rpc, map.clone());
         let caretakers = PerIndex::from_fn(|index| {
             let driver = Driver {

@@ -6,7 +6,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_core::Commits;
+use tidemark_core::{Commits, SlotRange};
 use tidemark_env::Lane;
 use tidemark_rpc::Router;
 use tidemark_store::{Shelf, Store};
@@ -14,6 +14,7 @@ use tidemark_wire::{
     Refusal,
     erasure::{Clean, Cleanness, FINISH_TIME, Goal, HasCopy, Survey},
     map::NodeState,
+    parking::{GetReliance, Reliance},
 };
 use tokio::time::{Instant, sleep};
 
@@ -135,9 +136,14 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         }
         Ok(cleanness(&shard, goal).await)
     });
-    shard.route(router, async |shard, HasCopy { slots }, _| {
-        let replica = shard.open_replica()?;
-        Ok(replica.slots == slots && replica.state().caught_up && !shard.health.is_failing())
+    shard.route(router, async |shard, HasCopy { slots }, _| Ok(has_copy(&shard, slots)));
+    shard.route(router, async |shard, GetReliance(ticket), _| {
+        let slots = SlotRange::of_partition(ticket.partition, shard.map().settings.partitions);
+        Ok(match *shard.parked.lock() {
+            Some(parked) if parked == ticket => Reliance::NeedsFile,
+            _ if has_copy(&shard, slots) => Reliance::HasCopy,
+            _ => Reliance::HasNoCopy,
+        })
     });
     shard.route(router, async |shard, Survey { slots, applied, request }, deadline| {
         let replica = shard.holding(slots)?;
@@ -145,6 +151,11 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         let find = move || replica.store.find_sealed(&request).map_err(Refusal::from);
         shard.meter.run(Lane::Heavy, Work::Read, find).await
     });
+}
+
+fn has_copy(shard: &Shard, slots: SlotRange) -> bool {
+    shard.open_replica().is_ok_and(|replica| replica.slots == slots && replica.state().caught_up)
+        && !shard.health.is_failing()
 }
 
 /// Whether the disk fails, and the map has others serve.

@@ -8,6 +8,7 @@
 mod erasure;
 mod follow;
 mod health;
+mod parking;
 mod peers;
 mod recovery;
 mod replica;
@@ -22,7 +23,7 @@ mod usage;
 
 use std::{convert::Infallible, sync::Arc};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_env::Env;
 use tidemark_log::LogClient;
 use tidemark_map::{JoinError, MapClient};
@@ -57,8 +58,21 @@ pub async fn run(
     let meter = Meter::new(env.clone());
     let erasure = erasure::Duty::default();
     let health = health::Health::default();
-    let shard =
-        Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, erasure, health, replica });
+    let parked = Mutex::default();
+    let shard = Arc::new(Shard {
+        env,
+        rpc,
+        address,
+        membership,
+        map,
+        log,
+        config,
+        meter,
+        erasure,
+        health,
+        parked,
+        replica,
+    });
     erasure::add_routes(&router, &shard);
     serve::add_routes(&router, &shard);
     Ok(recovery::run(&shard).await?)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange};
 use tidemark_env::disk::is_unreadable;
-use tidemark_store::{Replacement, Store, StoreError};
+use tidemark_store::{Store, StoreError};
 use tidemark_wire::{Refusal, erasure::Goal, shard::Room};
 use tokio::{
     sync::watch,
@@ -13,6 +13,7 @@ use tokio::{
 
 use crate::{
     peers::{loans::Loans, parents::Parents, relay::Relay},
+    rewriting::Swap,
     upkeep::MAX_UNSAVED_BYTES,
 };
 
@@ -56,7 +57,7 @@ pub(crate) enum Ended {
     #[error("the shard was given another partition")]
     Reassigned,
     #[error("the shard is replacing a file that its disk has no room to hold twice")]
-    Replacing(Arc<Replacement>, Goal),
+    Replacing(Box<Swap>, Goal),
     #[error("the log has had a forced recovery, which the shard must now pass")]
     Recovered,
     #[error("the shard has passed a forced recovery, and opens its files again")]

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_core::{Index, PerIndex, SlotRange};
 use tidemark_env::{Disk, Env, Lane};
 use tidemark_log::LogClient;
@@ -11,6 +11,7 @@ use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
     map::{Claim, ClusterMap, NodeState, Report},
+    parking::Ticket,
 };
 use tokio::{sync::watch, time::Instant};
 
@@ -34,6 +35,8 @@ pub(crate) struct Shard {
     pub meter: Meter,
     pub erasure: Duty,
     pub health: Health,
+    /// The file that the shard is parking or fetching back, which its hosts must keep.
+    pub parked: Mutex<Option<Ticket>>,
     /// The open store, or why there is none.
     pub replica: RwLock<Result<Arc<Replica>, String>>,
 }

@@ -197,7 +197,7 @@ impl Store {
         self.take_step(StepKind::AfterASkip, index, cut, forced, from)
     }
 
-    /// As [`Self::erase_step`], but it builds the clean file in memory, if that takes at most half of what is available.
+    /// As [`Self::erase_step`], but it changes no file, and returns the means to build the clean one in memory.
     pub fn erase_step_in_memory(
         &self,
         index: Index,

@@ -35,6 +35,7 @@ struct State {
     /// What another program has taken.
     taken: u64,
     has_inodes: bool,
+    cache_room: u64,
     /// How many more changes succeed, if a failure is planned.
     changes_left: Option<u64>,
     changes: u64,
@@ -107,6 +108,7 @@ impl MemoryDisk {
             capacity: 1 << 40,
             taken: 0,
             has_inodes: true,
+            cache_room: u64::MAX,
             changes_left: None,
             changes: 0,
             crashes: 0,
@@ -167,6 +169,11 @@ impl MemoryDisk {
     /// From now on, making a file under a new name fails with `StorageFull`, however many bytes are free.
     pub fn use_up_inodes(&self) {
         self.0.lock().has_inodes = false;
+    }
+
+    /// Makes it the disk of a machine with this much available memory.
+    pub fn set_cache_room(&self, bytes: u64) {
+        self.0.lock().cache_room = bytes;
     }
 
     /// What has been written to the files.
@@ -336,6 +343,10 @@ impl Disk for MemoryDisk {
         pages.bytes().iter().zip(&contents.bytes).for_each(|(mapped, &byte)| mapped.store(byte, Relaxed));
         contents.mappings.push(Arc::downgrade(&pages));
         Ok(Bytes::from_owner(Mapping(pages)))
+    }
+
+    fn cache_room(&self) -> u64 {
+        self.0.lock().cache_room
     }
 
     fn watch(&self, path: &str) -> io::Result<Arc<Watch>> {

@@ -31,6 +31,7 @@ use crate::{
     erasure,
     follow::{self, rejoin, tree},
     health::{self, Task},
+    parking,
     peers::parents::Parents,
     replica::{Ended, Replica},
     resplit,
@@ -81,8 +82,11 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         let most_threads = shard.env.load(Lane::Search).threads;
         let config = StoreConfig { most_threads, ..store_config(shard, slots).staggered(shard.env.random()) };
         let disk = shard.env.disk();
-        let opened = shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await;
-        let opened = opened.map_err(Ended::from);
+        let open = async {
+            parking::fetch_back(shard).await?;
+            shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await
+        };
+        let opened = open.await.map_err(Ended::from);
         shard.health.set_stuck(Task::Open, matches!(opened, Err(Ended::Store(StoreError::Io { .. }))));
         let ended = match opened {
             Ok(store) if lender.is_none() && refill::spares_the_log(shard, &store, partition).await => {
@@ -110,8 +114,8 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         unsettled = keeps_files.then_some(partition);
         match ended {
             Ended::Reassigned | Ended::Recovered | Ended::Rejoined => {}
-            Ended::Replacing(file, goal) => {
-                just_cleaned = rewriting::replace_file(shard, partition, slots, file, goal).await
+            Ended::Replacing(swap, goal) => {
+                just_cleaned = rewriting::replace_file(shard, partition, *swap, goal).await
             }
             Ended::Store(error @ (StoreError::Newer { .. } | StoreError::Mismatch(_))) => return Err(error),
             Ended::Store(StoreError::Io { .. }) => sleep(RETRY_PAUSE).await,

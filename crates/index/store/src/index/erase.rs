@@ -4,13 +4,13 @@
 //! commit order, and rewrites each that has any. Whatever is merged from clean files is clean, so the merges that run
 //! meanwhile undo nothing. The manifest then notes the erasure's cut, and so carries that fact to every copy.
 
-use std::sync::Arc;
+use std::{io::Write, sync::Arc};
 
 use tidemark_core::Commit;
 use tidemark_env::disk;
 use tidemark_segment::SectionWriter;
 
-use super::{IndexStore, Replacement, files, soundness::checked_in_order};
+use super::{IndexStore, Replacement, files, replacement::Rebuilder, soundness::checked_in_order};
 use crate::{
     StoreError,
     formats::IndexFormat,
@@ -25,13 +25,10 @@ pub enum Erasing {
     Next(Commit),
     /// A merge or a search is using the files, or the floor or the checkpoint has yet to reach the cut. Take the same step again shortly.
     Busy,
-    /// The disk needs this many free bytes to rewrite the file. The files after it start at the commit `next`.
-    NeedsRoom {
-        bytes: u64,
-        next: Commit,
-    },
-    /// The clean file is in memory, and the store is unchanged.
-    Built(Replacement),
+    /// The disk has no room to rewrite this file beside itself.
+    NeedsRoom(Replacement),
+    /// The file has sealed rows, and this makes the clean one. The store is unchanged.
+    Rebuild(Rebuilder),
     Done,
 }
 
@@ -40,6 +37,7 @@ pub enum StepKind {
     /// All files before this step's are clean, so the last step notes the cut in the manifest.
     InOrder,
     AfterASkip,
+    /// The caller makes the clean file, and finds a place for it.
     InMemory,
 }
 
@@ -89,46 +87,49 @@ impl<F: IndexFormat> IndexStore<F> {
         if blanks.rows.is_empty() && !self.has_sealed_garbage(&segment, cut, &retention)? {
             return Ok(Erasing::Next(after));
         }
-        let old_bytes = segment.bytes;
-        let kept_bytes = old_bytes.saturating_sub(segment.waste(&retention).garbage_bytes);
+        let file = Replacement {
+            index: F::INDEX,
+            next: after,
+            old_bytes: segment.bytes,
+            kept_bytes: segment.bytes.saturating_sub(segment.waste(&retention).garbage_bytes),
+            number: segment.file.expect("the cut has been checkpointed"),
+        };
         let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
-        let needs_room = Erasing::NeedsRoom { bytes: room_to_write(old_bytes), next: after };
-        if kind == StepKind::InMemory && old_bytes <= self.disk.cache_room() / 2 {
-            return self.build_in_memory(segment, blanks, &retention).map(Erasing::Built);
-        } else if kind == StepKind::InMemory || free_bytes < room_to_write(kept_bytes) {
-            return Ok(needs_room);
+        if kind == StepKind::InMemory {
+            return self.rebuilder(file, segment, blanks, retention).map(Erasing::Rebuild);
+        } else if free_bytes < room_to_write(file.kept_bytes) {
+            return Ok(Erasing::NeedsRoom(file));
         }
         match self.merge_files(state, Some(turn), (vec![segment], blanks), &retention, warm) {
             // What a file keeps is only an estimate.
             Err(StoreError::Io { source, .. })
-                if disk::is_full(&source) && free_bytes < room_to_write(old_bytes) =>
+                if disk::is_full(&source) && free_bytes < file.room_beside() =>
             {
-                Ok(needs_room)
+                Ok(Erasing::NeedsRoom(file))
             }
             merged => merged.map(|_| Erasing::Next(after)),
         }
     }
 
-    fn build_in_memory(
+    fn rebuilder(
         &self,
+        file: Replacement,
         segment: Arc<Segment<F>>,
         blanks: Blanks,
-        retention: &Retention,
-    ) -> Result<Replacement, StoreError> {
+        retention: Retention,
+    ) -> Result<Rebuilder, StoreError> {
         // The manifest on disk must promise no commit that the new file does not serve.
         self.save(&mut self.saved.lock())?;
-        let mut merge = Merge::new(std::slice::from_ref(&segment), retention);
-        merge.blanks = blanks;
-        Self::verify_inputs(&merge)?;
-        let mut contents = Vec::with_capacity(segment.bytes as usize);
-        let write = || merge.write(SectionWriter::with_block_checksums(&mut contents));
-        checked_in_order(&self.guard, write)?.expect("writing to memory cannot fail");
-        Ok(Replacement {
-            index: F::INDEX,
-            next: segment.span().last.next(),
-            number: segment.file.expect("the cut has been checkpointed"),
-            contents: contents.into(),
-        })
+        let guard = self.guard.clone();
+        // A row that dies from now on dies above this floor, so every call keeps the same rows.
+        let writer = move |out: &mut dyn Write| {
+            let mut merge = Merge::new(std::slice::from_ref(&segment), &retention);
+            merge.blanks = Blanks { rows: blanks.rows.clone(), content: blanks.content.clone() };
+            Self::verify_inputs(&merge)?;
+            let written = checked_in_order(&guard, || merge.write(SectionWriter::with_block_checksums(out)))?;
+            written.map_err(StoreError::io(&file.path()))
+        };
+        Ok(Rebuilder { file, writer: Arc::new(writer) })
     }
 
     fn has_sealed_garbage(

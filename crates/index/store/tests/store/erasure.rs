@@ -105,13 +105,19 @@ fn a_file_that_is_replaced_from_memory_loses_its_sealed_rows_and_keeps_a_holds_a
 
     let cut = history.newest();
     for index in Index::ALL {
-        let Erasing::Built(file) = store.erase_step_in_memory(index, cut[index], cut, Commit::ZERO).unwrap()
+        let Erasing::Rebuild(rebuilder) =
+            store.erase_step_in_memory(index, cut[index], cut, Commit::ZERO).unwrap()
         else {
             panic!("the first {index} file has a sealed row")
         };
-        drop(store);
-        assert!(file.fits(&disk).unwrap());
-        file.install(&disk).unwrap();
+        let (whole, bytes) = rebuilder.part(0..u64::MAX).unwrap();
+        let parts = (0..bytes).step_by(1000).map(|start| rebuilder.part(start..start + 1000).unwrap().0);
+        assert_eq!(Vec::from_iter(parts).concat(), whole);
+        let file = rebuilder.file;
+        drop((store, rebuilder));
+        assert!(file.fits(&disk, bytes).unwrap());
+        file.remove_old(&disk).unwrap();
+        Store::install(&disk, &file.path(), 0, &whole, true).unwrap();
         disk.crash();
         store = open(&disk);
     }

@@ -6,9 +6,10 @@ use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::StdRng};
 use tidemark_api::{ErasurePhase, ErrorCode, HoldRequest, Op, SearchRequest, Session, Tokens};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
+use tidemark_env::{Disk, disk::DiskImage};
 use tidemark_sim::{Client, Cluster, DIMENSIONS, Secret, Shape, filings, within};
-use tidemark_wire::map::Role;
-use tokio::time::sleep;
+use tidemark_wire::{Address, map::Role};
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -18,10 +19,14 @@ const IN_LARGE_FILE: Range<u64> = FIRST_BIG..FIRST_BIG + 40;
 const SECRET: Secret = Secret(5000);
 
 /// About 10 kB that does not compress.
-async fn put_big(client: &Client, number: u64) -> Result<Session, Failure> {
+fn big(number: u64) -> Op {
     let text: String =
         StdRng::seed_from_u64(number).sample_iter(Alphanumeric).take(12_000).map(char::from).collect();
-    write(client, Index::Keyword, Op::put_text(filings::id(number), Revision(1), text, None)).await
+    Op::put_text(filings::id(number), Revision(1), text, None)
+}
+
+async fn put_big(client: &Client, number: u64) -> Result<Session, Failure> {
+    write(client, Index::Keyword, big(number)).await
 }
 
 async fn hold(client: &Client) -> Result<String, Failure> {
@@ -66,11 +71,19 @@ async fn put_until_full(client: &Client, mut next: u64) -> u64 {
 }
 
 async fn erase_one(client: &Client) {
+    begin_erasure(client).await;
+    until_erased(client).await;
+}
+
+async fn begin_erasure(client: &Client) {
     delete(client, FIRST_BIG).await.unwrap();
     client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
-    let has_finished = async || {
-        let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
-        if erasure.phase == ErasurePhase::Finished { Ok(()) } else { Err(erasure) }
+}
+
+async fn until_erased(client: &Client) {
+    let has_finished = async || match client.call(|gateway| async move { gateway.erasure().await }).await {
+        Ok(erasure) if erasure.phase == ErasurePhase::Finished => Ok(()),
+        other => Err(other),
     };
     within(seconds(100), has_finished).await.expect("the erasure is held up");
 }
@@ -135,16 +148,26 @@ async fn a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_on
     erase_one(&client).await;
 }
 
+fn small(replicas: u16) -> Shape {
+    Shape { voters: 1, partitions: 1, replicas, gateways: 1, retention: seconds(5), ..Shape::default() }
+}
+
 /// Shards whose disks already have too little room to rewrite their keyword file, which has a sealed filing.
 async fn already_too_full(replicas: u16) -> (Arc<Cluster>, Client) {
-    let shape =
-        Shape { voters: 1, partitions: 1, replicas, gateways: 1, retention: seconds(5), ..Shape::default() };
+    too_full_with(small(replicas), 0).await
+}
+
+async fn too_full_with(shape: Shape, more_filings: usize) -> (Arc<Cluster>, Client) {
     let (cluster, client) = loaded(shape).await;
     for index in Index::ALL {
         write(&client, index, SECRET.put(index)).await.unwrap();
     }
     for number in IN_LARGE_FILE {
         put_big(&client, number).await.unwrap();
+    }
+    if more_filings > 0 {
+        let puts = Vec::from_iter((IN_LARGE_FILE.end..).take(more_filings).map(big));
+        client.write(Index::Keyword, puts.into()).await.unwrap();
     }
     sleep(seconds(7)).await;
     for disk in cluster.with_role(Role::Shard).iter().map(|shard| cluster.bed.disk(shard)) {
@@ -209,9 +232,15 @@ async fn a_shard_that_loses_power_between_the_old_file_and_the_new_copies_a_peer
     assert_each_is_whole(&cluster, &client).await;
 }
 
+/// The limit: the new file has to be somewhere before the old one goes.
 #[tokio::test(start_paused = true)]
-async fn one_of_two_replicas_never_gives_up_a_file_but_erases_all_that_it_has_room_for() {
+async fn with_no_room_on_any_disk_one_of_two_replicas_never_gives_up_a_file_but_erases_all_that_it_can() {
     let (cluster, client) = already_too_full(2).await;
+    // The log parks nothing in the last quarter of its disk.
+    let log = cluster.bed.disk(&cluster.with_role(Role::Log)[0]);
+    log.set_capacity(100 << 20);
+    let ballast = log.create("ballast").unwrap();
+    ballast.allocate(80 << 20).unwrap();
     client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
     sleep(seconds(100)).await;
     for disk in cluster.with_role(Role::Shard).iter().map(|shard| cluster.bed.disk(shard)) {
@@ -223,12 +252,148 @@ async fn one_of_two_replicas_never_gives_up_a_file_but_erases_all_that_it_has_ro
     SECRET.ensure_gone(&cluster).unwrap();
 }
 
-/// A known issue: neither replica may be without its file, and no other node holds the new one for it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "free bytes")]
 async fn two_replicas_that_are_already_too_full_are_erased() {
-    let (_cluster, client) = already_too_full(2).await;
+    let (cluster, client) = already_too_full(2).await;
     erase_one(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_larger_than_the_available_memory_is_parked_in_parts() {
+    let (cluster, client) = too_full_with(small(3), 560).await;
+    for disk in cluster.with_role(Role::Shard).iter().map(|shard| cluster.bed.disk(shard)) {
+        assert!(disk.snapshot().values().any(|bytes| bytes.len() > 5 << 20));
+        disk.set_cache_room(4 << 20);
+    }
+    erase_one(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+async fn assert_erased_and_whole(cluster: &Arc<Cluster>, client: &Client) {
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    SECRET.ensure_gone(cluster).unwrap();
+    sleep(seconds(5)).await;
+    assert_eq!(hosts(cluster), [], "a parked file is left");
+    assert_each_is_whole(cluster, client).await;
+}
+
+/// The nodes that have a parked file.
+fn hosts(cluster: &Cluster) -> Vec<Address> {
+    let has_one = |node: &Address| !cluster.bed.disk(node).list("parked").unwrap().is_empty();
+    cluster.all().into_iter().filter(has_one).collect()
+}
+
+/// Lets the first shard that closes its store make this many changes to its disk, and then cuts its power.
+/// Returns that shard, and whether it is without the large file.
+async fn cut_power_in_the_swap(cluster: &Arc<Cluster>, changes: u64) -> (Address, bool) {
+    let shards = cluster.with_role(Role::Shard);
+    let deadline = Instant::now() + seconds(100);
+    let shard = loop {
+        assert!(Instant::now() < deadline, "no shard closed its store");
+        match shards.iter().find(|shard| !cluster.is_ready(shard)) {
+            Some(shard) => break shard.clone(),
+            None => sleep(Duration::from_millis(1)).await,
+        }
+    };
+    let disk = cluster.bed.disk(&shard);
+    disk.fail_after(changes);
+    sleep(seconds(1)).await;
+    cluster.cut_power(&shard);
+    let has_it =
+        disk.snapshot().iter().any(|(path, bytes)| path.ends_with(".segment") && bytes.len() > 250_000);
+    (shard, !has_it)
+}
+
+/// Saving the note of a parked file takes five changes, and removing the old file takes two.
+const CHANGES_TO_REMOVE_THE_OLD_FILE: u64 = 7;
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_replica_outlives_a_power_cut_at_every_step_of_the_swap() {
+    let (cluster, client) = already_too_full(1).await;
+    let shard = &cluster.with_role(Role::Shard)[0];
+    let log = &cluster.with_role(Role::Log)[0];
+    begin_erasure(&client).await;
+    let mut changes = 0;
+    while !cut_power_in_the_swap(&cluster, changes).await.1 {
+        assert!(changes < CHANGES_TO_REMOVE_THE_OLD_FILE);
+        changes += 1;
+        cluster.boot(shard);
+        cluster.until_healthy(seconds(30)).await.unwrap();
+    }
+
+    // The shard waits for a host that is down.
+    cluster.cut_power(log);
+    cluster.boot(shard);
+    sleep(seconds(20)).await;
+    cluster.cut_power(shard);
+    cluster.boot(log);
+    sleep(seconds(5)).await;
+
+    let disk = cluster.bed.disk(shard);
+    let mut changes = 0;
+    while disk.open("store/parked").is_ok() {
+        assert!(changes < 30);
+        disk.fail_after(changes);
+        changes += 1;
+        cluster.boot(shard);
+        sleep(seconds(2)).await;
+        cluster.cut_power(shard);
+    }
+    assert!(changes > 5, "fetching a file takes five changes");
+    cluster.boot(shard);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+/// Cuts a shard's power while it has only a parked file, and empties the disk of one of the `candidates`.
+async fn lose_a_disk_in_the_swap(replicas: u16, candidates: fn(&Cluster) -> Vec<Address>) {
+    let (cluster, client) = too_full_with(Shape { voters: 3, ..small(replicas) }, 0).await;
+    begin_erasure(&client).await;
+    let (shard, is_without_it) = cut_power_in_the_swap(&cluster, CHANGES_TO_REMOVE_THE_OLD_FILE).await;
+    assert!(is_without_it);
+    let lost = &candidates(&cluster).into_iter().find(|node| *node != shard).unwrap();
+    cluster.cut_power(lost);
+    cluster.bed.disk(lost).restore(&DiskImage::new());
+    cluster.boot(lost);
+    // Long enough for a host to let go of a file that it wrongly takes for unneeded.
+    sleep(seconds(15)).await;
+    cluster.boot(&shard);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_other_replica_may_lose_its_disk_while_a_file_is_parked() {
+    lose_a_disk_in_the_swap(2, |cluster| cluster.with_role(Role::Shard)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_host_of_a_parked_file_may_lose_its_disk() {
+    lose_a_disk_in_the_swap(2, hosts).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_of_a_lone_replicas_parked_file_may_lose_its_disk() {
+    lose_a_disk_in_the_swap(1, hosts).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_cannot_read_a_parked_file_and_lets_go_of_it_once_the_shard_is_replaced() {
+    let (cluster, client) = already_too_full(2).await;
+    begin_erasure(&client).await;
+    let (shard, _) = cut_power_in_the_swap(&cluster, CHANGES_TO_REMOVE_THE_OLD_FILE).await;
+    let mut image = cluster.bed.disk(&hosts(&cluster)[0]).snapshot();
+    image.retain(|path, _| path.starts_with("parked/"));
+    let id = filings::id(FIRST_BIG + 1);
+    let has_id = |bytes: &Vec<u8>| bytes.windows(id.len()).any(|window| window == id.as_bytes());
+    assert!(!image.values().any(has_id));
+
+    cluster.retire(&shard);
+    cluster.add(Role::Shard, true);
+    within(seconds(120), async || hosts(&cluster).is_empty().then_some(()).ok_or(())).await.unwrap();
+    until_erased(&client).await;
+    SECRET.ensure_gone(&cluster).unwrap();
 }
 
 #[tokio::test(start_paused = true)]
