@@ -36,6 +36,8 @@ delete in the token index alone, decoding the files found the text, a word, a fi
 - **That was not enough.** A restarted log node does not know which of its batches were trimmed, and waits for them all to expire. One of the first 80
   seeds left such a node catching up for over a minute. Each node now hurries its own files. That seed and 60 new ones then passed.
 - **A replica that is behind a hold** sees rows as alive that had ended by the hold's commits, and would have had that hold ended. The survey now waits for them.
+- **Repeated restarts of the log once held an erasure in `expiring` for 337 s.** That was taken for a fault, but the code explains it; the run was not repeated. A new leader does not know which commits searches were
+  given just before, so for one retention it keeps the last 660 s readable (`a_new_leader_expires_nothing_that_searches_may_have_been_given_just_before`). That bounds the delay, too.
 
 ## Cost
 

@@ -33,7 +33,7 @@ of its disk was 9-18, because steps that are being built don't count towards the
 | --- | --- | --- |
 | The reserve is at least the room to rewrite the largest file, plus a quarter of the usual margin | A disk that fills after it got the file. Resplitting waits for more room than puts do, so it is covered too | `a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_one` |
 | A checkpoint is split into files of a 16th of the disk | Catching up, and a checkpoint that had to wait | `a_large_checkpoint_makes_files_that_its_disk_can_rewrite_when_full` |
-| An erasure passes over a file that does not fit, and needs room only for what a file keeps | One large keyword file used to keep sealed content in all later files, and in both other indexes | `one_of_two_replicas_never_gives_up_a_file_but_erases_all_that_it_has_room_for` |
+| An erasure passes over a file that does not fit, and needs room only for what a file keeps | One large keyword file used to keep sealed content in all later files, and in both other indexes | `with_no_room_on_any_disk_one_of_two_replicas_never_gives_up_a_file_but_erases_all_that_it_can` |
 | A file that still does not fit is built in memory, and takes the old one's place while the store is closed | A disk that is already too full, and a small third replica, whose lack of room stops no puts | `three_replicas_that_are_already_too_full_replace_their_files_in_turn_while_searches_go_on`, `a_shard_that_loses_power_between_the_old_file_and_the_new_copies_a_peer` |
 
 The quarter keeps the reserve of a full disk with its own files as it was: 8/7 of a 16th, plus a 40th, is 9.6% of the disk, against a margin of 10%. A store on a roomy disk, whose files reach 12% of it,
