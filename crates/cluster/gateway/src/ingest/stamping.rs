@@ -78,7 +78,7 @@ impl Stamper {
     /// The newest commit that this gateway knew of at `instant`.
     fn known_by(&self, index: Index, instant: Instant) -> Commit {
         let acknowledged = self.acknowledged.lock()[index].filter(|(_, told)| *told <= instant);
-        let seen = self.views.seen_by(index, instant);
+        let seen = self.views.barriers.with_history(|history, _| history.seen_by(index, instant));
         acknowledged.map_or(seen, |(commit, _)| commit.max(seen))
     }
 

@@ -61,14 +61,3 @@ impl Pin<'_> {
         })
     }
 }
-
-impl super::Views {
-    /// The newest commit that a barrier had shown by `instant`.
-    pub fn seen_by(
-        &self,
-        index: tidemark_core::Index,
-        instant: tokio::time::Instant,
-    ) -> tidemark_core::Commit {
-        self.barriers.with_history(|history, _| history.seen_by(index, instant))
-    }
-}
