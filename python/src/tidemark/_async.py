@@ -50,6 +50,8 @@ class AsyncClient(BaseClient[AsyncConnections]):
     holds_to_erase = _awaited(Calls.holds_to_erase)
     erase = _awaited(Calls.erase)
     erasure = _awaited(Calls.erasure)
+    field_roles = _awaited(Calls.field_roles)
+    change_field_roles = _awaited(Calls.change_field_roles)
     status = _awaited(Calls.status)
 
     async def pages(self, text: str | None = None, **query: Unpack[Query]) -> AsyncIterator[Page]:

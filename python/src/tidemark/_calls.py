@@ -400,6 +400,22 @@ class Calls:
         """Stops counting the watermark of a writer that has stopped for good."""
         yield from self._change(index, "DELETE", f"/v1/indexes/{index}/writers/{path_part(name)}")
 
+    def field_roles(self) -> Call[Json]:
+        """The `searchable` fields, and those that have a case's `title`, `citation` and `date`."""
+        return self.send("GET", "/v1/fields")
+
+    def change_field_roles(
+        self,
+        *,
+        searchable: Sequence[str] | None = None,
+        title: str | None = None,
+        citation: str | None = None,
+        date: str | None = None,
+    ) -> Call[Json]:
+        """Gives these roles to other fields, and returns all the roles. It needs an admin's key."""
+        roles = {"searchable": searchable, "title": title, "citation": citation, "date": date}
+        return self.send("POST", "/v1/fields", encode(roles))
+
     def status(self) -> Call[Json]:
         return self.send("GET", "/v1/status")
 

@@ -52,6 +52,7 @@ class Query(TypedDict, total=False):
     at: Commits
     cursor: str
     syntax: Literal["legal", "plain"]
+    ranking: Literal["legal", "stages"]
     keyword_only: bool
     same_revision: bool
     exact: bool

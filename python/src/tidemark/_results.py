@@ -66,12 +66,15 @@ class Hit:
     revisions: dict[Index, int]
     fields: Json
     snippet: Snippet | None
+    reason: str | None = None
+    """Why the legal ranking put it ahead of the rest, such as `cited_case`."""
 
     @classmethod
     def from_json(cls, hit: Json) -> "Hit":
         found = hit.get("snippet")
         snippet = Snippet.from_json(found) if found else None
-        return cls(hit["id"], hit["score"], hit["scores"], hit["revisions"], hit["fields"], snippet)
+        reason = hit.get("reason")
+        return cls(hit["id"], hit["score"], hit["scores"], hit["revisions"], hit["fields"], snippet, reason)
 
 
 @dataclass(frozen=True, slots=True)

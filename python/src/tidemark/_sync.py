@@ -50,6 +50,8 @@ class Client(BaseClient[Connections]):
     holds_to_erase = _blocking(Calls.holds_to_erase)
     erase = _blocking(Calls.erase)
     erasure = _blocking(Calls.erasure)
+    field_roles = _blocking(Calls.field_roles)
+    change_field_roles = _blocking(Calls.change_field_roles)
     status = _blocking(Calls.status)
 
     def pages(self, text: str | None = None, **query: Unpack[Query]) -> Iterator[Page]:

@@ -7,6 +7,7 @@ mod closure;
 mod commit_fault;
 mod erasure;
 mod error;
+mod fields;
 mod filter;
 mod holds;
 mod landing;
@@ -27,6 +28,7 @@ pub use closure::{Closed, OpenRequest};
 pub use commit_fault::{CommitFault, CommitFaultKind};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState, HoldsToErase};
 pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use fields::{FieldRoles, FieldRolesRequest};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};
 pub use landing::Landing;
@@ -43,8 +45,8 @@ pub use seals::{
     SealRuleRequest, SealRuleResponse, Sweep, SweepProgress, WithholdRequest,
 };
 pub use search::{
-    Direction, Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax, Warning,
-    WarningCode,
+    Direction, Hit, Ranking, Reason, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax,
+    Warning, WarningCode,
 };
 pub use session::Session;
 pub use status::{

@@ -18,6 +18,28 @@ pub enum Syntax {
     Plain,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Ranking {
+    /// By the token score, or else by the gathering stages' own.
+    #[default]
+    Stages,
+    /// The case that `text` cites or names comes first, and then the filings that have its citation.
+    Legal,
+}
+
+/// Why the legal ranking put a hit ahead of the rest. Hits come in the order of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// The query has one of the filing's own citations.
+    CitedCase,
+    /// The filing's text has one of the query's citations.
+    HasCitation,
+    /// Its text has another citation of a case that the query cites.
+    HasParallelCitation,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Direction {
@@ -69,6 +91,8 @@ pub struct SearchRequest {
     pub cursor: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<Syntax>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ranking: Option<Ranking>,
     /// Also leave out documents whose three revisions differ.
     #[serde(skip_serializing_if = "Not::not")]
     pub same_revision: bool,
@@ -171,6 +195,8 @@ pub enum WarningCode {
     FilterUnchecked,
     /// An earlier release made the commits in `at`, so `text` was read as it was then, and not as it would be today.
     EarlierReading,
+    /// The release that made the commits in `at` had no legal ranking, so the hits are in the order of the stages.
+    EarlierRanking,
 }
 
 impl SearchResponse {
@@ -193,6 +219,8 @@ pub struct Hit {
     pub fields: Fields,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub snippet: Option<Snippet>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
     /// That of the keyword row. Only a receipt keeps it.
     #[serde(skip)]
     pub stamp: tidemark_core::PutStamp,

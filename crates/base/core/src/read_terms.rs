@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, Numbering, PerIndex, PutStamp, Timestamp, Veil};
+use crate::{Commit, Commits, Index, Numbering, PerIndex, PutStamp, RankingHistory, Timestamp, Veil};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -35,6 +35,8 @@ pub struct ReadTerms {
     pub refilled_since: Option<Timestamp>,
     /// Since the last restore or forced recovery, no admin has said that the keyword index's writers have all caught up.
     pub is_refill_unconfirmed: bool,
+    /// Only the keyword index's is used.
+    pub ranking: RankingHistory,
 }
 
 /// What came after these times may have been lost.
@@ -88,6 +90,7 @@ impl ReadTerms {
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
             refilled_since: each.keyword.refilled_since,
             is_refill_unconfirmed: each.keyword.is_refill_unconfirmed,
+            ranking: each.keyword.ranking.clone(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, Lift, PerIndex, SlotRange, Timestamp, Veil, Waiver,
+    Commit, CommitStamp, Commits, Index, Lift, PerIndex, RoleChange, SlotRange, Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
@@ -169,6 +169,8 @@ pub enum Action {
         first: Commit,
         least: u64,
     },
+    /// Only the keyword index takes it.
+    ChangeRoles(RoleChange),
 }
 
 /// What an index must know of the backup that it is restored from.

@@ -129,6 +129,7 @@ calls! {
     411 Search: GatherHits => (Gathered, Vec<(DocKey, Fetched)>);
     412 Bulk: Count => Counted;
     413 Search: GetGaps => DocumentReply;
+    414 Search: LookUp => LookedUp;
     419 Bulk: LackedDeletes => Vec<Delete>;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;

@@ -17,6 +17,11 @@ const OTHER_FIELDS_SHOWN = 4;
 /** Longer than any one case's name. Some titles list hundreds of joined cases. */
 const TITLE_CHARACTERS = 400;
 const FIELD_CHARACTERS = 100;
+const REASONS = new Map([
+  ["cited_case", "The cited case"],
+  ["has_citation", "Has the citation"],
+  ["has_parallel_citation", "Has a parallel citation"],
+]);
 const SEALED = "This filing has been sealed.";
 
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
@@ -158,6 +163,7 @@ export class Listing {
       "li",
       { value: page.before + rank, tabIndex: -1 },
       element("button", { className: "title", onclick: () => show(open) }, shortened(titleOf(hit), TITLE_CHARACTERS)),
+      REASONS.has(hit.reason) && element("small", { className: "reason" }, REASONS.get(hit.reason)),
       element("p", { className: "facts" }, ...facts.flatMap((fact) => [" · ", element("span", {}, fact)]).slice(1)),
       hit.snippet && element("p", { className: "snippet" }, ...quoted(hit.snippet)),
       // Joined to the snippet, a further passage would read as one quotation with an omission.

@@ -242,6 +242,7 @@ function requestOf(params) {
     text: params.get("q") ?? undefined,
     filter: filterOf(params),
     syntax: params.has("plain") ? "plain" : undefined,
+    ranking: "legal",
     candidates: params.has("deep") ? MAX_CANDIDATES : CANDIDATES,
     sort: params.get("order") ? { filed: params.get("order") } : undefined,
     at: params.has("at") ? commitsOf(params) : undefined,

@@ -8,6 +8,7 @@ mod leader;
 mod peers;
 mod records;
 mod recovery;
+mod roles;
 mod seal_orders;
 mod storing;
 mod submit;

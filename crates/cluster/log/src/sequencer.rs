@@ -72,6 +72,7 @@ impl StateMachine for State {
             6 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
+        .map(Self::without_legal_ranking)
     }
 
     fn after_forced_recovery(group: GroupId, survivors: &BTreeSet<Address>) -> Option<Tick> {

@@ -14,6 +14,7 @@ mod segment;
 mod sweep;
 mod term;
 mod values;
+mod words;
 mod write;
 
 pub use bands::{Bands, Overlap};

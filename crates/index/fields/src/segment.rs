@@ -15,6 +15,7 @@ use crate::{
     dictionary::Shapes,
     sweep::{Codes, Column},
     term,
+    words::WordIndex,
 };
 
 pub(crate) const ROWS: &str = "f.rows";
@@ -63,6 +64,7 @@ pub struct FieldsSegment {
 struct Made {
     shapes: OnceLock<Box<Shapes>>,
     index: OnceLock<Box<ColumnIndex>>,
+    words: OnceLock<Box<WordIndex>>,
 }
 
 /// A column holds each row's place in the dictionary, or its largest value where the row lacks the field.
@@ -121,6 +123,12 @@ impl FieldsSegment {
             if others.iter().any(|other| is_used(other, field.name)) {
                 field.shapes();
                 sorted(&field);
+            }
+        }
+        for other in others {
+            let searched = (0..other.made.len()).filter(|&place| other.made[place].words.get().is_some());
+            for name in searched.filter_map(|place| str::from_utf8(other.name(place)).ok()) {
+                self.unnoted_field(name).map(|field| field.words());
             }
         }
     }
@@ -249,6 +257,10 @@ impl<'a> Field<'a> {
         shared::<Box<_>>(&self.segment.made[self.place].shapes, || Box::new(Shapes::of(self)))
     }
 
+    pub fn words(&self) -> &'a WordIndex {
+        shared::<Box<_>>(&self.segment.made[self.place].words, || Box::new(WordIndex::new(self)))
+    }
+
     pub fn term_count(&self) -> usize {
         self.term_count
     }
@@ -281,7 +293,7 @@ impl<'a> Field<'a> {
 }
 
 /// Binary search of `0..count` for the first place that `before` rejects.
-fn first_not(count: usize, before: impl Fn(usize) -> bool) -> usize {
+pub(crate) fn first_not(count: usize, before: impl Fn(usize) -> bool) -> usize {
     let (mut low, mut high) = (0, count);
     while low < high {
         let middle = low.midpoint(high);

@@ -3,10 +3,7 @@
 use tidemark_segment::Stopped;
 use tidemark_text::{Mark, Pattern, Places, Query, Rules, Term, TermId};
 
-use crate::{
-    KeywordSegment, Stop,
-    postings::{Decoded, Postings},
-};
+use crate::{KeywordSegment, Probe, Stop};
 
 /// Tells which of a segment's rows have each of a query's groups, whose words score only there.
 pub(crate) struct Groups<'a> {
@@ -34,39 +31,6 @@ impl<'a> Groups<'a> {
     }
 }
 
-/// Reads the positions of one term, or of one mark, row by row.
-struct Probe<'a> {
-    lists: Vec<(Postings<'a>, Decoded)>,
-    /// The row that `positions` belongs to.
-    row: Option<u32>,
-    positions: Vec<u32>,
-}
-
-impl<'a> Probe<'a> {
-    fn new(lists: impl Iterator<Item = Postings<'a>>) -> Self {
-        Self {
-            lists: lists.map(|list| (list, Decoded::default())).collect(),
-            row: None,
-            positions: Vec::new(),
-        }
-    }
-
-    fn positions(&mut self, row: u32) -> &[u32] {
-        if self.row.replace(row) != Some(row) {
-            self.positions.clear();
-            for (list, decoded) in &mut self.lists {
-                if let Some(posting) = list.find(row, decoded) {
-                    list.append_positions(posting, &mut self.positions);
-                }
-            }
-            if self.lists.len() > 1 {
-                self.positions.sort();
-            }
-        }
-        &self.positions
-    }
-}
-
 struct RowPlaces<'a> {
     segment: &'a KeywordSegment,
     row: u32,
@@ -76,18 +40,13 @@ struct RowPlaces<'a> {
 
 impl<'a> RowPlaces<'a> {
     fn new(segment: &'a KeywordSegment, terms: Vec<Probe<'a>>) -> Self {
-        Self {
-            segment,
-            row: 0,
-            terms,
-            marks: Mark::ALL.map(|mark| Probe::new(segment.marked(mark).into_iter())),
-        }
+        Self { segment, row: 0, terms, marks: Mark::ALL.map(|mark| Probe::of_mark(segment, mark)) }
     }
 }
 
 impl Places for RowPlaces<'_> {
     fn has(&mut self, term: TermId) -> bool {
-        self.terms[term].lists.iter_mut().any(|(list, decoded)| list.find(self.row, decoded).is_some())
+        self.terms[term].has(self.row)
     }
 
     fn positions(&mut self, term: TermId) -> &[u32] {

@@ -10,6 +10,7 @@ mod encoding;
 mod groups;
 mod head;
 mod postings;
+mod probe;
 mod search;
 mod segment;
 mod tally;
@@ -18,6 +19,7 @@ mod word_key;
 
 pub use bound::{Matches, matching_rows};
 pub use content::{encode, encode_under, fields_of, text_bytes, text_of};
+pub use probe::Probe;
 pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::KeywordSegment;
 pub use tally::{Change, Tally};

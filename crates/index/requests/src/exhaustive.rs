@@ -12,8 +12,16 @@ use crate::{GapsWanted, KeywordStage, OldestGaps};
 pub struct Selection {
     pub view: View,
     pub keyword: Option<KeywordStage>,
+    pub further: Further,
     pub filter: Arc<Filter>,
     pub same_revision: bool,
+}
+
+/// What counts as matching a text that it lacks, because the legal ranking finds it. The filter binds it too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Further {
+    pub keyword: Option<KeywordStage>,
+    pub keys: Vec<DocKey>,
 }
 
 /// Counts a selection, finds the values of its fields, and lists a page of it in order.

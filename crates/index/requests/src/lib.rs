@@ -2,6 +2,7 @@
 //!
 //! They stand apart from the store so that a gateway can make requests without depending on it.
 
+mod cases;
 mod dense;
 mod documents;
 mod erasure;
@@ -15,13 +16,14 @@ mod missing;
 mod prepare;
 mod progress;
 
+pub use cases::{Case, LookUp, LookedUp};
 pub use dense::DenseStage;
 pub use documents::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadReply, Standing,
 };
 pub use erasure::{FindSealed, Removal, Removals, SealedFound};
 pub use error::ReadError;
-pub use exhaustive::{Count, Counted, FacetPart, FacetWanted, PageWanted, Selection, SortPlace};
+pub use exhaustive::{Count, Counted, FacetPart, FacetWanted, Further, PageWanted, Selection, SortPlace};
 pub use export::{ExportPuts, Inventory, Stocked};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
 pub use keyword::KeywordStage;

@@ -18,8 +18,8 @@ mod written;
 pub use matching::Places;
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Condition, Connector, EarlierQuery, Pattern, Problem, Query, QueryError, Reach, Release, Slot, Syntax,
-    Term, TermId,
+    Authorities, Citing, Condition, Connector, EarlierQuery, Pattern, Problem, Query, QueryError, Reach,
+    Release, Slot, Syntax, Term, TermId, Tester, citations_in,
 };
 pub use snippet::{Snippet, Snippets, snippet};
 pub use statistics::Statistics;

@@ -29,12 +29,6 @@ fn shape(word: &str) -> (usize, u32) {
 }
 
 impl<'q> Scan<'q> {
-    pub fn new(query: &'q Query, text: &str, rules: Rules) -> Self {
-        let mut scan = Self::for_query(query);
-        scan.read(text, rules);
-        scan
-    }
-
     /// A scan that has read nothing yet.
     pub fn for_query(query: &'q Query) -> Self {
         let terms = query.terms();

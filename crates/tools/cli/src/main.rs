@@ -46,6 +46,8 @@ enum Command {
     Import(client::import::Args),
     /// Search, and show each stage's commit and staleness
     Search(client::search::Args),
+    /// Show or change which fields are searchable, and which have a case's title, citations and date
+    Fields(client::fields::Args),
     /// Show a search's answer again from its receipt, less what has been sealed
     Receipt(client::receipt::Args),
     /// Make sure that filings are never shown again
@@ -117,6 +119,7 @@ async fn main() -> ExitCode {
         Command::Restore(args) => cluster::backup::restore(args).await,
         Command::Import(args) => client::import::run(args).await,
         Command::Search(args) => client::search::run(args).await,
+        Command::Fields(args) => client::fields::run(args).await,
         Command::Receipt(args) => client::receipt::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,
         Command::Seals(args) => client::seals::run(args).await,

@@ -6,11 +6,11 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    DocumentResponse, Erasure, ErrorCode, Hold, HoldList, HoldRequest, HoldsToErase, Landing, ListRequest,
-    ListResponse, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport,
-    SealOrderRequest, SealOrderResponse, SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse,
-    SearchRequest, SearchResponse, Session, Status, SweepProgress, Usage, WaiverRequest, WaiverResponse,
-    WithholdRequest,
+    DocumentResponse, Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold, HoldList, HoldRequest,
+    HoldsToErase, Landing, ListRequest, ListResponse, MissingResponse, OpenedReceipt, ReadRequest,
+    ReadResponse, ReceiptRequest, SealImport, SealOrderRequest, SealOrderResponse, SealPage, SealRule,
+    SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session, Status,
+    SweepProgress, Usage, WaiverRequest, WaiverResponse, WithholdRequest,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -183,6 +183,15 @@ impl Client {
     /// After a forced recovery, says that the seal rules which stand are all meant to.
     pub async fn confirm_rules(&self, request: &tidemark_api::OpenRequest) -> Result<(), Error> {
         self.send(&Request::post("/v1/seal-rules/confirm", request)).await.map(drop)
+    }
+
+    pub async fn field_roles(&self) -> Result<FieldRoles, Error> {
+        self.get("/v1/fields").await
+    }
+
+    /// Returns the roles after the change.
+    pub async fn change_field_roles(&self, request: &FieldRolesRequest) -> Result<FieldRoles, Error> {
+        self.call(&Request::post("/v1/fields", request)).await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

@@ -6,6 +6,7 @@ mod connection;
 mod console;
 mod dating;
 mod erasure;
+mod fields;
 mod lost_batches;
 mod outflow;
 mod pace;

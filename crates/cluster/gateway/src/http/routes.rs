@@ -26,7 +26,7 @@ use utoipa::{
 
 use super::{
     access::{Access, as_shown_to},
-    console, erasure, lost_batches, seals,
+    console, erasure, fields, lost_batches, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
 };
 use crate::{
@@ -46,6 +46,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .merge(console::routes())
         .merge(seals::routes())
         .merge(erasure::routes())
+        .merge(fields::routes())
         .merge(lost_batches::routes())
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
@@ -80,6 +81,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, confirm_rules, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
+        fields::field_roles, fields::change_field_roles,
         lost_batches::lost_batches, lost_batches::give_up_batches,
         seals::seal, seals::finish_sweeps,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,

@@ -30,6 +30,11 @@ impl Cursors {
         Self { listing: blake3::hash(&to_bytes(&(cluster, query))) }
     }
 
+    /// Those of a variant of the listing.
+    pub fn within(self, variant: &str) -> Self {
+        Self { listing: blake3::keyed_hash(self.listing.as_bytes(), variant.as_bytes()) }
+    }
+
     pub fn write(&self, place: &impl Serialize) -> String {
         let mut bytes = to_bytes(&(VERSION, place));
         bytes.extend(self.checksum(&bytes));
@@ -45,8 +50,8 @@ impl Cursors {
             Some((VERSION, place)) => Ok(place),
             Some(_) => Err(ApiError::invalid("another version of Tidemark made this `cursor`; start again")),
             None => Err(ApiError::invalid(
-                "`cursor` is damaged or belongs to another query; send it unchanged, with the query and \
-                 `candidates` of the first page",
+                "`cursor` is damaged or belongs to another query; send it unchanged, with the query, \
+                 `ranking` and `candidates` of the first page",
             )),
         }
     }

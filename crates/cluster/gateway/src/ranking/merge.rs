@@ -10,7 +10,7 @@
 
 use std::cmp::Ordering;
 
-use tidemark_api::Scores;
+use tidemark_api::{Reason, Scores};
 use tidemark_core::{DocKey, PerIndex};
 use tidemark_wire::shard::{Candidate, Gathered, StageList};
 
@@ -55,6 +55,14 @@ pub struct Ranked {
     pub key: DocKey,
     pub score: f32,
     pub scores: Scores,
+    pub reason: Option<Reason>,
+}
+
+impl Ranked {
+    /// With no scores.
+    pub fn of(key: DocKey) -> Self {
+        Self { key, score: 0.0, scores: Scores::default(), reason: None }
+    }
 }
 
 /// A number that is lower for a higher score. Adding zero makes the two zeros equal.
@@ -64,7 +72,7 @@ fn falling(score: f32) -> u32 {
 }
 
 /// Higher scores first, then lower keys.
-fn best_first(a: (f32, DocKey), b: (f32, DocKey)) -> Ordering {
+pub(super) fn best_first(a: (f32, DocKey), b: (f32, DocKey)) -> Ordering {
     falling(a.0).cmp(&falling(b.0)).then_with(|| a.1.cmp(&b.1))
 }
 
@@ -112,8 +120,8 @@ impl Merged {
         })
     }
 
-    /// For each index, how many documents would be candidates if it held those that it lacks.
-    pub fn left_out(&self, replies: &[Gathered]) -> PerIndex<u32> {
+    /// For each index, the documents that would be candidates if it held those that it lacks.
+    pub fn left_out(&self, replies: &[Gathered]) -> PerIndex<Vec<DocKey>> {
         PerIndex::from_fn(|index| {
             let mut keys = Vec::new();
             for (stage, best) in self.stages.iter().enumerate() {
@@ -130,7 +138,7 @@ impl Merged {
             }
             keys.sort_unstable();
             keys.dedup();
-            keys.len() as u32
+            keys
         })
     }
 
@@ -162,6 +170,7 @@ impl Merged {
                 key: candidate.key,
                 score,
                 scores: Scores { keyword: score_in(0), dense: score_in(1), token },
+                reason: None,
             }
         }));
         // It is in the order of keys, which this sort keeps among equal scores.

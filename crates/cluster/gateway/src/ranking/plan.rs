@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
-use tidemark_api::{ApiError, SearchRequest, Syntax, Warning, WarningCode};
+use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning, WarningCode};
 use tidemark_core::{
     Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
@@ -15,6 +15,7 @@ use tidemark_wire::map::Settings;
 use super::{
     cursor::{Cursors, Place},
     exhaustive::Exhaustive,
+    legal::Legal,
     merge::Order,
     wordless,
 };
@@ -26,6 +27,8 @@ const MAX_FILTER_BYTES: usize = 1 << 20;
 pub struct Plan {
     pub wanted: Wanted,
     pub query: Option<Arc<Query>>,
+    /// If the search asks for the legal ranking, and has words to rank by.
+    pub legal: Option<Box<Legal>>,
     pub understood: Option<String>,
     pub warning: Option<Warning>,
     pub vector: Option<Arc<Vectors>>,
@@ -151,12 +154,17 @@ impl Plan {
         check_new_filter(&filter)?;
 
         let sort = exhaustive.as_deref().and_then(|exhaustive| exhaustive.sort.as_ref());
-        let cursors_of = |query: Option<Listed<'_>>| match sort {
-            // The cursor holds a sort key, so the tag changes whenever those do.
-            Some(sort) => Cursors::new(cluster, &("sort 2", sort, query, &filter, same_revision)),
-            None => {
-                Cursors::new(cluster, &(query, (&vector, &tokens, &filter, candidates, same_revision, exact)))
-            }
+        let is_legal = request.ranking == Some(Ranking::Legal);
+        let cursors_of = |query: Option<Listed<'_>>| {
+            let cursors = match sort {
+                // The cursor holds a sort key, so the tag changes whenever those do.
+                Some(sort) => Cursors::new(cluster, &("sort 2", sort, query, &filter, same_revision)),
+                None => Cursors::new(
+                    cluster,
+                    &(query, (&vector, &tokens, &filter, candidates, same_revision, exact)),
+                ),
+            };
+            if is_legal { cursors.within("legal") } else { cursors }
         };
         let mut reading = read.map(|read| {
             let (query, understood) = read.unzip();
@@ -179,6 +187,10 @@ impl Plan {
         }
         let (cursors, query, understood) = reading.map_err(refusal)?;
         let query = query.map(Arc::new);
+        let read = request.text.as_deref().zip(query.as_deref());
+        let legal = read
+            .filter(|(_, query)| is_legal && !query.terms().is_empty())
+            .map(|(text, query)| Box::new(Legal::of(text, syntax, query)));
         let resume = match (request.cursor, exhaustive.as_deref_mut()) {
             (None, _) => None,
             (Some(cursor), Some(Exhaustive { sort: Some(_), after, .. })) => {
@@ -207,6 +219,7 @@ impl Plan {
                 false => request.snippets.then(|| query.clone().unwrap_or_default()),
             },
             query,
+            legal,
             understood,
             warning,
             vector,

@@ -2,6 +2,7 @@
 
 mod closure;
 mod erasure;
+mod fields;
 mod holds;
 mod landing;
 mod lost_batches;

@@ -19,8 +19,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Fence, Index, Lifts, Numbering, PerIndex, ReadTerms, Timestamp,
-    WholeThrough,
+    Allowances, Commit, CommitStamp, Fence, Index, Lifts, Numbering, PerIndex, RankingHistory, ReadTerms,
+    Timestamp, WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
     stored::or_default,
 };
@@ -78,6 +78,7 @@ pub enum Rules {
     Format2,
     Format3,
     Format4,
+    Format5,
 }
 
 /// What the leader proposes. Each tick but an interruption or a skip makes exactly one commit.
@@ -129,6 +130,9 @@ pub struct State {
     /// By partition, for those that have any. Snapshots of format 6 end before it.
     #[serde(deserialize_with = "or_default")]
     lifts: BTreeMap<u16, PerIndex<Lifts>>,
+    /// Only the keyword index's is used, and no record depends on it. Snapshots of format 6 end before it.
+    #[serde(deserialize_with = "or_default")]
+    ranking: RankingHistory,
 }
 
 impl State {
@@ -175,6 +179,9 @@ impl State {
             self.seal_orders.date_earlier_sweeps(self.moment(&record));
         } else {
             self.last_earlier_commit = commit;
+        }
+        if tick.rules < Rules::Format5 {
+            self.ranking.last_without_formula = commit;
         }
         self.clocks.note_tick(previous.time, record.stamp.time, since.is_some(), tick.readings);
         // Collecting keeps a writer's last lead, which after sorting is its largest.
@@ -320,6 +327,10 @@ impl State {
             Action::ChangeOrders(change) => {
                 self.change_orders(record, |book, now| book.change(change, now))?;
                 record.deletes.extend(change.deletes());
+                Ok(())
+            }
+            Action::ChangeRoles(change) => {
+                self.ranking.change(record.stamp.commit, change);
                 Ok(())
             }
             Action::PlaceFence => {
@@ -483,6 +494,12 @@ impl State {
         self.last_earlier_commit
     }
 
+    /// For a snapshot that an earlier release wrote.
+    pub fn without_legal_ranking(mut self) -> Self {
+        self.ranking.last_without_formula = self.newest.commit;
+        self
+    }
+
     pub fn erasures(&self) -> &Erasures {
         &self.erasures
     }
@@ -511,6 +528,7 @@ impl State {
             restored_at: self.provenance.door.restored_at,
             refilled_since: self.provenance.door.refilled_since,
             is_refill_unconfirmed: self.provenance.restored.awaited.is_some(),
+            ranking: self.ranking.clone(),
             era: 0,
         }
     }

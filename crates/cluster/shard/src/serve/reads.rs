@@ -8,7 +8,7 @@ use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
     Count, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps, GetStandings, HoldCosts,
-    Inventory, LackedDeletes, List, Missing, Prepare, Read, ReadError,
+    Inventory, LackedDeletes, List, LookUp, Missing, Prepare, Read, ReadError,
 };
 
 use super::batches::{Job, Routes};
@@ -23,6 +23,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     );
     routes.add::<Gather>(Search, |call| call.view, gather);
     routes.add::<GatherHits>(Search, |call| call.gather.view, gather_hits);
+    routes.add::<LookUp>(
+        Lookup,
+        |call| call.view,
+        |call, job| job.meter.time(Work::Fetch, || job.store.look_up(call, job.stop)),
+    );
     routes.add::<Fetch>(Lookup, |call| call.view, fetch);
 
     routes.add::<GetDocument>(

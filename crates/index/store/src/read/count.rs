@@ -25,8 +25,8 @@ type Part<'a> = (&'a Segment<KeywordFormat>, &'a FixedBitSet);
 
 impl Store {
     pub fn count(&self, request: &Count, stop: &dyn Fn() -> bool) -> Result<Counted, ReadError> {
-        let stage = request.selection.keyword.as_ref();
-        if stage.is_some_and(|stage| stage.statistics.frequencies.len() != stage.query.terms().len()) {
+        let mut stages = request.selection.keyword.iter().chain(&request.selection.further.keyword);
+        if stages.any(|stage| stage.statistics.frequencies.len() != stage.query.terms().len()) {
             return Err(ReadError::Invalid("the query's statistics have the wrong size".into()));
         }
         self.with_view(request.selection.view, |reader| {

@@ -1,5 +1,6 @@
 //! The requests other than a search's stages: statistics, counts, fetches, listings and exports.
 
+mod cases;
 mod count;
 mod documents;
 mod export;

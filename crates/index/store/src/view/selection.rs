@@ -6,9 +6,9 @@
 //! an index lags far behind, it is quicker to look up each match.
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Index, PerIndex, Timestamp};
+use tidemark_core::{DocKey, Index, PerIndex, Timestamp};
 use tidemark_keyword::{Source, matching_rows};
-use tidemark_requests::Selection;
+use tidemark_requests::{KeywordStage, Selection};
 use tidemark_segment::Stopped;
 
 use super::{Reader, check, needs::Needs};
@@ -43,10 +43,7 @@ impl Reader<'_> {
             for batch in suspects.chunks(BATCH) {
                 check(stop)?;
                 batch.iter().for_each(|&ordinal| table.prefetch(ordinal));
-                let at = self.view.at.keyword;
-                let held = |&ordinal: &Ordinal| Some((ordinal, table.born_at(ordinal, Index::Keyword, at)?));
-                let versions = Vec::from_iter(batch.iter().filter_map(held));
-                for location in segment::locate_all(segments, &versions).into_iter().flatten() {
+                for location in self.keyword_rows(batch.iter().copied()) {
                     self.remove_if_ineligible(location, same_revision, &mut selected);
                 }
             }
@@ -80,7 +77,37 @@ impl Reader<'_> {
         let Some(stage) = &selection.keyword else { return Ok(passing) };
         let sources = (segments.iter().zip(&passing))
             .map(|(segment, rows)| Source { segment: &segment.format.text, filter: Some(rows) });
-        matching_rows(&Vec::from_iter(sources), &stage.query, &stage.statistics, &mut || check(stop))
+        let sources = Vec::from_iter(sources);
+        let rows_of = |stage: &KeywordStage| {
+            matching_rows(&sources, &stage.query, &stage.statistics, &mut || check(stop))
+        };
+        let mut found = rows_of(stage)?;
+        if let Some(stage) = &selection.further.keyword {
+            found.iter_mut().zip(rows_of(stage)?).for_each(|(found, further)| *found |= further);
+        }
+        let ordinals = self.documents.table.find_all(selection.further.keys.iter().copied());
+        for Location { segment, row } in self.keyword_rows(ordinals.into_iter().flatten()) {
+            if passing[segment].contains(row as usize) {
+                found[segment].insert(row as usize);
+            }
+        }
+        Ok(found)
+    }
+
+    /// The rows of those documents that the keyword index holds.
+    fn keyword_rows(&self, ordinals: impl Iterator<Item = Ordinal>) -> impl Iterator<Item = Location> {
+        let at = self.view.at.keyword;
+        let held = |ordinal| Some((ordinal, self.documents.table.born_at(ordinal, Index::Keyword, at)?));
+        let versions = Vec::from_iter(ordinals.filter_map(held));
+        segment::locate_all(&self.keyword.snapshot.segments, &versions).into_iter().flatten()
+    }
+
+    /// For a document that the keyword index holds: its key, and which indexes lack it. Nothing, if it is sealed.
+    pub fn standing(&self, ordinal: Ordinal, same_revision: bool) -> Option<(DocKey, PerIndex<bool>)> {
+        let document = self.documents.table.sight(ordinal, &self.view);
+        document.born.keyword?;
+        let needs = Needs { same_revision, real_tokens: false };
+        Some((document.key, self.usable(ordinal, &document, &self.view, needs).map(Option::is_none)))
     }
 
     /// Includes every ineligible document that the keyword index holds. Nothing, if there are more than `most`.
@@ -103,17 +130,15 @@ impl Reader<'_> {
         if !rows.contains(location.row as usize) {
             return;
         }
-        let table = &self.documents.table;
         let ordinal = self.keyword.snapshot.segments[location.segment].ordinal(location.row);
-        let document = table.sight(ordinal, &self.view);
-        let is_sealed = document.born.keyword.is_none();
-        let needs = Needs { same_revision, real_tokens: false };
-        let lacks = self.usable(ordinal, &document, &self.view, needs).map(Option::is_none);
-        if is_sealed || lacks.values().any(|&lacks| lacks) {
+        let Some((_, lacks)) = self.standing(ordinal, same_revision) else {
+            return rows.remove(location.row as usize);
+        };
+        if lacks.values().any(|&lacks| lacks) {
             rows.remove(location.row as usize);
         }
         for index in Index::ALL {
-            selected.left_out[index] += u32::from(lacks[index] && !is_sealed);
+            selected.left_out[index] += u32::from(lacks[index]);
         }
     }
 }

@@ -18,7 +18,13 @@ use crate::{
 pub fn check(store: &Store, model: &Model, view: View, search: &Search, has_text: bool, is_descending: bool) {
     let gather = search.request(view, search.statistics(store, view).unwrap());
     let keyword = gather.keyword.filter(|_| has_text);
-    let selection = Selection { view, keyword, filter: gather.filter, same_revision: search.same_revision };
+    let selection = Selection {
+        view,
+        keyword,
+        further: Default::default(),
+        filter: gather.filter,
+        same_revision: search.same_revision,
+    };
     let ask = |from: &str, after| {
         let request = Count {
             selection: selection.clone(),

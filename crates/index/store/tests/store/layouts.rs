@@ -107,7 +107,13 @@ fn gather(store: &Store, search: &Search, filter: &Filter, view: View) -> Gather
 }
 
 fn count(store: &Store, filter: &Filter, view: View) -> u64 {
-    let selection = Selection { view, keyword: None, filter: Arc::new(filter.clone()), same_revision: false };
+    let selection = Selection {
+        view,
+        keyword: None,
+        further: Default::default(),
+        filter: Arc::new(filter.clone()),
+        same_revision: false,
+    };
     let request =
         Count { selection, facets: Vec::new(), facet_bytes: 0, page: None, gaps: Default::default() };
     store.count(&request, &|| false).unwrap().total

@@ -1,5 +1,6 @@
 //! A keyword query: the terms that score, and the condition that a document must meet.
 
+mod authorities;
 mod cited;
 mod earlier;
 mod error;
@@ -20,6 +21,7 @@ use std::convert::Infallible;
 use serde::{Deserialize, Serialize};
 use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 
+pub use authorities::{Authorities, Citing, citations_in};
 pub use earlier::{EarlierQuery, Release};
 pub use error::{Problem, QueryError};
 use terms::Terms;
@@ -221,8 +223,12 @@ impl Query {
 
     /// Whether a document with this text matches.
     pub fn matches(&self, text: &str) -> bool {
-        let Ok(verdict) = self.try_matches::<Infallible>(text, Rules::NEWEST, &mut || Ok(()));
-        verdict
+        self.tester().matches(text, Rules::NEWEST)
+    }
+
+    /// For many texts.
+    pub fn tester(&self) -> Tester<'_> {
+        Tester { query: self, scan: Scan::for_query(self) }
     }
 
     /// As [`Self::matches`], but gives up as [`Condition::holds`] does.
@@ -232,10 +238,32 @@ impl Query {
         rules: Rules,
         stop: &mut dyn FnMut() -> Result<(), E>,
     ) -> Result<bool, E> {
-        let mut scan = Scan::new(self, text, rules);
-        match &self.condition {
-            Some(condition) => condition.holds(&mut scan, stop),
-            None => Ok(scan.found_any()),
+        self.tester().try_matches(text, rules, stop)
+    }
+}
+
+/// Tells which texts match one query.
+pub struct Tester<'q> {
+    query: &'q Query,
+    scan: Scan<'q>,
+}
+
+impl Tester<'_> {
+    pub fn matches(&mut self, text: &str, rules: Rules) -> bool {
+        let Ok(verdict) = self.try_matches::<Infallible>(text, rules, &mut || Ok(()));
+        verdict
+    }
+
+    fn try_matches<E>(
+        &mut self,
+        text: &str,
+        rules: Rules,
+        stop: &mut dyn FnMut() -> Result<(), E>,
+    ) -> Result<bool, E> {
+        self.scan.read(text, rules);
+        match &self.query.condition {
+            Some(condition) => condition.holds(&mut self.scan, stop),
+            None => Ok(self.scan.found_any()),
         }
     }
 }

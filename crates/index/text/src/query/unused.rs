@@ -17,7 +17,7 @@ impl Query {
         self.terms = kept.iter().map(|&id| self.terms[id].clone()).collect();
     }
 
-    fn for_each_id(&mut self, visit: &mut impl FnMut(&mut TermId)) {
+    pub(super) fn for_each_id(&mut self, visit: &mut impl FnMut(&mut TermId)) {
         self.groups.iter_mut().for_each(|group| group.for_each_id(visit));
         if let Some(condition) = &mut self.condition {
             condition.for_each_id(visit);

@@ -166,6 +166,7 @@ impl Model {
                 revisions,
                 fields,
                 snippet: None,
+                reason: None,
             })
         };
         let mut hits: Vec<Hit> = eligible.iter().filter_map(hit).collect();

@@ -3,6 +3,7 @@
 mod audit_log;
 pub mod check;
 pub mod erase;
+pub mod fields;
 mod filter;
 pub mod hold;
 pub mod import;

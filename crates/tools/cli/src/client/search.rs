@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde_json::Value;
 use tidemark_client::{
     Client, ClientOptions,
-    api::{Direction, Hit, SearchRequest, SearchResponse, Session, Stages, Syntax},
+    api::{Direction, Hit, Ranking, Reason, SearchRequest, SearchResponse, Session, Stages, Syntax},
 };
 use tidemark_core::{Commits, Filter, Index, limits::MAX_CANDIDATES};
 
@@ -48,7 +48,10 @@ pub struct Args {
     /// Take the text as words alone, with no operators or quotes
     #[arg(long)]
     plain: bool,
-    /// Rank by BM25 alone, although the cluster has models
+    /// `legal` puts the case that the text cites first. `stages` orders by the token score, or else by BM25
+    #[arg(long, value_name = "legal|stages", value_parser = ranking, default_value = "legal")]
+    ranking: Ranking,
+    /// Use no vectors, although the cluster has models
     #[arg(long)]
     keyword_only: bool,
     /// Leave out filings whose revision differs between the indexes
@@ -89,6 +92,7 @@ pub async fn run(args: Args) -> Result<()> {
         limit: args.limit,
         candidates: args.candidates,
         syntax: args.plain.then_some(Syntax::Plain),
+        ranking: Some(args.ranking),
         keyword_only: args.keyword_only,
         same_revision: args.same_revision,
         max_staleness_ms: args.max_staleness.map(milliseconds),
@@ -128,6 +132,18 @@ pub async fn run(args: Args) -> Result<()> {
             more.collect::<String>()
         )
     })
+}
+
+fn ranking(name: &str) -> Result<Ranking> {
+    serde_json::from_value(name.into()).ok().context("it is `legal` or `stages`")
+}
+
+fn describe(reason: Reason) -> &'static str {
+    match reason {
+        Reason::CitedCase => "the cited case",
+        Reason::HasCitation => "has the citation",
+        Reason::HasParallelCitation => "has a parallel citation",
+    }
 }
 
 /// A direction that went unread would be taken for part of the field's name, and the hits would be in no order.
@@ -190,7 +206,8 @@ pub fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
     };
     let title = fields.remove("title").map(|title| shown(&title));
     let others = fields.iter().map(|(name, value)| format!("{name}: {}", shown(value)));
-    let description = title.into_iter().chain(others).collect::<Vec<_>>().join(" | ");
+    let reason = hit.reason.map(|reason| format!("[{}]", describe(reason)));
+    let description = title.into_iter().chain(reason).chain(others).collect::<Vec<_>>().join(" | ");
     let revision = match hit.revisions.values().all(|&revision| revision == hit.revisions.keyword) {
         true => hit.revisions.keyword.to_string(),
         false => hit.revisions.values().map(ToString::to_string).collect::<Vec<_>>().join("/"),

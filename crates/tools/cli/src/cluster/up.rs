@@ -8,11 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use tidemark_client::{Client, ClientOptions, api::FieldRolesRequest};
 use tidemark_local::{Layout, LocalCluster, Shape};
 use tokio::time::sleep;
 
 use super::settings::{self, SettingsArgs};
-use crate::client::output::print;
+use crate::client::{fields::RoleArgs, output::print};
 
 /// Keeps a node that can't start from spinning.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
@@ -29,6 +30,8 @@ pub struct Args {
     http: Vec<String>,
     #[command(flatten)]
     settings: SettingsArgs,
+    #[command(flatten)]
+    roles: RoleArgs,
 }
 
 pub const SHAPE: Shape =
@@ -36,6 +39,7 @@ pub const SHAPE: Shape =
 
 pub async fn run(args: Args) -> Result<()> {
     ensure!(args.http.len() <= MAX_GATEWAYS, "--http takes at most {MAX_GATEWAYS} addresses");
+    let roles = args.roles.request()?;
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
     let lock = fs::File::open(&args.dir)?;
     lock.try_lock().ok().with_context(|| format!("another `tidemark up` is using {}", args.dir.display()))?;
@@ -44,7 +48,7 @@ pub async fn run(args: Args) -> Result<()> {
     let interrupted = super::interrupted()?;
     let mut cluster = LocalCluster::new(&env::current_exe()?, &args.dir, layout, &args.http);
     let outcome = tokio::select! {
-        outcome = serve(&mut cluster, &args.dir) => outcome,
+        outcome = serve(&mut cluster, &args.dir, roles) => outcome,
         () = interrupted => Ok(()),
     };
     cluster.stop().await;
@@ -69,7 +73,7 @@ async fn layout(args: &Args) -> Result<Layout> {
     Ok(layout)
 }
 
-async fn serve(cluster: &mut LocalCluster, folder: &Path) -> Result<()> {
+async fn serve(cluster: &mut LocalCluster, folder: &Path, roles: Option<FieldRolesRequest>) -> Result<()> {
     cluster.start()?;
     if !cluster.layout.created {
         cluster.init().await?;
@@ -77,6 +81,9 @@ async fn serve(cluster: &mut LocalCluster, folder: &Path) -> Result<()> {
         cluster.layout.save(folder)?;
     }
     cluster.wait_until_ready().await?;
+    if let Some(roles) = roles {
+        Client::new(&ClientOptions::new(cluster.urls()))?.change_field_roles(&roles).await?;
+    }
     print(format_args!(
         "Tidemark is ready at {}, with {} nodes. Data and logs are in {}. Ctrl-C stops it.",
         cluster.urls().join(" and "),

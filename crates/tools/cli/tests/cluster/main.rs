@@ -28,6 +28,7 @@ mod memory;
 mod models;
 mod no_trace;
 mod promises;
+mod ranking;
 mod receipts;
 mod replays;
 mod restart;

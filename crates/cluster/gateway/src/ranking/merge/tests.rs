@@ -94,7 +94,7 @@ proptest! {
         for index in Index::ALL {
             let with_lacking = united(&|d| d.eligible() || d.lacking[index]);
             let expected = with_lacking.iter().filter(|d| !d.eligible()).count();
-            prop_assert_eq!(merged.left_out(&replies)[index] as usize, expected);
+            prop_assert_eq!(merged.left_out(&replies)[index].len(), expected);
         }
     }
 }
@@ -112,6 +112,7 @@ fn fusion_sums_reciprocal_ranks_and_reports_only_the_stages_that_chose_a_hit() {
         key: DocKey::of(id),
         score: score as f32,
         scores: Scores { keyword, dense, token: None },
+        reason: None,
     };
     let expected =
         [hit("b", 1.0 / 62.0 + 1.0 / 61.0, Some(8.0), Some(0.5)), hit("a", 1.0 / 61.0, Some(9.0), None)];

@@ -7,18 +7,19 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{Hit, SearchResponse, Session, Snippet, Stages, Warning};
-use tidemark_core::{DocKey, Index, View};
-use tidemark_text::Statistics;
+use tidemark_core::{DocKey, Index, PerIndex, View};
+use tidemark_text::{Query, Statistics};
 use tidemark_wire::shard::{
     DenseStage, Fetch, Fetched, GapsWanted, Gather, GatherHits, Gathered, KeywordStage, Prepare, Prepared,
 };
 
+use super::legal::LegalAttempt;
 use crate::{
     fanout::Shards,
     metrics::Metrics,
     ranking::{Merged, Order, Place, Plan, Ranked, first_depth, likely_hits},
     staleness::Evidence,
-    view::{Failure, Pin, stored_fields},
+    view::{Failure, Pin, Views, stored_fields},
 };
 
 /// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
@@ -34,7 +35,33 @@ pub struct Attempt<'a> {
     pub plan: &'a Plan,
     pub pin: Pin<'a>,
     pub shards: &'a Shards,
+    pub views: &'a Views,
     pub metrics: &'a Metrics,
+}
+
+/// What a search has gathered under one view.
+pub(super) struct Candidates {
+    pub ranking: Vec<Ranked>,
+    /// More documents may match.
+    pub is_cut: bool,
+    /// For each index, the documents that would be candidates if it had received them.
+    pub left_out: PerIndex<Vec<DocKey>>,
+}
+
+impl Candidates {
+    pub fn of(replies: &[Gathered], merged: &Merged, order: Order) -> Self {
+        Self { ranking: merged.rank(order), is_cut: merged.is_cut(), left_out: merged.left_out(replies) }
+    }
+
+    /// Takes in what a further list has cut off or left out.
+    pub fn note(&mut self, is_cut: bool, left_out: PerIndex<Vec<DocKey>>) {
+        self.is_cut |= is_cut;
+        for (index, keys) in left_out.iter() {
+            self.left_out[index].extend(keys);
+            self.left_out[index].sort_unstable();
+            self.left_out[index].dedup();
+        }
+    }
 }
 
 impl Attempt<'_> {
@@ -52,26 +79,44 @@ impl Attempt<'_> {
 
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
-        let (replies, at_hand) = self.gather(Gather { view: first_view, ..gather.clone() }).await?;
-        let (mut replies, mut merged) =
-            self.merge(replies, Gather { view: first_view, ..gather.clone() }).await?;
-        let (ranking, cut_at) = (merged.rank(plan.order()), merged.is_cut().then_some(plan.candidates));
+        let legal = self.legal().await?;
+        let first_gather = Gather { view: first_view, ..gather.clone() };
+        let (replies, at_hand) = self.gather(first_gather.clone()).await?;
+        let (mut replies, mut found) = self.rank(replies, first_gather, legal.as_ref()).await?;
+        let ranking = std::mem::take(&mut found.ranking);
+        let cut_at = found.is_cut.then_some(plan.candidates);
         if first_view != view {
             let again = Gather { view, ..gather };
-            (replies, merged) = self.merge(pin.ask_all(&again).await?, again).await?;
+            (replies, found) = Box::pin(self.rank(pin.ask_all(&again).await?, again, legal.as_ref())).await?;
         }
         end_step("gather");
-        evidence.left_out = Some(merged.left_out(&replies));
+        evidence.left_out = Some(found.left_out.map(|keys| keys.len() as u32));
         evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
         pin.stages(&evidence, &Index::ALL).await?;
 
         let (hits, offset) = self.page(view, &ranking, first.offset as usize, at_hand).await?;
         end_step("fetch");
-        let warnings = self.warnings(view, &hits).await;
+        let mut warnings = self.warnings(view, &hits).await;
+        warnings.extend(self.earlier_ranking().filter(|_| legal.is_none()));
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));
         Ok(SearchResponse { cursor, cut_at, warnings, ..answer(hits, stages, view) })
+    }
+
+    /// Makes one ranking of the replies to `gather`.
+    async fn rank(
+        &self,
+        replies: Vec<Gathered>,
+        gather: Gather,
+        legal: Option<&LegalAttempt<'_>>,
+    ) -> Result<(Vec<Gathered>, Candidates), Failure> {
+        let (replies, merged) = self.merge(replies, &gather).await?;
+        let found = Candidates::of(&replies, &merged, self.plan.order());
+        match legal {
+            Some(legal) => Ok((replies, Box::pin(legal.rank(&gather, found)).await?)),
+            None => Ok((replies, found)),
+        }
     }
 
     /// A search that finds something pays nothing for these.
@@ -94,11 +139,7 @@ impl Attempt<'_> {
             // There are no statistics to add up, and one partition's gaps show an index that lags.
             None => vec![pin.ask(self.any_partition(), &prepare).await?],
         };
-        let keyword = plan.query.clone().map(|query| {
-            let mut statistics = Statistics::default();
-            replies.iter().flat_map(|reply| &reply.statistics).for_each(|share| statistics.add(share));
-            KeywordStage { query, statistics: Arc::new(statistics) }
-        });
+        let keyword = plan.query.clone().map(|query| keyword_stage(query, &replies));
         let dense = plan.vector.clone().map(|vector| {
             let codebooks = shards.codebooks();
             // A lone partition would rank the cells no slower itself, and needs more than a hint holds if it is small.
@@ -143,12 +184,12 @@ impl Attempt<'_> {
     }
 
     /// Asks again, in full, any partition whose reply to `gather` may have stopped too soon.
-    async fn merge(
+    pub(super) async fn merge(
         &self,
         mut replies: Vec<Gathered>,
-        gather: Gather,
+        gather: &Gather,
     ) -> Result<(Vec<Gathered>, Merged), Failure> {
-        let Gather { candidates, depth, .. } = gather;
+        let Gather { candidates, depth, .. } = *gather;
         let merged = Merged::of(&replies, candidates);
         let is_short = |&partition: &u16| {
             depth < candidates && merged.may_hold_more(&replies[usize::from(partition)], depth)
@@ -157,7 +198,8 @@ impl Attempt<'_> {
         if short.is_empty() {
             return Ok((replies, merged));
         }
-        let in_full = self.pin.ask_each(short.clone(), &Gather { depth: candidates, ..gather }).await?;
+        let in_full =
+            self.pin.ask_each(short.clone(), &Gather { depth: candidates, ..gather.clone() }).await?;
         for (partition, reply) in short.into_iter().zip(in_full) {
             self.metrics.count_extra_call("deeper");
             replies[usize::from(partition)] = reply;
@@ -213,6 +255,13 @@ impl Attempt<'_> {
     }
 }
 
+/// Adds up the partitions' statistics for a query.
+pub(super) fn keyword_stage(query: Arc<Query>, replies: &[Prepared]) -> KeywordStage {
+    let mut statistics = Statistics::default();
+    replies.iter().flat_map(|reply| &reply.statistics).for_each(|share| statistics.add(share));
+    KeywordStage { query, statistics: Arc::new(statistics) }
+}
+
 /// An answer with nothing but its hits and its freshness.
 pub(super) fn answer(hits: Vec<Hit>, stages: Stages, view: View) -> SearchResponse {
     SearchResponse {
@@ -248,6 +297,7 @@ fn hit(ranked: &Ranked, fetched: Fetched) -> Hit {
         revisions: fetched.revisions,
         fields: stored_fields(fetched.fields),
         snippet: fetched.snippet.map(snippet),
+        reason: ranked.reason,
         stamp: fetched.stamp,
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join;
 use tidemark_api::{ApiError, Direction, SearchResponse};
 use tidemark_core::{Index, PerIndex, View, limits::MAX_VALUE_BYTES};
-use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, Gather, PageWanted, Selection};
+use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection};
 
 use super::attempt::{Attempt, answer};
 use crate::{
@@ -34,8 +34,12 @@ impl Attempt<'_> {
         let Gather { keyword, filter, same_revision, .. } = gather;
         // The plan has refused any text without words but one that asks for everything.
         let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
+        let further = match self.legal().await? {
+            Some(legal) => Box::pin(legal.further_matches(view)).await?,
+            None => Further::default(),
+        };
         let count = Count {
-            selection: Selection { view, keyword, filter, same_revision },
+            selection: Selection { view, keyword, further, filter, same_revision },
             facets: fields.iter().map(from_start).collect(),
             facet_bytes: (FACET_BYTES / usize::from(pin.partitions()) / fields.len().max(1)) as u32,
             page: wanted.sort.as_ref().map(|(field, direction)| PageWanted {
@@ -117,8 +121,7 @@ impl Attempt<'_> {
         places.sort_unstable();
         let cursor = (places.len() > plan.limit)
             .then(|| plan.cursors.write(&(Place { view, offset: 0 }, &places[plan.limit - 1])));
-        let unscored = |(_, key)| Ranked { key, score: 0.0, scores: PerIndex::default() };
-        let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(unscored));
+        let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(|(_, key)| Ranked::of(key)));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
         let warnings = self.warnings(view, &hits).await;
         let stages = pin.stages(&evidence, &Index::ALL).await?;

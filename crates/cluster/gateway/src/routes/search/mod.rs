@@ -3,6 +3,7 @@
 mod attempt;
 mod earlier_holds;
 mod exhaustive;
+mod legal;
 mod unmatched;
 
 use serde_json::value::{RawValue, to_raw_value};
@@ -79,7 +80,7 @@ impl Gateway {
         let (plan, metrics) = (&plan, self.counters());
         let mut response = views
             .pinned(&plan.wanted, |pin| async move {
-                let attempt = Attempt { plan, pin, shards, metrics };
+                let attempt = Attempt { plan, pin, shards, views, metrics };
                 match &plan.exhaustive {
                     None => attempt.run().await,
                     Some(wanted) => Box::pin(attempt.run_exhaustive(wanted)).await,

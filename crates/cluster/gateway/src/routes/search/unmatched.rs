@@ -171,7 +171,13 @@ impl Attempt<'_> {
 
 fn count(view: View, filter: Arc<Filter>) -> Count {
     Count {
-        selection: Selection { view, keyword: None, filter, same_revision: false },
+        selection: Selection {
+            view,
+            keyword: None,
+            further: Default::default(),
+            filter,
+            same_revision: false,
+        },
         facets: Vec::new(),
         facet_bytes: SAMPLE_BYTES,
         page: None,

@@ -168,6 +168,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         recoveries: Default::default(),
         provenance: Default::default(),
         last_earlier_commit: newest.commit,
+        ranking: Default::default(),
         lifts: Default::default(),
         holds: holds.into(),
         writers,

@@ -108,6 +108,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         provenance,
         last_earlier_commit: old.newest.commit,
         lifts: BTreeMap::new(),
+        ranking: Default::default(),
     })
 }
 

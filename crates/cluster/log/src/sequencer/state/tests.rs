@@ -520,11 +520,15 @@ fn puts_land_only_under_the_orders_that_they_were_tested_against() {
 }
 
 #[test]
-fn a_snapshot_of_format_6_is_read_with_no_lifts() {
+fn a_snapshot_of_format_6_is_read_with_no_lifts_and_no_legal_ranking() {
     let mut log = Log::default();
     log.run(write(1)).unwrap();
     let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
-    assert_eq!(bytes.pop(), Some(0), "the lifts come last");
+    assert_eq!(
+        bytes.split_off(bytes.len() - 3),
+        [0, 1, 0],
+        "no lifts, one unranked commit, and no change of roles"
+    );
     assert_eq!(
         <State as tidemark_consensus::StateMachine>::read_older_snapshot(6, &bytes).unwrap(),
         log.state

@@ -12,7 +12,7 @@ def main():
     cites = {"id": "cites", "text": "See 410 U.S. 113. " + "The rest is about costs. " * 60}
     words = {"id": "words", "text": "nothing" if CONTROL else "abortion privacy " * 3}
     cluster.load([*others, cites, words])
-    hits = found(cluster, "abortion privacy 410 U.S. 113")
+    hits = found(cluster, "abortion privacy 410 U.S. 113", ranking="legal")
     return judge("the filing with the citation comes first", hits[0] == "cites", hits)
 
 

@@ -1,0 +1,130 @@
+//! The citations that a query asks for, which the legal ranking looks up and puts first.
+
+use super::{
+    Condition, Pattern, Query, Syntax,
+    lexer::Token,
+    reading::{self, Reading},
+    spelling::Phrase,
+    terms::Terms,
+};
+use crate::citations::{self, Role};
+
+/// Each citation costs a look-up in every segment. A pasted paragraph seldom has more.
+const MOST_LOOKED_UP: usize = 32;
+
+/// What a query in the legal syntax cites.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Authorities {
+    /// Finds a text that has one of the citations, quoted ones too. Nothing, if the query cites nothing.
+    pub cited: Option<Query>,
+    pub citing: Citing,
+    /// It has a quote, an operator or a connector, so a case that is looked up must also match it.
+    pub has_operators: bool,
+}
+
+/// Which of a query's matches have one of its unquoted citations.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Citing {
+    #[default]
+    None,
+    All,
+    /// Those that match this query, which scores them as the whole one does.
+    Some(Query),
+}
+
+impl Authorities {
+    /// `query` is what `text` was parsed to.
+    pub fn of(text: &str, query: &Query) -> Self {
+        let Ok(Reading { tokens, terms }) = reading::read(text, Terms::default()) else {
+            return Self::default();
+        };
+        let mut written = Vec::new();
+        let mut patterns = Vec::new();
+        for (_, token) in &tokens {
+            if let Token::Quoted(phrase) = token {
+                written.extend(citations_in(&text[phrase.place.clone()]));
+            }
+            for phrase in unquoted_citations(token) {
+                let group = phrase.scoring.first().and_then(|&id| terms.list[id].group);
+                // The words of an excluded citation do not score.
+                let scores = |group| query.terms.iter().any(|it| it.group == Some(group) && it.repeats > 0);
+                if let Some(group) = group.filter(|&group| scores(group)) {
+                    written.push(&text[phrase.place.clone()]);
+                    patterns.push(&query.groups[group]);
+                }
+            }
+        }
+        let citing = match &query.condition {
+            _ if patterns.is_empty() => Citing::None,
+            Some(condition) if query.binds && needs_one_of(condition, &patterns) => Citing::All,
+            _ => Citing::Some(query.requiring_one_of(&patterns)),
+        };
+        let is_grouping = |token: &Token| matches!(token, Token::Open | Token::Close);
+        Self {
+            cited: Query::of_citations(&written),
+            citing,
+            has_operators: tokens.iter().any(|(_, token)| !token.is_unquoted() && !is_grouping(token)),
+        }
+    }
+}
+
+fn unquoted_citations(token: &Token) -> &[Phrase] {
+    match token {
+        Token::Cited(cited) => &cited.citations,
+        Token::Bare(phrase, Role::LaterSection) => std::slice::from_ref(phrase),
+        _ => &[],
+    }
+}
+
+/// The citations in a short text, as it writes them.
+pub fn citations_in(text: &str) -> Vec<&str> {
+    let words = Terms::default().read(text, 0..text.len()).unwrap_or_default();
+    citations::places(&words).into_iter().map(|place| &text[place]).collect()
+}
+
+/// Whether every text that meets the condition has one of the patterns.
+fn needs_one_of(condition: &Condition, patterns: &[&Pattern]) -> bool {
+    match condition {
+        Condition::Has(pattern) => patterns.contains(&pattern),
+        Condition::All(parts) => parts.iter().any(|part| needs_one_of(part, patterns)),
+        Condition::Any(parts) => parts.iter().all(|part| needs_one_of(part, patterns)),
+        Condition::Not(_) => false,
+    }
+}
+
+impl Query {
+    /// Finds a text that has one of these citations. Whatever is no citation by itself is passed over.
+    pub fn of_citations(written: &[&str]) -> Option<Self> {
+        Self::default().citing_instead(written)
+    }
+
+    /// As [`Self::of_citations`], and this query's words outside its own citations add to the score.
+    pub fn citing_instead(&self, written: &[&str]) -> Option<Self> {
+        let words = self.terms.iter().filter(|term| term.group.is_none() && term.repeats > 0);
+        let mut all = Self { terms: words.cloned().collect(), ..Self::default() };
+        let mut patterns = Vec::new();
+        for citation in written.iter().take(MOST_LOOKED_UP) {
+            let Ok(mut one) = Self::parse(citation, Syntax::Legal) else { continue };
+            if one.groups.is_empty() || !one.binds {
+                continue;
+            }
+            one.for_each_id(&mut |id| *id += all.terms.len());
+            for term in &mut one.terms {
+                term.group = term.group.map(|group| group + all.groups.len());
+            }
+            patterns.push(one.groups[0].clone());
+            all.terms.append(&mut one.terms);
+            all.groups.append(&mut one.groups);
+        }
+        (!patterns.is_empty()).then(|| all.requiring_one_of(&Vec::from_iter(&patterns)))
+    }
+
+    fn requiring_one_of(&self, patterns: &[&Pattern]) -> Self {
+        let one = Condition::Any(patterns.iter().map(|&pattern| Condition::Has(pattern.clone())).collect());
+        let condition = match self.condition.clone().filter(|_| self.binds) {
+            Some(own) => Condition::All(vec![own, one]),
+            None => one,
+        };
+        Self { condition: Some(condition), binds: true, ..self.clone() }
+    }
+}

@@ -1,0 +1,148 @@
+//! The legal ranking, and the roles of fields.
+
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
+use tokio::process::Command;
+
+use crate::harness::*;
+
+const PADDING: &str = "The rest is about costs. ";
+
+fn filing(id: &str, text: &str, fields: Value) -> Filing {
+    Filing { id: id.into(), text: text.into(), fields, ..Filing::ranked(0) }
+}
+
+/// Roe's own text has none of its citations, and `words` has the best BM25 for its subject.
+fn filings() -> Vec<Filing> {
+    let roe =
+        json!({"title": "Roe v. Wade", "citation": ["410 U.S. 113", "93 S. Ct. 705"], "court": "scotus"});
+    let mut all = vec![
+        filing("roe", &format!("Privacy covers abortion. {}", PADDING.repeat(80)), roe),
+        filing("official", &format!("See 410 U.S. 113. {}", PADDING.repeat(60)), json!({"court": "ca1"})),
+        filing("unofficial", &format!("See 93 S.Ct. 705. {}", PADDING.repeat(60)), json!({"court": "ca1"})),
+        filing("words", &"abortion privacy ".repeat(3), json!({"court": "ca1"})),
+    ];
+    let other = |page| format!("See 410 U.S. {page}. {}", PADDING.repeat(9));
+    all.extend((0..20).map(|page| filing(&format!("other-{page}"), &other(page), json!({}))));
+    all
+}
+
+async fn legal(cluster: &Gateway, text: &str, extra: Value) -> Value {
+    let request = with(json!({"text": text, "ranking": "legal", "timeout_ms": 30_000}), extra);
+    cluster.post("/v1/search", request).await.unwrap()
+}
+
+/// Each hit's id, and its reason if it has one.
+fn listed(answer: &Value) -> Vec<String> {
+    let hits = answer["hits"].as_array().unwrap();
+    assert!(hits.is_sorted_by(|a, b| a["score"].as_f64() >= b["score"].as_f64()), "{answer}");
+    let describe = |hit: &Value| [&hit["id"], &hit["reason"]].map(|it| it.as_str().unwrap_or("")).join(" ");
+    hits.iter().map(|hit| describe(hit).trim_end().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn the_cited_case_comes_first_and_then_the_filings_that_cite_it_in_any_form() {
+    let cluster = Cluster::start().await;
+    let now = json!({"session": cluster.load(&filings()).await});
+    let found = async |text, extra| listed(&legal(&cluster, text, with(now.clone(), extra)).await);
+    assert_eq!(
+        found("93 S. Ct. 705", json!({})).await,
+        ["roe cited_case", "unofficial has_citation", "official has_parallel_citation"]
+    );
+    let all = ["roe cited_case", "official has_citation", "unofficial has_parallel_citation", "words"];
+    assert_eq!(found("Roe v. Wade, 410 U.S. 113, 153 (1973)", json!({})).await, all[..3]);
+    let mixed = "abortion privacy 410 U.S. 113";
+    assert_eq!(found(mixed, json!({})).await, all);
+    // The stages' one candidate has no citation.
+    assert_eq!(found(mixed, json!({"candidates": 1})).await, [all[0], all[1], all[3]]);
+    let vectors = json!({"vector": [1, 0, 0, 0], "tokens": [[1, 0, 0, 0]]});
+    assert_eq!(found(mixed, vectors).await[..3], all[..3]);
+
+    let plain = legal(&cluster, mixed, with(now.clone(), json!({"ranking": "stages"}))).await;
+    assert_eq!(listed(&plain)[0], "words");
+    let ranked = legal(&cluster, mixed, now.clone()).await;
+    let scores = |answer: &Value, id: &str| {
+        let hit = answer["hits"].as_array().unwrap().iter().find(|hit| hit["id"] == id);
+        hit.map_or(Value::Null, |hit| hit["scores"]["keyword"].clone())
+    };
+    for id in ["roe", "official", "unofficial", "words"] {
+        assert_eq!(scores(&ranked, id), scores(&plain, id), "{id}");
+    }
+
+    // A filter and an operator bind the case too. Without the case, nothing links its two citations.
+    assert_eq!(found("410 U.S. 113", json!({"filter": {"court": "ca1"}})).await, [all[1]]);
+    assert_eq!(found("410 U.S. 113 NOT abortion", json!({})).await, [all[1]]);
+    assert_eq!(found("410 U.S. 113 AND abortion", json!({})).await, [all[0]]);
+    assert_eq!(found("\"410 U.S. 113\"", json!({})).await, [all[0], "official"]);
+
+    let counting = json!({"total": true, "facets": ["court"], "sort": {"court": "desc"}});
+    let counted = legal(&cluster, "410 U.S. 113", with(now.clone(), counting)).await;
+    assert_eq!(
+        (&counted["total"], &counted["facets"]["court"]),
+        (&json!(3), &json!({"ca1": 2, "scotus": 1}))
+    );
+    assert_eq!((ids(&counted).len(), &*ids(&counted)[0]), (3, "roe"));
+
+    let mut search = Command::new(PROGRAM);
+    search.args([
+        "search",
+        "93 S. Ct. 705",
+        "--url",
+        &cluster.url,
+        "--session",
+        now["session"].as_str().unwrap(),
+    ]);
+    let printed = outcome(&mut search).await.unwrap();
+    assert!(printed.lines().nth(1).unwrap().contains("Roe v. Wade | [the cited case]"), "{printed}");
+}
+
+#[tokio::test]
+async fn only_an_eligible_case_is_shown_or_lends_its_citations() {
+    let cluster = Cluster::start_with(Settings { retention_ms: 600_000, ..SETTINGS }, |_| {}).await;
+    let all = filings();
+    cluster.load(&all[1..]).await;
+    let early = cluster.load_into(&["keyword", "dense"], &all[..1]).await;
+    let lagging = legal(&cluster, "410 U.S. 113", json!({"session": early, "total": true})).await;
+    assert_eq!(listed(&lagging), ["official has_citation"]);
+    assert_eq!((&lagging["stages"]["token"]["left_out"], &lagging["total"]), (&json!(1), &json!(1)));
+
+    let session = cluster.load(&all).await;
+    let text = "abortion privacy 410 U.S. 113";
+    let whole = legal(&cluster, text, json!({"session": session, "receipt": true})).await;
+    let at = commits(&whole);
+    let first = legal(&cluster, text, json!({"at": at, "limit": 1})).await;
+    let unranked = cluster.post("/v1/search", json!({"text": text, "cursor": first["cursor"]})).await;
+    unranked.unwrap_err().assert(400, "invalid_request", "another query");
+
+    cluster.write("dense", json!([{"op": "delete", "id": "roe", "revision": all[0].revision}])).await;
+    let rest = legal(&cluster, text, json!({"cursor": first["cursor"]})).await;
+    let kept = json!(whole["hits"].as_array().unwrap()[1..]);
+    assert_eq!(rest["hits"], kept);
+    let opened = cluster.post("/v1/receipts/open", json!({"receipt": whole["receipt"]})).await.unwrap();
+    assert_eq!(opened["hits"], kept);
+    let again = legal(&cluster, text, json!({"at": at, "total": true})).await;
+    assert_eq!(listed(&again), ["official has_citation", "words"]);
+    assert_eq!(again["total"], 2);
+}
+
+#[tokio::test]
+async fn a_change_of_roles_binds_old_filings_and_spares_earlier_commits() {
+    let mut cluster = Cluster::start().await;
+    let session = cluster.load(&[filing("roe", "Privacy.", json!({"cite": "410 U.S. 113"}))]).await;
+    let hold = cluster.post("/v1/holds", json!({"ttl_seconds": 3600, "label": "", "session": session}));
+    let held = json!({"at": hold.await.unwrap()["at"]});
+    let refused = cluster.post("/v1/fields", json!({"searchable": ["case name"]})).await;
+    refused.unwrap_err().assert(400, "invalid_request", "cannot be written in a query");
+    let mut change = Command::new(PROGRAM);
+    outcome(change.args(["fields", "--citation-field", "cite", "--url", &cluster.url])).await.unwrap();
+    let now = json!({"session": cluster.load(&[Filing::ranked(1)]).await});
+
+    cluster.kill_all().await;
+    cluster.start_stopped().await;
+    assert_eq!(
+        cluster.get("/v1/fields").await.unwrap(),
+        json!({"searchable": ["title", "citation", "judges"], "title": "title", "citation": "cite", "date": "filed"})
+    );
+    assert_eq!(listed(&legal(&cluster, "410 U.S. 113", now).await), ["roe cited_case"]);
+    assert_eq!(listed(&legal(&cluster, "410 U.S. 113", held).await), [""; 0]);
+}
