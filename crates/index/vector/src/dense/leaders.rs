@@ -1,7 +1,10 @@
 //! What the probing rule needs to know of the eligible rows scored so far. None of it depends on their order.
 
+use std::ops::Range;
+
 use tidemark_core::{SLOTS, SlotRange};
 
+use super::Standing;
 use crate::{Generation, cells::stopping};
 
 /// Recall is promised for this many candidates.
@@ -22,6 +25,15 @@ pub(super) enum Found {
     InCells(Generation, f32),
 }
 
+/// A row that was among the leaders when it was scored.
+#[derive(Clone, Copy)]
+pub(super) struct Noted {
+    pub score: f32,
+    pub segment: usize,
+    pub row: u32,
+    pub standing: Standing,
+}
+
 pub(crate) struct Leaders {
     /// Descending, and at most `tracked`. Of equal scores, that of an earlier round comes first.
     scores: Vec<(f32, Found)>,
@@ -34,8 +46,8 @@ pub(crate) struct Leaders {
     tracked: usize,
     /// How many more eligible rows must be seen before the search is surely not short.
     lacking: usize,
-    /// The scores of the added rows that are withheld, if those are counted.
-    withheld: Option<Vec<f32>>,
+    /// The added rows, if they are noted.
+    noted: Option<Vec<Noted>>,
 }
 
 fn part_of_all(slots: SlotRange) -> f64 {
@@ -73,7 +85,7 @@ impl Leaders {
             kept,
             tracked: kept,
             lacking: candidates,
-            withheld: None,
+            noted: None,
         }
     }
 
@@ -95,23 +107,33 @@ impl Leaders {
         Self { tracked: count.max(self.kept), ..self }
     }
 
-    /// Also follows which rows are withheld, for [`Self::are_much_withheld`].
-    pub fn counting_withheld(self) -> Self {
-        Self { withheld: Some(Vec::new()), ..self }
+    /// Also notes the rows themselves, for [`Self::are_much_withheld`] and [`Self::noted_in`].
+    pub(super) fn noting(self) -> Self {
+        Self { noted: Some(Vec::new()), ..self }
     }
 
-    /// Takes the score of a row that was just added, and is withheld.
-    pub fn note_withheld(&mut self, score: f32) {
-        if let Some(withheld) = &mut self.withheld {
-            withheld.push(score);
+    /// Takes a row that was just added.
+    pub(super) fn note(&mut self, row: Noted) {
+        if let Some(noted) = &mut self.noted {
+            noted.push(row);
         }
     }
 
-    /// Whether a quarter of the best `count` rows are withheld. Rows that tie with the last don't count, since which of
-    /// them were added depends on their order.
+    /// The rows of a band that are above both its start and [`Self::gate`], best first. Rows that tie with those are left out,
+    /// since which of them were added depends on their order.
+    pub(super) fn noted_in(&self, band: &Range<f32>) -> Vec<Noted> {
+        let least = band.start.max(self.gate());
+        let is_within = |row: &&Noted| least < row.score && row.score < band.end;
+        let mut rows = Vec::from_iter(self.noted.iter().flatten().filter(is_within).copied());
+        rows.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
+        rows
+    }
+
+    /// Whether a quarter of the best `count` rows are withheld. Rows that tie with the last don't count either.
     pub fn are_much_withheld(&self, count: usize) -> bool {
         let last = self.score_at(count);
-        self.withheld.iter().flatten().filter(|&&score| score > last).count() >= count.div_ceil(4)
+        let is_withheld = |row: &&Noted| row.standing == Standing::Withheld && row.score > last;
+        self.noted.iter().flatten().filter(is_withheld).count() >= count.div_ceil(4)
     }
 
     /// Follows nothing, for a scan that has no decision to make.
@@ -123,7 +145,7 @@ impl Leaders {
             kept: 0,
             tracked: 0,
             lacking: 0,
-            withheld: None,
+            noted: None,
         }
     }
 

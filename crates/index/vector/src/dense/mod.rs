@@ -15,6 +15,7 @@ mod scan;
 mod search;
 mod segment;
 mod sketch;
+mod substitutes;
 
 pub use collector::{DenseCollector, Shortcuts, Standing};
 pub(crate) use leaders::Leaders;

@@ -192,7 +192,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         self.scan_everything()
     }
 
-    fn scan_everything(&mut self) -> Result<(), Stopped> {
+    pub fn scan_everything(&mut self) -> Result<(), Stopped> {
         self.scan_cells(0..self.segments.len(), Cells::Firsts)?;
         for (place, own) in self.matching.iter().enumerate() {
             let rows = own.loose.iter().map(|loose| (loose.row, f32::NEG_INFINITY));

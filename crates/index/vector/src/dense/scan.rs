@@ -12,7 +12,7 @@ use tidemark_segment::{Paged, Scored, Stopped};
 use super::{
     DenseCollector, DenseSegment, Standing,
     by_level::ByLevel,
-    leaders::Leaders,
+    leaders::{Leaders, Noted},
     segment::MOST_COPIED_SKETCH_BYTES,
     sketch::{Screen, sign_bytes},
     sketch_bytes,
@@ -47,6 +47,8 @@ const HOPEFUL_BYTES: usize = 1024;
 const GRADE_OF_CENTRE: f32 = 64.0;
 
 pub(super) const ALL_SCORES: Range<f32> = f32::NEG_INFINITY..f32::INFINITY;
+/// The band of a pass that only finds the leaders.
+pub(super) const NO_SCORES: Range<f32> = f32::INFINITY..f32::INFINITY;
 
 /// A row that could matter, going by its coarse plane.
 #[derive(Clone, Copy)]
@@ -419,9 +421,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             }
             self.outcomes.0 += 1;
             self.leaders.add(score);
-            if standing == Standing::Withheld {
-                self.leaders.note_withheld(score);
-            }
+            self.leaders.note(Noted { score, segment: place, row, standing });
         }
         self.tested += batch.len();
         self.unchecked_bytes += batch.len() * HOPEFUL_BYTES;

@@ -8,7 +8,7 @@
 //!
 //! If it withholds many, the set's next best are too poor a guess. So the set serves only a **band** of scores, down to
 //! a fixed rank, and a search for four times as many serves the next band. A neighbour that the first search missed
-//! stays missed, and so never displaces a hit. The bands too follow from the query and the pinned commits.
+//! stays missed, or at most takes a withheld row's place, and so never displaces a hit. The bands too follow from the query and the pinned commits.
 //!
 //! **How** it finds those rows is then free to depend on anything. It scans whole cells and tests the few rows
 //! that score well, or gets the set of rows that pass the filter and scores only those.
@@ -16,14 +16,15 @@
 use std::ops::Range;
 
 use tidemark_core::{SLOTS, SlotRange};
-use tidemark_segment::Stopped;
+use tidemark_segment::{Scored, Stopped};
 
 use super::{
     DenseCollector, DenseSegment,
     layer::Layer,
-    leaders::{Leaders, PROMISED_CANDIDATES, best_to_find, share_of, trusted_rows},
+    leaders::{Leaders, Noted, PROMISED_CANDIDATES, best_to_find, share_of, trusted_rows},
     rounds::Rounds,
-    scan::{ALL_SCORES, Scan},
+    scan::{ALL_SCORES, NO_SCORES, Scan},
+    substitutes::Places,
 };
 use crate::{Assignment, CodebookVersion, Codebooks, Probes, Vectors};
 
@@ -84,17 +85,16 @@ impl DenseSearch<'_> {
 
         // Nearly always, one pass shows that all that is wanted lies in the first band.
         let leaders = self.leaders(best, trusted, candidates);
-        self.pass(rounds, if self.is_deep() { leaders } else { leaders.counting_withheld() }, ALL_SCORES)?;
-        // An earlier codebook's search misses many rows below its share, and withholding brings those into the list. It also
-        // frees far more places than the neighbours that it missed can take.
-        let is_thinned = |wanted| rounds.scan.leaders.are_much_withheld(share_of(wanted, self.slots));
-        if is_thinned(best) && is_thinned(candidates) {
-            rounds.scan.collector.start_over();
-            return rounds.scan_all(ALL_SCORES);
+        self.pass(rounds, if self.is_deep() { leaders } else { leaders.noting() }, ALL_SCORES)?;
+        if rounds.scan.leaders.lacking() > 0 {
+            return Ok(());
         }
+        // An earlier codebook's search misses many rows below its share, and withholding brings those ranks into the list.
+        let is_thinned = |wanted| rounds.scan.leaders.are_much_withheld(share_of(wanted, self.slots));
+        let mut places = (is_thinned(best) && is_thinned(candidates)).then(Places::default);
         let withheld = rounds.scan.collector.withheld();
         let has_enough = rounds.is_full() || withheld == 0 && depth <= candidates;
-        if rounds.scan.leaders.lacking() > 0 || has_enough && depth + withheld <= trusted {
+        if places.is_none() && has_enough && depth + withheld <= trusted {
             return Ok(());
         }
 
@@ -106,10 +106,14 @@ impl DenseSearch<'_> {
                 break;
             }
             let leaders = || self.leaders(best, trusted, least_rows);
-            self.pass(rounds, leaders().tracking(trusted), f32::INFINITY..f32::INFINITY)?;
+            self.pass(rounds, leaders().tracking(trusted).noting(), NO_SCORES)?;
             let found = &rounds.scan.leaders;
             let lowest =
                 if found.lacking() > 0 { f32::NEG_INFINITY } else { found.lowest(trusted).min(above) };
+            // A search that lacks rows has scored them all.
+            if let Some(places) = places.as_mut().filter(|_| found.lacking() == 0) {
+                offer_substitutes(rounds, places, trusted, lowest..above)?;
+            }
             self.pass(rounds, leaders(), lowest..above)?;
             best = BAND_GROWTH * best.max(1);
             // A search misses most among its last rows, and all the others may be withheld. So half of them go unused.
@@ -151,4 +155,24 @@ impl DenseSearch<'_> {
         rounds
             .probe(self.assignment.in_use().map(|used| Layer::new(self, used)), newest.map(|it| it.version()))
     }
+}
+
+/// Scores every row, and offers those that may take the places of a band's withheld rows. The leaders must be the band's.
+fn offer_substitutes(
+    rounds: &mut Rounds<'_, impl DenseCollector>,
+    places: &mut Places,
+    trusted: usize,
+    band: Range<f32>,
+) -> Result<(), Stopped> {
+    let found = rounds.scan.leaders.noted_in(&band);
+    // That leaves room for as many missed rows as were found.
+    rounds.scan.begin(Leaders::none().tracking(2 * trusted).noting(), NO_SCORES);
+    rounds.scan_everything()?;
+    let Scan { collector, leaders, .. } = &mut rounds.scan;
+    for Noted { score, segment, row, .. } in places.fill(&found, &leaders.noted_in(&band)) {
+        if collector.expect([(segment, row)].into_iter()) == 0 {
+            collector.offer(segment, Scored { row, score });
+        }
+    }
+    Ok(())
 }

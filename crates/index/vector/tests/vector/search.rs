@@ -331,6 +331,41 @@ fn later_seals_leave_a_good_list_under_a_codebook_of_an_earlier_version() {
     }
 }
 
+/// A row that keeps its rank in its partition keeps its place among the cluster's candidates, wherever those end.
+#[test]
+fn later_seals_lower_no_rank_under_a_codebook_of_an_earlier_version() {
+    let random = &mut StdRng::seed_from_u64(8);
+    let topics = Topics::new(random, 64, 2000);
+    let mut partition = Partition::new(64);
+    partition.partitions = 8;
+    partition.add(&topics.vectors(random, 30_000, 0.8), true);
+    partition.settle(&mut Trainer::new(64, 1), 0);
+    partition.relabel_codebooks(CodebookVersion::Lengths);
+    partition.merge(&[1.0]);
+
+    let (mut lowered, mut substitutes) = (0, 0);
+    for (number, query) in topics.queries(random, 300).iter().enumerate() {
+        let (partitions, depth) = [(2, 70), (8, 17), (8, 30)][number % 3];
+        let search = Search { partitions, depth, ..Search::new(query) };
+        let (first, all) = (partition.search(search), partition.search(Search { depth: 400, ..search }));
+        // A third of the partition's share: its best rows, or its last.
+        let share = 100 / usize::from(partitions);
+        let ranks = [0..share / 3 + 1, 2 * share / 3 - 2..share][number % 2].clone();
+        let sealed: FixedBitSet = first[ranks].iter().map(|hit| hit.1 as usize).collect();
+        let search = Search { sealed: Some(&sealed), ..search };
+        let later = partition.search(search);
+        let is_lowered = |(rank, hit): (usize, &(_, u32))| {
+            !sealed.contains(hit.1 as usize) && !later[..=rank].contains(hit)
+        };
+        lowered += usize::from(first.iter().enumerate().any(is_lowered));
+        substitutes += later.iter().filter(|hit| !all.contains(hit)).count();
+        assert!(later.len() == depth && later.windows(2).all(|pair| pair[0] != pair[1]), "query {number}");
+        assert_eq!(partition.search(Search { depth: 5, ..search }), later[..5]);
+    }
+    assert_eq!(lowered, 0, "searches in which an unsealed hit lost rank");
+    assert!(substitutes > 0, "no neighbour that was missed took a sealed row's place");
+}
+
 /// After a forced recovery, two partitions may have different codebooks under one number.
 #[test]
 fn a_hint_from_another_codebook_of_the_same_generation_changes_nothing() {
