@@ -198,17 +198,13 @@ impl Store {
 
     /// The keyword commit whose text decides whether a veil hides the vectors that `pinned` has of a filing.
     ///
-    /// A public correction uses the vectors that the index still holds. If it came with its own, those that it replaced are
-    /// the sealed draft's, and a hold may still have them. So replaced vectors go by the text of their own time.
+    /// A public correction uses the vectors that the index still holds. But it may come with its own, and those that a hold
+    /// keeps are then the sealed draft's. A replica that lags can't tell which, so past vectors go by the text of their own time.
     fn deciding_text<F: IndexFormat>(&self, pinned: &Pinned<F>, key: DocKey, request: &Read) -> Commit {
         let text_at = request.text_at;
-        let is_replaced_under_veil = |document: &Document, _| {
-            let born = |commit| document.held(F::INDEX, commit).map(Version::born);
-            document.has_veils() && born(pinned.stamp.commit) != born(pinned.snapshot.applied.commit)
-        };
         if F::INDEX == Index::Keyword
             || !request.is_of_past
-            || !self.documents.look_up(key, is_replaced_under_veil)
+            || !self.documents.look_up(key, |document, _| document.has_veils())
         {
             return text_at;
         }

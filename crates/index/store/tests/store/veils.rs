@@ -78,6 +78,7 @@ fn a_replica_that_lags_hides_a_filing_whether_its_row_is_published_in_hand_or_ye
         assert_eq!(store.applied(), view.at);
         assert!(!finds(&store, view, FILING) && finds(&store, first_page, FILING), "{stages_done}");
         assert!(Index::ALL.into_iter().all(|index| read(&store, view, index, [FILING])[0].content.is_none()));
+        assert!(Index::ALL.into_iter().all(|index| read(&store, view, index, [0])[0].content.is_some()));
         assert_eq!(Search::default().run(&store, view).gaps, PerIndex::default());
     }
 }
@@ -136,6 +137,26 @@ fn a_held_read_hides_the_replaced_vectors_of_a_draft_but_not_those_of_its_correc
             store.read(&request).unwrap().documents[0].content.is_some()
         });
         assert_eq!(shown, [false, true, true], "{index}");
+    }
+}
+
+#[test]
+fn a_held_read_hides_a_drafts_vectors_on_a_replica_that_has_yet_to_apply_their_replacement() {
+    let (mut history, _, store) = loaded(3);
+    history.commit_to_all([in_court(1, SEALED_COURT)]);
+    let held = history.newest();
+    history.hold(held);
+    history.now = history.now.plus_millis(60_000);
+    history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1, PutStamp::ZERO, SEALED_COURT))]);
+    history.commit(Index::Keyword, [in_court(2, PUBLIC_COURT)]);
+    history.feed(&store);
+    let now = history.newest();
+    for index in [Index::Dense, Index::Token] {
+        let keys = vec![key(FILING), key(0)];
+        let request =
+            Read { index, at: held[index], text_at: now.keyword, is_of_past: true, seals: Some(now), keys };
+        let documents = store.read(&request).unwrap().documents;
+        assert_eq!([0, 1].map(|place| documents[place].content.is_some()), [false, true], "{index}");
     }
 }
 
