@@ -2,16 +2,24 @@
 //!
 //! Say that a filing left a docket, which another cluster then sealed with `--through`. The sweep left nothing that names the
 //! filing. Here its revision in the docket looks like a new filing, which is public, until the writers replace it. So analysts
-//! are kept out until the writers have caught up.
+//! are kept out until the writers have caught up, in two cases:
+//!
+//! - The order arrives while they are behind. The index may hold such a revision, and can't look for it by a hashed filter.
+//! - A writer that is behind puts a revision that the order covers. It may have begun after the cluster opened.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commits, Index};
-use tidemark_seals::EndedOrder;
+use tidemark_core::{Commits, Index, Timestamp, record::Put};
+use tidemark_log::Submission;
+use tidemark_seals::{EndedOrder, Seals};
+use tidemark_wire::shard::Standing;
 use tokio::time::{Instant, sleep};
 
-use super::soon;
+use super::{
+    screen::{row, watermark_of},
+    soon,
+};
 use crate::{
     error::{from_log, unavailable},
     services::Services,
@@ -58,4 +66,65 @@ impl Services {
         let wave = self.views.waves.latest();
         Ok(wave.survey.furthest(Index::Keyword).flatten().any(|report| report.documents.keyword > 0))
     }
+
+    /// Comes before a screened batch is saved. A writer that is current pays nothing for it.
+    pub(super) async fn close_for_replay(&self, batch: &Submission) -> Result<(), ApiError> {
+        let watermark = watermark_of(batch);
+        let is_known = |watermark: Timestamp| {
+            let reached = self.views.barriers.seen().and_then(|seen| seen.keyword_source_time);
+            reached.is_some_and(|reached| reached <= watermark)
+        };
+        // The last barrier may be from before an import which had not heard of this writer.
+        if !watermark.is_none_or(is_known) {
+            self.views.pass_within(READ_TIMEOUT).await?;
+        }
+        if !self.writers_are_behind(watermark) || !self.has_covered_put(batch).await? {
+            return Ok(());
+        }
+        let seen = self.views.pass_within(READ_TIMEOUT).await?;
+        let status = self.log.status(Index::Keyword, soon()).await;
+        let status = status.map_err(|refusal| unavailable(refusal.to_string()))?;
+        let is_behind = |time: Timestamp| Some(time) < seen.terms.refilled_since;
+        // A stand-in holds the source time back long after an admin has opened the cluster, and says nothing of this batch.
+        let is_awaited = match status.stand_ins.is_empty() {
+            true => seen.keyword_source_time.is_some_and(is_behind),
+            false => status.writers.iter().any(|&(_, time)| is_behind(time)),
+        };
+        if !is_awaited {
+            if !watermark.is_some_and(is_behind) {
+                return Ok(());
+            }
+            // Otherwise the other writers would open the cluster again before the batch lands.
+            let (watermarks, leads) = (batch.watermarks.clone(), batch.leads.clone());
+            let announcement = Submission { watermarks, leads, ..Submission::default() };
+            self.log.submit(Index::Keyword, announcement, soon()).await.map_err(from_log)?;
+        }
+        if !(is_awaited && seen.terms.is_catching_up) {
+            self.log.await_writers(soon()).await.map_err(from_log)?;
+        }
+        Ok(())
+    }
+
+    /// Whether an ended order covers one of the puts, and the index would show it.
+    async fn has_covered_put(&self, batch: &Submission) -> Result<bool, ApiError> {
+        let ended = self.seal_orders(soon()).await?.ended;
+        if ended.is_empty() {
+            return Ok(false);
+        }
+        let tests = batch.puts.len() * ended.iter().len();
+        let find = move |batch: &Submission| {
+            Vec::from_iter(batch.puts.iter().filter(|put| ended.may_cover_replayed(&row(put))).cloned())
+        };
+        let covered = self.run_tests(tests, &Arc::new(batch.clone()), find).await;
+        if covered.is_empty() {
+            return Ok(false);
+        }
+        let standings = self.standings(covered.iter().map(|put| put.key).collect()).await?;
+        Ok(covered.iter().zip(standings).any(|(put, standing)| would_show(put, &standing)))
+    }
+}
+
+fn would_show(put: &Put, standing: &Standing) -> bool {
+    let seals = Seals { deleted: standing.sealed, veils: &standing.veils };
+    standing.held.keyword <= Some(put.revision) && !seals.covers(put.version(), || row(put).fields)
 }

@@ -24,13 +24,13 @@ const INLINE_TESTS: usize = 64;
 /// Longer than the index may lag before its puts are throttled.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
-fn row(put: &Put) -> Row<'_> {
+pub(super) fn row(put: &Put) -> Row<'_> {
     let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
     Row { key: put.key, version: put.version(), fields }
 }
 
 /// The batch's own watermark, less its writer's lead.
-fn watermark_of(submission: &Submission) -> Option<Timestamp> {
+pub(super) fn watermark_of(submission: &Submission) -> Option<Timestamp> {
     let lead_ms = submission.leads.iter().map(|(_, lead_ms)| *lead_ms).max().unwrap_or(0);
     submission.watermarks.iter().map(|(_, time)| time.minus_millis(lead_ms)).min()
 }
@@ -82,6 +82,7 @@ impl Services {
             let save = async {
                 let mut listed = listed.clone();
                 let screened = self.screen(standing, batch, &mut listed).await?;
+                Box::pin(self.close_for_replay(&screened)).await?;
                 self.ingest.save(Index::Keyword, screened, listed).await
             };
             match save.await {
@@ -181,7 +182,7 @@ impl Services {
         }
     }
 
-    async fn run_tests<T: Send + 'static>(
+    pub(super) async fn run_tests<T: Send + 'static>(
         &self,
         tests: usize,
         batch: &Arc<Submission>,
@@ -195,7 +196,7 @@ impl Services {
     }
 
     /// Covers all that the keyword index has acknowledged, and every index's deletes.
-    async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ApiError> {
+    pub(super) async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ApiError> {
         let keys = &keys;
         let look_up = async {
             let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);

@@ -147,7 +147,6 @@ async fn an_import_leaves_a_cluster_open_whose_writers_keep_up() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replay shows the sealed revision")]
 async fn a_writer_that_begins_after_the_import_closes_the_cluster_only_with_a_revision_that_the_seal_covered()
 {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
@@ -171,7 +170,6 @@ async fn a_writer_that_begins_after_the_import_closes_the_cluster_only_with_a_re
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replay shows the sealed revision")]
 async fn a_rule_that_is_lifted_during_a_replay_binds_the_rest_of_it() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
     let rule = desk.json(&source, "seal --where docket=sealed --forever").await["rule"]["id"].take();
