@@ -59,7 +59,7 @@ And one filing before `seals import` was enough to keep a new cluster open for t
 | --- | --- |
 | Any watermark lags by more than the retention | An old cluster that is kept for its receipts has stopped writers, and would close at each import and never open |
 | A restore has not been confirmed | Writers without watermarks never confirm it, so an import months later would cause an outage |
-| A writer's own watermark is older than the cluster or its restore | Chosen. But the opening makes all earlier commits unreadable, so a cluster with holds is left open. That is a known issue |
+| A writer's own watermark is older than the cluster or its restore | Chosen. But the opening makes all earlier commits unreadable, so a cluster with holds was left open. [That leaked](bugs/history-shown-under-an-ended-seal.md), and all three rows have been decided again |
 
 ## Limits
 

@@ -67,11 +67,19 @@ in the stories too.
 an edit must not reveal it. In the other, both revisions are years older than the rule, and a writer delivers them again. The filing had left the docket
 before the order, and must be shown. A put carries no time of its own. So it counts as live under a rule that was made here, and as replayed under any other.
 
+The same holds for a matching put under an order that has ended. It is a new filing, which is public, or a revision that left the docket before the order, which is
+sealed. If no watermark says that its writer is behind, the inputs are the same when a search comes, and it counts as new. [Where one does](bugs/history-shown-under-an-ended-seal.md), the cluster closes.
+
 **C. Public revision 1, matching revision 2, and public revision 3, under a rule.** If this is live, revision 1 has the text that was sealed, and must be hidden in holds,
 receipts and backups from when revision 2 arrives. If it is a replay, receipts should go on showing revision 1. Revision 3 comes in both, so waiting does not help. Revision 1 stays hidden.
 
 **D. Under one revision: public, matching, and public again.** The third put is a correction of a wrong docket, and must be shown. Or it is the first put
 delivered again with a new stamp, and must not be. The bytes are the same. The highest stamp decides.
+
+A restore meets the mirror image: "matching, public, matching" under one revision, where the backup has the first put and an order that ended later covers it. The third put
+is a return to the docket after the order, which the old cluster showed. Or it is a late copy of a put from before the order, which a restore must not show. With `--seals-from` the restore asks
+the old cluster. Without it both histories give the same backup and the same puts, and the veil hides the third. A writer that sends only the latest put, and then a current watermark,
+could be believed. But the veil must be in place before any put comes, and is never withdrawn, so that would mean giving up the veil and showing every late copy.
 
 **E. Two clusters that are not linked.** One ends an order, and the other gets a matching filing, gives a receipt, or places a hold. Which came first decides
 whether the match is public. No message passed between them, and their clocks may differ by any amount, so both orders of events leave the same two logs. An ended

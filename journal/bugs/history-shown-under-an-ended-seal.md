@@ -23,6 +23,8 @@ and searches show it. The cluster was meant to close for that, but there were si
 
 No stored format or message changed. The tests are in `backup/late_writers.rs`, and the script `at_reads_replay_after_recovery`.
 
+Six of the nine tests there fail on 0.4.0 as released. The other three guard what already held.
+
 ## Options
 
 All were weighed on paper.

@@ -41,6 +41,22 @@ The exact search can bring in a neighbour that the first one missed. That pushes
 and a search misses about 1 in 50 where 1 in 4 is sealed. Going exact at the first later seal would lose that margin. The test is
 `later_seals_leave_a_good_list_under_a_codebook_of_an_earlier_version`.
 
+## The exact search did displace hits
+
+That margin was only an average. In the model of one partition of 30,000 rows, a third of its share was sealed: its best rows in half of 300 searches, and its last in the others. In 9 of them an unsealed hit lost rank,
+and at the end of the cluster's list that costs a candidate its place. Promise 8 lets a seal free only the sealed filing's place.
+
+So a thinned search still scores every row, but lists a missed neighbour only for a sealed row of its own that scored higher. Above any score there are then no more rows than before the seals, and no hit loses rank.
+
+| Thinned searches | Searches with a hit that lost rank | Lowest recall with 2, 8 and 32 partitions |
+| --- | --- | --- |
+| Exact | 9 of 300 | At least 0.95 in each |
+| Substitutes in the first band alone | 0 | 0.908 with 32, where the later bands miss rows too |
+| **Substitutes in every band** | 0 | 0.968, 0.986 and 1.000 |
+
+It costs a scan of the partition for each band, where the exact search took one. That was not timed, and only held searches under old codebooks pay it. The test is `later_seals_lower_no_rank_under_a_codebook_of_an_earlier_version`.
+The same number of recorded searches of 0.1.0 and 0.2.0 differ from their records as before, 45 and 12, within the same bounds. A partition that would run short still becomes exact, as promise 8 says.
+
 ## Test
 
 `later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits` had 0.93 with two partitions, and 0.79 with eight. The loosened test now judges each of its four kinds of search alone.

@@ -16,6 +16,10 @@ view, whose text must decide. So a read now says whether a client named its comm
 still gives the old ones, as it would to a search. Going by the time at which the public text arrived was rejected on paper, because a
 correction that keeps its revision also keeps the draft's time.
 
+That lagging replica was a leak all the same: it gave a sealed draft's vectors to a read under a hold, once it had the public text. It can't know that new vectors are coming. Making it wait for the barrier's
+commit would stall held reads whenever an index lags, and a refusal would starve, since each attempt gets a newer barrier. So every read that names its commit now goes by the text of that time.
+A hold on the draft then withholds vectors that the correction uses again, as a search under that hold withholds the filing.
+
 ## What can't be fixed
 A file may say that a filing had no correction, while the importing cluster holds a public put of that revision. That put is either the
 text from before the filing entered the docket, or a correction from after the export. These are

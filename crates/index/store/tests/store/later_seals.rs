@@ -1,4 +1,4 @@
-//! A held search under an earlier release's codebook becomes exact once later seals take many of its best rows.
+//! A held search under an earlier release's codebook fills the places of its best rows with missed neighbours, once later seals take many.
 
 use tidemark_core::{Index, View};
 use tidemark_env::MemoryDisk;

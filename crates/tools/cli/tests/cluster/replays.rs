@@ -119,7 +119,7 @@ async fn replay_holds(release: &str, thinned: usize) {
     }
 }
 
-/// Under a codebook from before 0.3.0, a partition searches exactly once later seals have taken many of its candidates. The
+/// Under a codebook from before 0.3.0, a partition lists missed neighbours once later seals have taken many of its candidates. The
 /// answer then lies between the recorded one and the exact one: it has all the hits that they share, and only hits of theirs.
 async fn assert_nearer_to_exact(cluster: &Cluster, body: &Value, found: &Value, recorded: &Value) {
     let exact = answer(cluster, "/v1/search", &with(body.clone(), json!({"exact": true}))).await;
