@@ -27,10 +27,10 @@ pub struct ReadTerms {
     pub rules_in_doubt: Option<Timestamp>,
     /// [`Closure::CatchingUp`] holds, even if another closure is reported.
     pub is_catching_up: bool,
-    /// The commits that ended a restore, or the writers' catching up. Earlier views may have revisions that are sealed
-    /// elsewhere, or only a part of the backup.
+    /// The commits that ended a restore or a closure. Earlier views may have revisions that are sealed elsewhere, or only
+    /// a part of the backup, so they are read only under an analyst's hold.
     pub restored_at: Commits,
-    /// The keyword index's commit time at the last restore, forced recovery or import of a rule. Until its writers have
+    /// The keyword index's commit time at the last restore, forced recovery or import of an order. Until its writers have
     /// passed that, it may lack revisions which another cluster, or a lost commit, has had.
     pub refilled_since: Option<Timestamp>,
     /// Since the last restore or forced recovery, no admin has said that the keyword index's writers have all caught up.
