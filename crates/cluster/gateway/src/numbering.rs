@@ -3,13 +3,14 @@
 
 use std::ops::Deref;
 
+use serde::{Deserialize, Serialize};
 use tidemark_api::{
     ApiError, DocumentQuery, DocumentResponse, ErrorCode, Hold, HoldList, HoldRequest, MissingQuery,
     MissingResponse, ReadRequest, ReadResponse, SearchRequest, SearchResponse, Session, Stages, Status,
 };
 use tidemark_core::{Commit, Commits, Index, Numbering};
 
-use crate::Gateway;
+use crate::{Gateway, error::lost_view, ranking::Cursors};
 
 impl Gateway {
     /// As of the latest barrier, for a caller that compares an answer's commits with the nodes' own.
@@ -50,9 +51,41 @@ impl Renumberer {
         at.map(|at| Commits::try_from_fn(|index| self.inner_view(index, at[index]))).transpose()
     }
 
+    /// One that is damaged, or from another cluster or release, is left for the search to judge.
+    fn inner_cursor(&self, cursor: String) -> Result<String, ApiError> {
+        let Some(OuterCursor { inner, outer, cursor }) = OuterCursor::read(&cursor) else {
+            return Ok(cursor);
+        };
+        let is_ancestors = outer.keyword.0 <= self.offsets.keyword;
+        match Index::ALL.into_iter().find(|&index| self.inner(index, outer[index]) != inner[index]) {
+            Some(index) if !is_ancestors => Err(lost_view(index, outer[index])),
+            _ => Ok(cursor),
+        }
+    }
+
     pub fn outward<T: Outgoing>(&self, mut answer: T) -> T {
         answer.renumber(self);
         answer
+    }
+}
+
+/// A search's cursor as clients see it. The cursor inside has the log's own numbers, which old disks can make the log use
+/// again. So the newest commits that its page saw go with it in both numberings, and a step between the two gives that away.
+#[derive(Serialize, Deserialize)]
+struct OuterCursor {
+    inner: Commits,
+    outer: Commits,
+    cursor: String,
+}
+
+impl OuterCursor {
+    /// The cursor inside is bound to its cluster and query.
+    fn cursors() -> Cursors {
+        Cursors::new(0, &"outer")
+    }
+
+    fn read(cursor: &str) -> Option<Self> {
+        Self::cursors().read(cursor).ok()
     }
 }
 
@@ -66,12 +99,17 @@ pub trait Incoming: Sized {
 
 impl Incoming for SearchRequest {
     fn highest(&self) -> Commits {
-        self.at.unwrap_or_default().merge(self.session.unwrap_or_default().0)
+        let of_cursor = self.cursor.as_deref().and_then(OuterCursor::read).map(|cursor| cursor.outer);
+        self.at
+            .unwrap_or_default()
+            .merge(self.session.unwrap_or_default().0)
+            .merge(of_cursor.unwrap_or_default())
     }
 
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
         let session = self.session.map(|session| numbering.inner_session(session));
-        Ok(Self { at: numbering.inner_at(self.at)?, session, ..self })
+        let cursor = self.cursor.map(|cursor| numbering.inner_cursor(cursor)).transpose()?;
+        Ok(Self { at: numbering.inner_at(self.at)?, session, cursor, ..self })
     }
 }
 
@@ -140,9 +178,20 @@ macro_rules! outgoing {
 
 outgoing! {
     Session: 0;
-    SearchResponse: stages, session;
     DocumentResponse: stages, session;
     Hold: at;
+}
+
+impl Outgoing for SearchResponse {
+    fn renumber(&mut self, numbering: &Numbering) {
+        if let Some(cursor) = self.cursor.take() {
+            let inner = Commits::from_fn(|index| self.stages[index].deletes_through).merge(self.at());
+            let outer = OuterCursor { inner, outer: numbering.outer_commits(inner), cursor };
+            self.cursor = Some(OuterCursor::cursors().write(&outer));
+        }
+        self.stages.renumber(numbering);
+        self.session.renumber(numbering);
+    }
 }
 
 impl Outgoing for Commits {

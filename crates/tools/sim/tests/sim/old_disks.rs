@@ -253,6 +253,31 @@ async fn a_lost_session_is_refused_though_the_clocks_hide_a_long_loss() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_cursor_is_refused_though_the_log_uses_its_own_numbers_again() {
+    let (cluster, client) = loaded(Shape { replicas: 1, ..shape() }).await;
+    let nodes = cluster.all();
+    let page = async |cursor| client.search(SearchRequest { cursor, ..filings::query(0) }).await;
+    let kept = page(None).await.unwrap();
+    let hold = HoldRequest { at: Some(kept.at()), ttl_seconds: 3600, ..HoldRequest::default() };
+    client.place_hold(hold).await.unwrap();
+    sleep(seconds(1)).await;
+    let images = Vec::from_iter(nodes.iter().map(|node| cluster.bed.disk(node).snapshot()));
+    sleep(seconds(140)).await;
+    let lost = page(None).await.unwrap().cursor;
+    nodes.iter().for_each(|node| cluster.cut_power(node));
+    for (node, image) in nodes.iter().zip(&images) {
+        cluster.bed.disk(node).restore(image);
+        cluster.bed.clock(node).set_skew_ms(-200_000);
+        cluster.boot(node);
+    }
+    sleep(seconds(40)).await;
+    assert_eq!(page(lost).await.map(drop).map_err(|it| it.code()), Err(Some(ErrorCode::ViewExpired)));
+    assert_eq!(page(kept.cursor.clone()).await.unwrap().at(), kept.at());
+    let first = page(None).await.unwrap();
+    assert_eq!(page(first.cursor.clone()).await.unwrap().at(), first.at());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_gateway_that_has_seen_a_lost_commit_says_in_its_status_that_the_cluster_is_closed() {
     let (cluster, client) = loaded(shape()).await;
     lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)).await;
