@@ -26,7 +26,10 @@ Three things depended on the numbers rising slowly:
 - A write passes no barrier, so its gateway might number the commit by a step that is out of date. The leader's reply names its last step.
 - A forced recovery keeps puts with stamps of the lost commits, which may have taken steps of their own. So it steps by over 2^41.
 
-Barriers carry the last 32 stretches, and any that a hold keeps. A session from an older one asks for less, which is harmless. A cursor still has the log's own numbers, so only the skip guards it.
+Barriers carry the last 32 stretches, and any that a hold keeps. A session from an older one asks for less, which is harmless.
+
+A cursor has the log's own numbers, and at first only the skip guarded it. With the clocks set back, the simulation got the next page of another history. So a search's cursor now travels inside another, with the newest commits that
+its page saw in both numberings. If they no longer agree, it gets 410. So does one that is over 32 restarts old, even under a hold. The cursors of listings name only a least commit, and need no guard.
 
 ## Restores
 
@@ -36,6 +39,12 @@ offsets would make that happen after half of all second restores. The time of da
 So the clock still chooses the slot, and each index starts at its own random place in it. An `at` fits the other cluster only if all three distances agree to within the
 3,000 commits that are kept. That is about 2 in 100,000 pairs of restores that share a second, and then only during one minute. A read of one index has less protection: if both clusters
 go on running, the lower one reaches the other's numbers within three days.
+
+The random place had a cost that was missed. A tiny restore takes a few tenths of a second, so two in a row shared a slot now and then. The first one's session was then higher in some index, and got 400.
+Slots of a millisecond would leave no room for the random place. So a restore now lasts for a second at least.
+
+A step in the first restored cluster can still put its numbers ahead: up to 19 hours of slots for a restart, and 25 days or more for a forced recovery. Its session is then refused as unknown, which is all that it can get, since
+the second cluster can't tell it from a session whose commits old disks have lost.
 
 ## Tests
 

@@ -2,12 +2,17 @@
 //!
 //! They must be above the old cluster's. Two restores of one backup know nothing of each other, so the time of day orders
 //! them: each second has a slot of a million numbers, and a session from an earlier restore asks nothing of a later one.
-//! Restores can share a second, by chance or by a wrong clock. So each index starts at its own random place in the slot,
+//! A restore lasts for a second at least, so the next has a later slot. Restores can still share one, if they overlap or a
+//! clock is wrong. So each index starts at its own random place in the slot,
 //! and an `at`, which names all three, is most unlikely to fit the other cluster.
+
+use std::time::Duration;
 
 use tidemark_core::{Commit, PerIndex, Timestamp};
 
 const SLOT: u64 = 1_000_000;
+/// A restore ends no sooner than this after it has chosen its numbers.
+pub const SLOT_TIME: Duration = Duration::from_secs(1);
 /// Room for the old cluster to go on, through a few forced recoveries or hundreds of restarts.
 const HEADROOM: u64 = 1 << 43;
 /// A clock that is behind the backup counts in a cycle of this many seconds, which is 115 days.

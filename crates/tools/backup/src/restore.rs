@@ -16,6 +16,7 @@ use tidemark_wire::{
     map::Settings,
     shard::{Progress, Room},
 };
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Backup, Cluster, Follower, Seals,
@@ -58,7 +59,9 @@ impl<'a> Restore<'a> {
 
     /// Returns, once everything is readable, the seals that were restored.
     pub async fn run(self, progress: &ProgressBar) -> Result<Seals> {
-        self.backup.begin_restore(self.cluster, self.offsets().await?).await?;
+        let offsets = self.offsets().await?;
+        let slot_ends = Instant::now() + offsets::SLOT_TIME;
+        self.backup.begin_restore(self.cluster, offsets).await?;
         if self.seals_missing {
             self.close().await?;
         }
@@ -85,6 +88,7 @@ impl<'a> Restore<'a> {
         self.inherit_receipt_keys(&followed.seals, are_seals_missing).await?;
         sealing.await_sweeps().await?;
         self.cluster.current_progress().await?;
+        sleep_until(slot_ends).await;
 
         // Only these marks let a second run in, so they go when no work is left.
         let log = &self.cluster.log;
