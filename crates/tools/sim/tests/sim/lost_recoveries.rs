@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde_json::{from_value, json};
-use tidemark_api::{Op, ReadRequest, WriteRequest};
+use tidemark_api::{Op, ReadRequest, SealImport, SealQuery, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index, Revision};
 use tidemark_sim::{Client, Cluster, Shape, within};
@@ -78,6 +78,12 @@ impl Story {
         let write = stamped(&self.client, put(id, text)).await;
         self.send(&write).await;
         write
+    }
+
+    /// A put of the text "sealed" then leaves a veil.
+    async fn add_rule(&self) {
+        let rule = from_value(json!({"filter": {"state": "sealed"}, "imported": true})).unwrap();
+        self.client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
     }
 
     async fn boot(&self, shards: &[Address]) {
@@ -198,8 +204,7 @@ async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
         peers.iter().for_each(|shard| story.cluster.kill(shard));
         story.first_recovery().await;
         story.save("hidden", "earlier").await;
-        let rule = from_value(json!({"filter": {"state": "sealed"}, "imported": true})).unwrap();
-        story.client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
+        story.add_rule().await;
         story.save("hidden", "sealed").await;
         story.save("a", "sealed").await;
         story.second_recovery(away).await;
@@ -209,4 +214,32 @@ async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
         story.assert_text("a", "corrected").await;
         assert_eq!(story.text_of("hidden").await, None);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_veil_that_was_exported_from_a_lost_history_spares_the_correction() {
+    let story = Story::begin(1, 2).await;
+    let (lost, peer) = story.shards.split_at(1);
+    story.cluster.kill(&peer[0]);
+    story.first_recovery().await;
+    story.add_rule().await;
+    story.save("a", "sealed").await;
+    sleep(seconds(15)).await;
+    let (mut past_seals, mut cursor) = (Vec::new(), None);
+    loop {
+        let query = SealQuery { cursor };
+        let page =
+            story.client.call(|gateway| async move { gateway.export_seals(query).await }).await.unwrap();
+        past_seals.extend(page.past_seals);
+        cursor = page.cursor;
+        if cursor.is_none() {
+            break;
+        }
+    }
+    story.second_recovery(lost).await;
+    story.boot(peer).await;
+    story.save("a", "corrected").await;
+    let import = SealImport { seals: Vec::new(), past_seals };
+    story.client.call(|gateway| async move { gateway.import_seals(import).await }).await.unwrap();
+    story.assert_text("a", "corrected").await;
 }
