@@ -31,14 +31,25 @@ A recovery on a true voter has no such strangers, and takes no longer than befor
 
 `nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log` and `a_node_that_was_away_follows_the_former_voters_only_once_it_is_adopted` test this.
 
-A node with an empty folder, or one that has been away since the rival was a voter, knows no better and may join the rival, whose cluster is closed to searches.
-
 | Other design | Why not |
 | --- | --- |
 | The operator's word for every node, after every recovery | A shard that was down during an ordinary recovery would no longer return by itself |
 | Welcoming all nodes for 30 s after the recovery | The voters may go away within those 30 s, as they do in the test |
 | The command calls each node | It has only the former voter's map, which may lack most of them |
 | Adopting only those that the new leader has refused | This was built first. A recovery can end before any node has called its leader, so a node now also notes who calls while it does not lead |
+
+## The third fix
+A node with an empty folder, or one that had been away since the rival was a voter, still joined the rival. That cluster is closed to searches, but it takes writes:
+in the simulation such a gateway acknowledged a seal that the true cluster never got.
+
+Before a shard or gateway follows a later era, it calls the roll among all the log nodes that it and they know of, and has the rival's leader do the same. If either finds a working log of an earlier era, the node stays away.
+Nodes that follow already are not asked, so a rightful recovery is not turned down later. If its lost voters return and work apart from it, new nodes wait until one of the two logs is stopped.
+The cost is up to 3 s for each node after a recovery, and for each new one.
+
+`a_gateway_that_is_new_or_was_long_away_does_not_follow_a_rival_log_while_the_voters_work` tests this.
+
+No design can do more. In one history the voters are lost for good, the recovery is rightful, and a new gateway must join it. In another they work, but are cut off from the forced node, the operator and that gateway.
+Those three get the same messages at the same times in both, so they do the same in both.
 
 ## What failed
 The leader of a recovered map turned nodes away if it saw a leader of an earlier era before any shard or gateway had come to it. An independent test of recoveries

@@ -192,6 +192,19 @@ impl Call for Adopt {
     type Reply = BTreeSet<Address>;
 }
 
+/// To a forced log's leader, from a node that is about to follow it. The reply names the voters of a log from before `era`,
+/// if the leader finds one working among `nodes` and those that it knows of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindEarlierLog {
+    pub nodes: BTreeSet<Address>,
+    pub era: u64,
+}
+
+impl Call for FindEarlierLog {
+    const METHOD: u16 = 213;
+    type Reply = Option<BTreeSet<Address>>;
+}
+
 /// For operators alone: nothing is decided from it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Vitals {

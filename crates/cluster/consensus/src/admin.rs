@@ -177,28 +177,57 @@ impl<'a> ForcedRecovery<'a> {
 /// Asks the `named` nodes again, then every node that an answer mentions, and so on. The named ones may have been
 /// retired long ago. Only the answers of the newest lineage are returned.
 async fn ask_all_known(rpc: &Rpc, group: GroupId, named: &Answers, deadline: Instant) -> Answers {
-    let mentioned = |answers: &Answers| -> BTreeSet<Address> {
-        let rosters = answers.values().flat_map(|held| &held.rosters);
-        let acquaintances = answers.values().flat_map(|held| &held.acquaintances);
-        rosters
-            .flat_map(|roster| &roster.members)
-            .chain(acquaintances)
-            .chain(answers.keys())
-            .cloned()
-            .collect()
-    };
-    let cluster = named.values().find_map(|held| held.cluster.or(Some(held.lineage?.cluster)));
+    let mut answers = ask_widely(rpc, group, mentioned(named), cluster_of(named), deadline).await;
+    let newest = answers.values().filter_map(|held| held.lineage).max();
+    answers.retain(|_, held| held.lineage == newest);
+    answers
+}
+
+/// Asks some nodes, then every node that an answer mentions, and so on. With no `cluster`, the first answers name it.
+async fn ask_widely(
+    rpc: &Rpc,
+    group: GroupId,
+    mut to_ask: BTreeSet<Address>,
+    mut cluster: Option<u128>,
+    deadline: Instant,
+) -> Answers {
     let (mut answers, mut asked) = (Answers::new(), BTreeSet::new());
-    let mut to_ask = mentioned(named);
     while !to_ask.is_empty() {
         answers.extend(ask_all(rpc, group, &to_ask, deadline, |_| false).await);
+        cluster = cluster.or_else(|| cluster_of(&answers));
         answers.retain(|_, held| held.lineage.is_none_or(|lineage| Some(lineage.cluster) == cluster));
         asked.extend(to_ask);
         to_ask = &mentioned(&answers) - &asked;
     }
-    let newest = answers.values().filter_map(|held| held.lineage).max();
-    answers.retain(|_, held| held.lineage == newest);
     answers
+}
+
+fn mentioned(answers: &Answers) -> BTreeSet<Address> {
+    let rosters = answers.values().flat_map(|held| &held.rosters);
+    let acquaintances = answers.values().flat_map(|held| &held.acquaintances);
+    rosters.flat_map(|roster| &roster.members).chain(acquaintances).chain(answers.keys()).cloned().collect()
+}
+
+fn cluster_of(answers: &Answers) -> Option<u128> {
+    answers.values().find_map(|held| held.cluster.or(Some(held.lineage?.cluster)))
+}
+
+/// The voters of a map's group that still works, though a recovery has begun `era` elsewhere. It looks among `nodes` and
+/// those that they know of, and asks as an operator would, so no node gives up its log on hearing from it.
+pub async fn find_earlier_log(
+    rpc: &Rpc,
+    nodes: BTreeSet<Address>,
+    era: u64,
+    deadline: Instant,
+) -> Option<BTreeSet<Address>> {
+    let mut by_era = BTreeMap::<u64, Answers>::new();
+    for (node, held) in ask_widely(rpc, GroupId::Map, nodes, rpc.cluster(), deadline).await {
+        if let Some(lineage) = held.lineage {
+            by_era.entry(lineage.era).or_default().insert(node, held);
+        }
+    }
+    let (_, working) = by_era.range(..era).rfind(|(_, answers)| works(answers))?;
+    Some(newest_roster(working)?.voters())
 }
 
 /// Repeats the check for newer logs on the node that is about to be forced, whose answer is `own`. It may reach nodes

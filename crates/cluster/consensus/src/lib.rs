@@ -26,7 +26,7 @@ mod round_trips;
 mod storage;
 mod voter;
 
-pub use admin::{ForcedRecovery, create, vouch_for_disks};
+pub use admin::{ForcedRecovery, create, find_earlier_log, vouch_for_disks};
 pub use barrier::{Awaited, Barrier, Dating, LogTime, Mandate, Passed, SeenRosters};
 pub use clock::VoterClocks;
 pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError};

@@ -1,13 +1,17 @@
 //! Sends the node's report to the map's leader.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use tidemark_rpc::LinkError;
-use tidemark_wire::map::{Allegiance, Heartbeat};
+use tidemark_consensus::find_earlier_log;
+use tidemark_rpc::{CallError, LinkError};
+use tidemark_wire::{
+    Address, Refusal,
+    map::{Allegiance, FindEarlierLog, Heartbeat, Role},
+};
 use tokio::time::{Instant, timeout};
 
 use super::{JoinError, Shared};
-use crate::{HEARTBEAT_INTERVAL, leader_finder::LeaderFinder};
+use crate::{HEARTBEAT_INTERVAL, keeper::strangers::SEARCH_TIME, leader_finder::LeaderFinder};
 
 /// Short, so that a node gets past a silent leader before the next one takes the node for down.
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -39,7 +43,14 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             report,
             vitals,
         };
-        match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
+        let outcome = match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
+            // A log node saves no era, and must be able to follow the log that it leads. Alone it serves no client.
+            Ok(reply) if reply.era > heartbeat.allegiance.era && shared.me.role != Role::Log => {
+                check_sole_log(shared, &mut finder, reply.era).await.map(|()| reply)
+            }
+            outcome => outcome,
+        };
+        match outcome {
             Ok(reply) => {
                 (answered, quiet_since) = (Instant::now(), Instant::now());
                 *shared.era.lock() = reply.era;
@@ -63,4 +74,28 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             }
         }
     }
+}
+
+/// A node begins to follow a forced log only if neither it nor that log's leader finds the earlier log still working.
+/// Otherwise the recovery may have been forced by mistake, and a write that it acknowledged would be lost with it.
+async fn check_sole_log(
+    shared: &Shared,
+    finder: &mut LeaderFinder,
+    era: u64,
+) -> Result<(), (Address, CallError)> {
+    let leader = finder.leader().expect("it has just answered");
+    let nodes = BTreeSet::from_iter(shared.all_log_nodes().into_iter().chain([leader.clone()]));
+    let request = FindEarlierLog { nodes: nodes.clone(), era };
+    let (by_leader, by_node) = tokio::join!(
+        finder.attempt(&request, SEARCH_TIME + CALL_TIMEOUT),
+        find_earlier_log(&shared.rpc, nodes, era, Instant::now() + SEARCH_TIME)
+    );
+    let Some(voters) = by_node.or(by_leader?) else { return Ok(()) };
+    finder.pass_over();
+    let reason = format!(
+        "a recovery was forced there, but the earlier log still works, with the voters {}. Stop the nodes of the log that \
+         is not wanted, and empty their folders",
+        Vec::from_iter(voters).join(", ")
+    );
+    Err((leader, Refusal::NotReady(reason).into()))
 }

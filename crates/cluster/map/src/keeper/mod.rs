@@ -13,14 +13,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_consensus::{Group, GroupId, OpenError, Voter};
+use tidemark_consensus::{Group, GroupId, OpenError, Voter, find_earlier_log};
 use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Address, Refusal,
     map::{
-        Administer, Adopt, GetVitals, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, Role,
-        SetVoterCount, Vitals, WatchMap, WhichStart,
+        Administer, Adopt, FindEarlierLog, GetVitals, Heartbeat, HeartbeatReply, InitCluster, InitOutcome,
+        MapUpdate, Role, SetVoterCount, Vitals, WatchMap, WhichStart,
     },
     receipts::{CompleteRing, ReceiptKey},
 };
@@ -33,7 +33,7 @@ use crate::{
 use callbacks::{Callbacks, Standing};
 use leader::Term;
 use seekers::Seekers;
-use strangers::Strangers;
+use strangers::{SEARCH_TIME, Strangers};
 
 pub struct Keeper {
     voter: Voter,
@@ -60,6 +60,7 @@ impl Keeper {
         keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
         keeper.route(router, |keeper, _: GetVitals, _| async move { keeper.vitals() });
         keeper.route(router, |keeper, _: Adopt, _| async move { keeper.adopt() });
+        keeper.route(router, Self::find_earlier_log);
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
@@ -68,6 +69,7 @@ impl Keeper {
         let rpc = keeper.client.rpc();
         router.pass_on::<Heartbeat>(rpc).pass_on::<WhichStart>(rpc).pass_on::<CompleteRing>(rpc);
         router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc).pass_on::<Adopt>(rpc);
+        router.pass_on::<FindEarlierLog>(rpc);
         env.spawn(keeper.lead());
         Ok(())
     }
@@ -159,6 +161,15 @@ impl Keeper {
     fn adopt(&self) -> Result<BTreeSet<Address>, Refusal> {
         self.check_leading()?;
         Ok(self.strangers.adopt())
+    }
+
+    async fn find_earlier_log(
+        self: Arc<Self>,
+        FindEarlierLog { mut nodes, era }: FindEarlierLog,
+        _: Context,
+    ) -> Result<Option<BTreeSet<Address>>, Refusal> {
+        nodes.insert(self.client.identity().address.clone());
+        Ok(find_earlier_log(self.client.rpc(), nodes, era, Instant::now() + SEARCH_TIME).await)
     }
 
     fn vitals(&self) -> Result<BTreeMap<Address, Vitals>, Refusal> {

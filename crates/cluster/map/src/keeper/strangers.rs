@@ -20,6 +20,10 @@ use tokio::time::Instant;
 /// a node which has found its own voters again does not come over at their next absence.
 pub(crate) const CALLS_WITHIN: Duration = Duration::from_secs(6);
 
+/// How long a node and a forced log's leader look for the earlier log: three roll calls, in each of which some node may be
+/// silent. The node sends no heartbeat meanwhile, so it is less than the time after which it counts as down.
+pub(crate) const SEARCH_TIME: Duration = Duration::from_secs(3);
+
 pub(super) struct Strangers {
     /// The voters' addresses before they moved, if this node has started at a new one.
     former_addresses: Vec<Address>,

@@ -100,17 +100,22 @@ async fn a_new_spare_gives_up_the_groups_that_init_founded_before_it_joined() {
 /// All three of the first voters have been replaced. One was off at the time, and is back as a spare.
 async fn with_a_former_voter() -> (Arc<Cluster>, Client, Address) {
     let (cluster, client) = loaded(shape(3, 3)).await;
+    let former = replace_voters(&cluster).await;
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    (cluster, client, former)
+}
+
+async fn replace_voters(cluster: &Arc<Cluster>) -> Address {
     let logs = cluster.with_role(Role::Log);
     cluster.kill(&logs[0]);
     for old in &logs[..3] {
         cluster.administer(old, NodeAction::Drain).await.unwrap();
-        until_voters(&cluster, |voters| voters.len() == 3 && !voters.contains(old)).await;
+        until_voters(cluster, |voters| voters.len() == 3 && !voters.contains(old)).await;
     }
     sleep(seconds(5)).await;
     logs[1..3].iter().for_each(|old| cluster.retire(old));
     cluster.boot(&logs[0]);
-    cluster.until_healthy(seconds(30)).await.unwrap();
-    (cluster, client, logs[0].clone())
+    logs[0].clone()
 }
 
 #[tokio::test(start_paused = true)]
@@ -159,13 +164,19 @@ async fn a_former_voter_that_is_cut_off_is_not_forced_until_the_cluster_has_lost
 /// working. That shard has since been retired.
 async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
     let (cluster, client, former) = with_a_former_voter().await;
-    let spare = [cluster.add(Role::Shard, true)];
+    let spare = cluster.add(Role::Shard, true);
     cluster.until_healthy(seconds(30)).await.unwrap();
-    let voters = cut_off_former_voter(&cluster, &former, &spare).await;
-    force_recovery(&cluster, &former).await.unwrap();
-    cluster.retire(&spare[0]);
-    cluster.bed.network.heal();
+    let voters = force_rival_log(&cluster, &former, spare).await;
     (cluster, client, former, voters)
+}
+
+/// Returns the true voters.
+async fn force_rival_log(cluster: &Arc<Cluster>, former: &Address, spare: Address) -> Vec<Address> {
+    let voters = cut_off_former_voter(cluster, former, std::slice::from_ref(&spare)).await;
+    force_recovery(cluster, former).await.unwrap();
+    cluster.retire(&spare);
+    cluster.bed.network.heal();
+    voters
 }
 
 /// journal/bugs/rival-recovery-takes-over.md
@@ -187,6 +198,39 @@ async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() 
     // The way out that the rival's log gives.
     return_with(&cluster, &former, &DiskImage::default());
     cluster.until_healthy(seconds(30)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_is_new_or_was_long_away_does_not_follow_a_rival_log_while_the_voters_work() {
+    for (is_new, gateway_sees_voters) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 3) }).await;
+        let other = cluster.clients().remove(1);
+        sleep(seconds(5)).await;
+        cluster.kill(&other.address);
+        let former = replace_voters(&cluster).await;
+        let spare = cluster.add(Role::Shard, true);
+        sleep(seconds(15)).await;
+        let voters = force_rival_log(&cluster, &former, spare).await;
+        if is_new {
+            cluster.bed.disk(&other.address).restore(&DiskImage::default());
+        }
+        // Only one of the two reaches the voters.
+        let blind = if gateway_sees_voters { &former } else { &other.address };
+        voters.iter().for_each(|voter| cluster.bed.network.cut(blind, voter));
+        cluster.boot(&other.address);
+        sleep(seconds(20)).await;
+        cluster.bed.network.heal();
+        if within(seconds(10), async || delete(&other, 0).await).await.is_ok() {
+            sleep(seconds(1)).await;
+            assert_eq!(count_held(&client, 0..1, Session::default()).await, 0, "the seal is lost");
+        }
+
+        // Once the rival's node is emptied, it leads the gateway to the voters.
+        return_with(&cluster, &former, &DiskImage::default());
+        cluster.boot(&other.address);
+        let session = within(seconds(60), async || delete(&other, 1).await).await.unwrap();
+        assert_eq!(count_held(&client, 1..2, session).await, 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
