@@ -39,6 +39,22 @@ It also lets every wait be dated. [The limit of 100 ms](bugs/late-batches-that-s
 One more hole was found by reading. A voter that had restarted, or whose roster had changed, reported its newest commit as just applied. A later request could then get fewer steps than an earlier one.
 It now reports only the commits that it has seen arrive.
 
+## Results
+Old and new ran side by side, as optimised builds, on 32 cores with a load of 35 to 50 from other work.
+
+| Load | Before | After |
+| --- | --- | --- |
+| The script, for 90 s: corrections lost | 7 of 5,923 | 0 of 5,797; with debug builds, 0 of 8,665 |
+| The same: corrections that had to be sent again | 253 | 143 |
+| 16 writers that correct their own puts in turn, for 25 s: 503s | 0 of 14,145 | 0 of 14,311 |
+| 30,000 tiny dense puts/s without stamps, four runs: the three log nodes' CPU µs a put | 14.4 to 15.9 | 14.5 to 16.4 |
+| The same: the gateway's | 7.6 to 8.4 | 7.7 to 8.6 |
+| The same: the shard's, which did not change | 4.2 to 4.6 | 4.2 to 4.7 |
+| The same: p99 of a batch | 36 to 41 ms | 45 to 54 ms |
+
+That was the first form, whose leader put every hash into a table. The table's growth is the likely cause of the p99. The leader now keeps each batch's hashes as they came,
+and indexes a commit only when a doubt reaches it. So a batch among exact ones costs 8 bytes a put, and no work for each put at the leader. That form has not been timed, nor has either in a bulk load.
+
 ## Limits
 **A stamped batch against one in doubt.** Take two runs. In both, a batch U without a stamp lies unread from time 0 to 3, and is saved. A batch S takes its stamp at time 2, and arrives at time 4.
 

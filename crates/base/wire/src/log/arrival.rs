@@ -34,7 +34,7 @@ impl RevisionHashes {
         Self(Vec::from_iter(puts.iter().map(hash)).into_flattened().into())
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = u64> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = u64> {
         self.0.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes))
     }
 }

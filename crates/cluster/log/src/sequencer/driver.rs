@@ -159,7 +159,7 @@ impl Driver {
                 continue;
             }
             self.refuse_stepped_over(&mut waiting);
-            let (waiting, suspects) = self.part_suspects(&recent_puts, waiting);
+            let (waiting, suspects) = self.part_suspects(&mut recent_puts, waiting);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
@@ -241,7 +241,7 @@ impl Driver {
     }
 
     /// Takes out the orders whose puts may have rivals.
-    fn part_suspects(&self, recent: &RecentPuts, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
+    fn part_suspects(&self, recent: &mut RecentPuts, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
         let undecided = self.group.read(|state| {
             Vec::from_iter(
                 all.iter().map(|it| if state.has_decided(&it.order) { &[] } else { &it.arrivals[..] }),

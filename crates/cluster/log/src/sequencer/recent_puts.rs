@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 /// Two generations are kept. One lasts as long as a gateway tries to have a batch ordered.
 const GENERATION_TIME: Duration = Duration::from_secs(10);
-/// A bulk load ends a generation sooner, at 35 MB.
+/// A bulk load ends a generation sooner, at 7 MB, or at 45 MB if all of it has been indexed.
 const GENERATION_PUTS: usize = 800_000;
 
 /// What is known of the puts of one revision.
@@ -29,7 +29,7 @@ struct Landed {
 
 impl Landed {
     fn note(&mut self, arrival: &Arrival, commit: Commit) {
-        self.last_commit = commit;
+        self.last_commit = self.last_commit.max(commit);
         self.latest = self.latest.max(arrival.latest);
         self.latest_in_doubt = self.latest_in_doubt.max(arrival.is_in_doubt().then_some(arrival.latest));
     }
@@ -41,25 +41,37 @@ impl Landed {
     }
 }
 
-/// Puts by their [hashes](tidemark_wire::log::RevisionHashes).
+/// While no stamp is in doubt, this does no work for each put.
 #[derive(Default)]
 struct Puts {
-    each: HashMap<u64, Landed>,
-    /// All of them as if they were of one revision. It spares most batches any look-up in `each`.
+    count: usize,
+    /// All of them as if they were of one revision.
     all: Landed,
+    /// The batches that no check has needed yet, oldest first.
+    unindexed: Vec<(Commit, Arrival)>,
+    /// The others' puts, by their [hashes](tidemark_wire::log::RevisionHashes).
+    indexed: HashMap<u64, Landed>,
 }
 
 impl Puts {
     fn note(&mut self, arrival: &Arrival, commit: Commit) {
+        self.count += arrival.revisions.iter().len();
         self.all.note(arrival, commit);
-        for hash in arrival.revisions.iter() {
-            self.each.entry(hash).or_default().note(arrival, commit);
-        }
+        self.unindexed.push((commit, arrival.clone()));
     }
 
-    fn may_rival(&self, arrival: &Arrival) -> bool {
-        let has_rival = |hash| self.each.get(&hash).is_some_and(|landed| landed.may_rival(arrival));
-        self.all.may_rival(arrival) && arrival.revisions.iter().any(has_rival)
+    fn may_rival(&mut self, arrival: &Arrival) -> bool {
+        if !self.all.may_rival(arrival) {
+            return false;
+        }
+        while let Some((commit, other)) = self.unindexed.pop_if(|(commit, _)| *commit > arrival.clear_through)
+        {
+            other
+                .revisions
+                .iter()
+                .for_each(|hash| self.indexed.entry(hash).or_default().note(&other, commit));
+        }
+        arrival.revisions.iter().any(|hash| self.indexed.get(&hash).is_some_and(|it| it.may_rival(arrival)))
     }
 }
 
@@ -83,15 +95,16 @@ impl RecentPuts {
     }
 
     /// For each order of a tick, the places of its batches that may have rivals, also earlier in that tick.
-    pub fn suspects(&self, orders: &[&[Arrival]]) -> Vec<Vec<u32>> {
-        let has_doubts = orders.iter().copied().flatten().any(Arrival::is_in_doubt);
+    pub fn suspects(&mut self, orders: &[&[Arrival]]) -> Vec<Vec<u32>> {
         let mut admitted = Puts::default();
         let mut is_suspect = |arrival: &Arrival| {
             // A stamped batch can only be the rival of another writer's, and should not depend on the shards for that.
             let is_unknown = !arrival.is_stamped && arrival.clear_through < self.forgotten_through;
             let is_suspect = is_unknown
-                || [&self.older, &self.newer, &admitted].iter().any(|puts| puts.may_rival(arrival));
-            if has_doubts && !is_suspect {
+                || [&mut self.older, &mut self.newer, &mut admitted]
+                    .iter_mut()
+                    .any(|puts| puts.may_rival(arrival));
+            if !is_suspect {
                 admitted.note(arrival, Commit::NEVER);
             }
             is_suspect
@@ -106,10 +119,9 @@ impl RecentPuts {
         // This commit follows any earlier tick whose outcome was unknown.
         self.forgotten_through = self.forgotten_through.min(commit);
         landed.for_each(|arrival| self.newer.note(arrival, commit));
-        if self.newer_since.elapsed() >= GENERATION_TIME || self.newer.each.len() >= GENERATION_PUTS {
+        if self.newer_since.elapsed() >= GENERATION_TIME || self.newer.count >= GENERATION_PUTS {
             self.forgotten_through = self.forgotten_through.max(self.older.all.last_commit);
-            let next = Puts { each: HashMap::with_capacity(self.newer.each.len()), ..Puts::default() };
-            self.older = std::mem::replace(&mut self.newer, next);
+            self.older = std::mem::take(&mut self.newer);
             self.newer_since = Instant::now();
         }
     }
@@ -147,7 +159,7 @@ mod tests {
         }
     }
 
-    fn is_suspect(recent: &RecentPuts, arrival: &Arrival) -> bool {
+    fn is_suspect(recent: &mut RecentPuts, arrival: &Arrival) -> bool {
         !recent.suspects(&[std::slice::from_ref(arrival)])[0].is_empty()
     }
 
@@ -173,8 +185,8 @@ mod tests {
             assert_eq!(recent.suspects(&[&both]), [places(1)], "{both:?}");
             assert_eq!(recent.suspects(&[&both[..1], &both[1..]]), [vec![], places(0)], "{both:?}");
             recent.note_commit(Commit(11), [first].into_iter());
-            assert_eq!(is_suspect(&recent, second), expected, "{both:?}");
-            assert!(!is_suspect(&recent, &Arrival { clear_through: Commit(11), ..second.clone() }));
+            assert_eq!(is_suspect(&mut recent, second), expected, "{both:?}");
+            assert!(!is_suspect(&mut recent, &Arrival { clear_through: Commit(11), ..second.clone() }));
         }
     }
 
@@ -185,8 +197,8 @@ mod tests {
         for (commit, is_forgotten) in [(12, false), (13, true), (14, true)] {
             tokio::time::advance(GENERATION_TIME).await;
             recent.note_commit(Commit(commit), [].into_iter());
-            assert!(is_suspect(&recent, &arrival("a", 1, 25..=25)));
-            assert_eq!(is_suspect(&recent, &arrival("b", 1, 25..=25)), is_forgotten);
+            assert!(is_suspect(&mut recent, &arrival("a", 1, 25..=25)));
+            assert_eq!(is_suspect(&mut recent, &arrival("b", 1, 25..=25)), is_forgotten);
         }
     }
 
@@ -195,9 +207,9 @@ mod tests {
         let mut recent = RecentPuts::after(Commit(10));
         let clear_through = |commit| Arrival { clear_through: Commit(commit), ..arrival("a", 1, 25..=25) };
         recent.note_unknown_outcome();
-        assert!(is_suspect(&recent, &clear_through(12)));
+        assert!(is_suspect(&mut recent, &clear_through(12)));
         recent.note_commit(Commit(12), [].into_iter());
-        assert!(is_suspect(&recent, &clear_through(11)));
-        assert!(!is_suspect(&recent, &clear_through(12)));
+        assert!(is_suspect(&mut recent, &clear_through(11)));
+        assert!(!is_suspect(&mut recent, &clear_through(12)));
     }
 }
