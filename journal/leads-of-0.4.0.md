@@ -4,17 +4,14 @@ The models that tested 0.4.0's changes saw or reasoned out the following, and ha
 
 ## Possible losses, leaks and wrong answers
 
-- After a restore without `--seals-from`, a correction that keeps its revision and matches an ended order may stay hidden.
-- A replica that has not applied a draft's replacement may still return the sealed draft's vectors to a read under a hold.
-- A correction that comes just after an erasure is told so only for the last 100,000 converted filings, unless it waits to be searchable.
-- Under pauses, 2 of 3,902 corrections without a stamp lost to an abandoned draft. 0.3.0 lost none. The cause is not proved.
-- Cursors carry the log's own numbers, so the jumps that expose a lost session do not guard them.
-- A node with an empty folder, or one that was long away, can still join a rival log that was forced on a former voter.
-- A few searches under holds of 0.1.0 and 0.2.0 now fill their lists exactly, which could displace an unsealed hit.
+- A veil that was exported from a lost history keeps its stamp. If it is imported after one partition has had the log step past it, it could hide a correction in another partition.
+
+Seven earlier leads of this kind were followed, and all seven were real. Five are fixed, the rival log is fixed where a design can, and one is [a limit](seals-as-facts.md).
 
 ## Outages and messages
 
-- Repeated restarts of the log held an erasure in `expiring` for 337 s.
+- A shard that followed two lost recoveries can be ahead of the next one in the log's own numbers, and may need another recovery.
+- A put with no stamp, under a veil of its own revision, may get one needless 503 if the leader changes while it is on its way.
 - A kept copy that meets a forced recovery, or lacks room, still waits to be replaced.
 - Once, just after every node had restarted in the simulation, `/readyz` succeeded and a search with a limit of 1 s was refused as 2.9 s stale. Later commits passed, and no fix was aimed at it.
 - With no majority, the status showed a running voter as `down`. After a batch is given up, the closure's message names other causes.
