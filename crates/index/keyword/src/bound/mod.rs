@@ -23,9 +23,11 @@ mod narrow;
 mod need;
 mod open;
 mod part;
+mod partners;
 mod proof;
 mod rank;
 mod roots;
+mod route;
 mod row_set;
 mod score;
 mod seek;
@@ -180,7 +182,7 @@ impl<'a> Matches<'a> {
             }
             need.put_rarest_first(&postings);
             if let Some(tester) = self.tester.as_mut().filter(|_| Some(segment.rows()) == most_rows) {
-                tester.sieve.put_strictest_first(&postings);
+                tester.plan(&postings);
             }
             let sweep =
                 scorer.as_deref().map(|scorer| Sweep { segment, lists: &lists, need: &need, filter, scorer });

@@ -1,4 +1,4 @@
-//! Quick ways to tell that a row does match, which spare most matches the exact test.
+//! A quick way to tell that a row has a citation, which spares most matches the exact test.
 
 use tidemark_text::{Condition, Mark, Pattern, TermId};
 
@@ -10,11 +10,8 @@ use super::{
 /// The most places where a run is tried in one row.
 const MOST_TRIED: usize = 64;
 
-/// A proof holds only for rows that have passed the sieve and have no broken word or sentence.
 pub(super) enum Proof {
     None,
-    /// The condition is a single link of the sieve.
-    Sifted,
     /// These words stand side by side, and those at the places in `pages` are no page marks.
     Run {
         terms: Vec<TermId>,
@@ -25,12 +22,7 @@ pub(super) enum Proof {
 impl Proof {
     pub fn of(condition: &Condition) -> Self {
         match condition {
-            Condition::Has(Pattern::Chain(sides, _))
-                if sides.len() == 2 && !sides.iter().any(Pattern::needs_positions) =>
-            {
-                Self::Sifted
-            }
-            Condition::Has(Pattern::Phrase(terms)) => Self::Run { terms: terms.clone(), pages: Vec::new() },
+            Condition::Any(parts) if let Some(first) = parts.first() => Self::of(first),
             Condition::Has(Pattern::Spelled(slots)) if slots.iter().all(|slot| slot.not_before.is_none()) => {
                 let (mut terms, mut pages) = (Vec::new(), Vec::new());
                 for (place, slot) in slots.iter().enumerate() {
@@ -50,13 +42,13 @@ impl Proof {
 
     /// Those of the batch's `rows` that it proves to match.
     pub fn among(&self, batch: &mut Batch, parts: &[Part<'_>], rows: Mask) -> Mask {
-        let (terms, pages) = match self {
-            Self::None => return 0,
-            Self::Sifted => return rows,
-            Self::Run { terms, pages } => (terms, pages),
-        };
-        let aside = batch.column_of(Mark::Aside);
-        batch.load(parts, &Vec::from_iter(terms.iter().copied().chain(pages.first().map(|_| aside))), rows);
+        let Self::Run { terms, pages } = self else { return 0 };
+        let [aside, rejoined, resumed] =
+            [Mark::Aside, Mark::Rejoined, Mark::Resumed].map(|mark| batch.column_of(mark));
+        let columns = Vec::from_iter(terms.iter().copied().chain([aside, rejoined, resumed]));
+        batch.load_sorted(parts, &columns, rows);
+        // A broken word's whole stands between its halves, and is beside neither.
+        let rows = rows & !batch.having(rejoined, rows) & !batch.having(resumed, rows);
         let is_run = |slot| {
             let has = |column, position| batch.positions(column, slot).binary_search(&position).is_ok();
             // A long text that is mostly one word is left to the exact test, which can be stopped.

@@ -8,7 +8,7 @@ use super::{
     batch::{Batch, Loaded, Mask, ROWS, Row, slots},
     part::Part,
     proof::Proof,
-    sieve::{Sieve, add_terms, having},
+    sieve::{Sieve, add_terms, strictest_first},
 };
 use crate::Stop;
 
@@ -19,13 +19,20 @@ const BLOCK_ROWS: usize = 1 << 17;
 
 pub(super) struct Tester<'a> {
     query: &'a Query,
-    pub sieve: Sieve,
     /// The parts of the condition that a candidate is not yet known to meet.
-    open: Vec<(&'a Condition, Proof)>,
+    open: Vec<Open<'a>>,
     /// The terms and marks that those read.
     pub columns: Vec<usize>,
     batch: Batch,
     verdicts: HashMap<Row, bool>,
+}
+
+struct Open<'a> {
+    condition: &'a Condition,
+    sieve: Sieve,
+    proof: Proof,
+    /// The rows of the batch that its sieve is sure of.
+    sure: Mask,
 }
 
 fn add_open<'a>(condition: &'a Condition, open: &mut Vec<&'a Condition>) {
@@ -99,8 +106,21 @@ impl<'a> Tester<'a> {
         columns.extend(marks.into_iter().map(|mark| batch.column_of(mark)));
         columns.sort_unstable();
         columns.dedup();
-        let open = open.into_iter().map(|part| (part, Proof::of(part))).collect();
-        Some(Self { query, sieve: Sieve::of(condition), open, columns, batch, verdicts: HashMap::default() })
+        let open = open
+            .into_iter()
+            .map(|condition| Open {
+                condition,
+                sieve: Sieve::of(condition),
+                proof: Proof::of(condition),
+                sure: 0,
+            })
+            .collect();
+        Some(Self { query, open, columns, batch, verdicts: HashMap::default() })
+    }
+
+    /// Orders the tests by how many postings the terms have.
+    pub fn plan(&mut self, postings: &impl Fn(TermId) -> usize) {
+        strictest_first(&mut self.open, |open| open.sieve.plan(postings));
     }
 
     pub fn reads(&self, mark: Mark) -> bool {
@@ -153,13 +173,15 @@ impl<'a> Tester<'a> {
     /// Those of the batch's rows that match.
     fn by_positions(&mut self, parts: &[Part<'_>], rows: Mask, stop: Stop<'_>) -> Result<Mask, Stopped> {
         let batch = &mut self.batch;
-        let mut passed = self.sieve.sift(batch, parts, rows, stop)?;
-        let [rejoined, resumed] = [Mark::Rejoined, Mark::Resumed].map(|mark| batch.column_of(mark));
-        batch.load(parts, &[rejoined, resumed], passed);
-        let broken = having(batch, rejoined, passed) | having(batch, resumed, passed);
-        for (condition, proof) in &self.open {
-            let undecided = passed & !proof.among(batch, parts, passed & !broken);
-            batch.load(parts, &self.columns, undecided);
+        let mut passed = rows;
+        for open in &mut self.open {
+            let sifted = open.sieve.sift(batch, parts, passed, stop)?;
+            passed = sifted.passed;
+            open.sure = sifted.sure;
+        }
+        for Open { condition, proof, sure, .. } in &self.open {
+            let undecided = passed & !sure & !proof.among(batch, parts, passed & !sure);
+            batch.load_sorted(parts, &self.columns, undecided);
             for slot in slots(undecided) {
                 let segment = parts[batch.rows[slot].0 as usize].segment;
                 passed ^= Mask::from(!condition.holds(&mut Loaded { batch, segment, slot }, stop)?) << slot;

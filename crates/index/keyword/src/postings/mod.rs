@@ -13,7 +13,7 @@
 //! | large tfs | posting and tf, 4 bytes each |
 //! | rows | a [`Bitmap`] if dense, or else [`Blocks`] |
 //!
-//! A position takes 1, 2 or 4 bytes, as its row's length needs. Rows are sorted by length, so a list's narrow
+//! A position takes 1, 2 or 4 bytes, as its row's length needs. Shorter rows come first, so a list's narrow
 //! positions all come before its wider ones, and a count of positions is enough to find any of them.
 
 mod bitmap;
@@ -32,7 +32,6 @@ use zerocopy::{IntoBytes, little_endian::U32};
 
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
-pub(crate) use positions::append_positions;
 pub(crate) use short::{NewShort, SHORT_POSITION_BYTES, SHORT_POSTINGS, Short};
 pub(crate) use sketch::{
     BYTES_AHEAD, CLASS_TFS, INVERTED, PackedQuad, QUAD, QUAD_ROWS, STRETCH, STRIP_ROWS, Sketch, Stretch,
@@ -279,6 +278,6 @@ impl<'a> Postings<'a> {
     pub fn append_positions(&self, posting: usize, out: &mut Vec<u32>) {
         let (before, tf) = (self.positions_before(posting), self.tf(posting) as usize);
         let stored = self.section.read(self.position_offset(before)..self.position_offset(before + tf));
-        append_positions(stored, stored.len(), tf, out);
+        positions::append_positions(stored, stored.len(), tf, out);
     }
 }

@@ -1,6 +1,6 @@
 //! Finds a posting's positions in steps, so that a caller can overlap the cache misses of many.
 
-use super::{MARK_SPACING, Postings};
+use super::{LARGE_TF, MARK_SPACING, Postings};
 use crate::encoding::prefetch;
 
 /// Any `MARK_SPACING` bytes of this keep a prefix of as many tfs.
@@ -19,6 +19,12 @@ impl Postings<'_> {
         prefetch(self.small_tfs, posting / MARK_SPACING * MARK_SPACING + MARK_SPACING - 1);
     }
 
+    /// Where in their section a posting's positions start, and how many they are.
+    #[inline(always)]
+    pub fn positions_of(&self, posting: usize) -> (usize, u32) {
+        (self.position_offset(self.positions_before(posting)), self.tf(posting))
+    }
+
     /// How many positions the earlier postings have.
     #[inline(always)]
     pub fn positions_before(&self, posting: usize) -> usize {
@@ -29,17 +35,20 @@ impl Postings<'_> {
         let masks: &[u8; MARK_SPACING] =
             PREFIX_MASKS[MARK_SPACING - since..].first_chunk().expect("there are twice as many");
         let small = (0..MARK_SPACING).map(|at| u32::from(tfs[at] & masks[at])).sum::<u32>() as usize;
-        if self.large_tfs.is_empty() {
+        // Large tfs are rare even in a list that has some.
+        if small < usize::from(LARGE_TF) || self.large_tfs.is_empty() {
             return marked + small;
         }
-        let large = &self.large_tfs[self.large_tfs_before(posting - since)..self.large_tfs_before(posting)];
-        marked + small + large.iter().map(|[_, tf]| tf.get() as usize - usize::from(u8::MAX)).sum::<usize>()
+        let count = (0..MARK_SPACING).map(|at| u8::from(tfs[at] & masks[at] == LARGE_TF)).sum::<u8>();
+        let first = if count == 0 { 0 } else { self.large_tfs_before(posting - since) };
+        let large = &self.large_tfs[first..][..count.into()];
+        marked + small + large.iter().map(|[_, tf]| tf.get() as usize - usize::from(LARGE_TF)).sum::<usize>()
     }
 }
 
 /// Appends the `count` positions in the first `bytes` of `stored`.
 #[inline(always)]
-pub(crate) fn append_positions(stored: &[u8], bytes: usize, count: usize, out: &mut Vec<u32>) {
+pub(super) fn append_positions(stored: &[u8], bytes: usize, count: usize, out: &mut Vec<u32>) {
     // Nearly always they are a few bytes, and a copy of a fixed size takes no wrong branch.
     if let Some(some) = stored.first_chunk::<16>().filter(|some| bytes == count && count <= some.len()) {
         out.extend_from_slice(&std::array::from_fn::<_, 16, _>(|at| u32::from(some[at])));

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_keyword::Instructions;
-use tidemark_text::{Query, Syntax};
+use tidemark_text::{Mark, Query, Syntax, Words};
 
 use crate::{ranking::Exact, support::*};
 
@@ -131,6 +131,82 @@ fn citations_and_long_phrases_match_as_their_texts_do() {
             let expected = Vec::from_iter((0..texts.len()).filter(|&n| query.matches(&texts[n])));
             assert!(!expected.is_empty(), "{source}");
             assert_eq!(searcher.every_match(&query), expected, "{source}");
+        }
+    }
+}
+
+/// Pages with few different words, and many page marks, broken words and footnotes.
+fn printed_text(random: &mut StdRng) -> String {
+    let words = ["bail", "lien", "oath", "writ", "tort", "bailment", "ment", "deed", "fine", "jury"];
+    let gaps = [
+        (" ", 40),
+        (". The ", 6),
+        (".\n\nThe ", 2),
+        (" *692 ", 3),
+        (". *692 The ", 2),
+        (" *1 *2 *3 ", 1),
+        (" bail-\nment ", 3),
+        (" bail-\n*7 ment ", 2),
+        (" bail-\n\n*7\n\nment ", 1),
+        (" b[ai]l ", 1),
+        (" §§ 1-16 ", 1),
+    ];
+    let run = |random: &mut StdRng, most: usize| {
+        let word = |random: &mut StdRng| *words.choose(random).unwrap();
+        let more = |_| gaps.choose_weighted(random, |gap| gap.1).unwrap().0.to_owned() + word(random);
+        "deed".to_owned() + &String::from_iter((0..most).map(more))
+    };
+    let mut text = String::new();
+    for page in 1..random.random_range(1..5) {
+        let [before, after, note] = [(); 3].map(|()| random.random_range(0..5));
+        let (end, resumed) = *[("", ""), (" lien", "oath "), (" bail-", "ment ")].choose(random).unwrap();
+        let body = format!("{},{page} {}{end}", run(random, before), run(random, after));
+        text += &format!("{body}\n{page} See {}.\n\u{c}{resumed}", run(random, note));
+    }
+    let length = *[2, 8, 8, 150].choose(random).unwrap();
+    text + &run(random, length)
+}
+
+#[test]
+fn phrases_and_chains_match_printed_pages_as_their_texts_do() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let texts = Vec::from_iter((0..1500).map(|_| printed_text(random)));
+    let visible = vec![true; texts.len()];
+    let layout = random_layout(random, &texts, &visible);
+    let searcher = Searcher::new(&layout, &visible);
+    for mark in [Mark::Aside, Mark::Rejoined, Mark::Resumed, Mark::Parted] {
+        let has_it = |text: &&String| {
+            let mut words = Words::new(text);
+            std::iter::from_fn(|| Some(words.next_with_marks()?.1)).any(|marks| marks.has(mark))
+        };
+        assert!(texts.iter().filter(has_it).count() > 100, "{mark:?}");
+    }
+    let shapes = [
+        "\"w w\"",
+        "\"w w w\"",
+        "\"w w w w\"",
+        "_ c _",
+        "(_ OR _) c _ c _",
+        "_ c _ c (_ OR _) c _",
+        "_ c \"w w\" c _",
+        "deed NOT (_ c _)",
+        "(_ c _) OR \"w w\"",
+    ];
+    let words = ["bail", "lien", "oath", "writ", "bailment", "ment", "deed", "the", "see"];
+    let connectors = ["/1", "/2", "/4", "+1", "+3", "/s", "/s", "+s", "/p"];
+    for _ in 0..250 {
+        let shape = shapes.choose(random).unwrap();
+        let fill = |part: &str| match part.trim_matches(['(', ')', '"']) {
+            "_" if random.random_bool(0.2) => part.replace('_', "bail!"),
+            sign @ ("_" | "w") => part.replace(sign, words.choose(random).unwrap()),
+            "c" => connectors.choose(random).unwrap().to_string(),
+            _ => part.to_owned(),
+        };
+        let source = Vec::from_iter(shape.split(' ').map(fill)).join(" ");
+        let query = Query::parse(&source, Syntax::Legal).unwrap();
+        let found = searcher.every_match(&query);
+        for (number, text) in texts.iter().enumerate() {
+            assert_eq!(found.binary_search(&number).is_ok(), query.matches(text), "{source} on {text:?}");
         }
     }
 }
