@@ -1,9 +1,7 @@
-//! How an erasure turns veiled filings into deleted ones without losing a correction.
+//! The veiled filings that an earlier release's erasures turned into deleted ones.
 //!
-//! Only the shards know whether a filing has been corrected, and a delete can't depend on that, since replicas note it long
-//! before they apply earlier puts. So the keyword log first *reserves* the filings. No gateway can save a put of theirs from
-//! then on, so a replica that has applied that commit gives a final answer. A second commit deletes those that have no
-//! correction, and frees them all.
+//! That release first *reserved* the filings in the keyword log, and then deleted those that had no correction. Nothing makes
+//! such commits any more, but its logs must replay as they did, and the writer of a late correction must still be told.
 
 use std::collections::BTreeMap;
 
@@ -25,13 +23,8 @@ pub struct Conversions {
 }
 
 impl Conversions {
-    pub fn reservation(&self) -> Option<u64> {
+    pub(crate) fn reservation(&self) -> Option<u64> {
         self.reservation
-    }
-
-    /// Whether a put of the filing must wait.
-    pub fn is_reserved(&self, key: DocKey) -> bool {
-        self.reserved.binary_search(&key).is_ok()
     }
 
     /// Whether a put comes too late to correct its filing.

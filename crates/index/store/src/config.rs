@@ -27,6 +27,10 @@ pub struct StoreConfig {
     /// An index is compacted once this much of its files is garbage. Halving it about doubles the rewriting,
     /// but searches go through garbage too: see `journal/merging-by-demand.md`.
     pub max_garbage_percent: u64,
+    /// Tombstones leave the segments once this many are old enough, at the least. A large store waits for far more.
+    pub min_cooled_tombstones: u64,
+    /// One range of keys in the cold store may always grow to this many documents, which take about 70 MB.
+    pub min_stack_documents: u64,
     /// A dense segment gets a copy of the common fields at this size. Smaller ones are soon merged away.
     pub min_projected_rows: u32,
     /// An index of up to this many documents is scarce, and searches look each of them up: a few milliseconds.
@@ -48,6 +52,8 @@ impl StoreConfig {
             file_cap_permille: 120,
             large_merge_bytes: 256 << 20,
             max_garbage_percent: 10,
+            min_cooled_tombstones: 32,
+            min_stack_documents: 4 << 20,
             min_projected_rows: 4096,
             scarce_documents: 16_384,
             most_threads: 1,

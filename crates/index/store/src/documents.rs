@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tidemark_core::{
     Commit, CommitStamp, Commits, DocKey, Index, SlotRange,
     record::{Delete, Record},
@@ -32,6 +32,8 @@ pub struct Documents {
     last_text_under_veil: AtomicU64,
     /// Shared from the finding of an entry until it has been changed, and exclusive while entries are freed.
     freeing: RwLock<()>,
+    /// Shared by the sweeps that free entries, which skip their turn while it is exclusive.
+    may_free: RwLock<()>,
     /// Where the sweep for entries to free has got to.
     swept: Mutex<Ordinal>,
 }
@@ -71,11 +73,16 @@ impl Documents {
         show(&self.tombstones.documents(std::iter::once(key))[0], None)
     }
 
+    /// No entry is freed while the result lives. Nothing waits for it.
+    pub fn keep_entries(&self) -> RwLockWriteGuard<'_, ()> {
+        self.may_free.write()
+    }
+
     /// Goes on round the table, and frees the entries that have nothing but tombstones which are in files.
     pub fn free_deleted(&self, new_tombstones: usize) {
-        if self.tombstones.is_empty() {
+        let Some(_may_free) = self.may_free.try_read().filter(|_| !self.tombstones.is_empty()) else {
             return;
-        }
+        };
         let (through, length) = (self.tombstones.through(), self.table.length());
         let count = (SWEPT_A_STEP + SWEPT_A_TOMBSTONE * new_tombstones).min(length as usize) as u32;
         let ordinals = {

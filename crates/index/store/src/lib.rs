@@ -5,7 +5,7 @@
 //! alone. `docs/internals/store.md` describes the design and the files.
 //!
 //! - `table` knows each document's versions and tombstones, and so decides eligibility.
-//! - `tombstones` finds those of deleted documents that the table has let go of.
+//! - `tombstones` keeps those of deleted documents that the table has let go of, in the end in a cold store.
 //! - `segment` is a run of commits' rows and deletes, in any index's format.
 //! - `index` makes, merges, saves and reopens one index's segments.
 //! - `gaps` finds the documents that one index has and another lacks.
@@ -43,4 +43,5 @@ pub use error::StoreError;
 pub use index::{Erasing, FOLDER, Replacement};
 pub use shelf::{Folders, Shelf};
 pub use store::{Layout, Store, Tier};
+pub use tombstones::ColdLayout;
 pub use write::{Built, Decided, Resplit};

@@ -59,6 +59,7 @@ pub struct Layout {
     pub segments: usize,
     /// Dead ones too.
     pub rows: u64,
+    /// Those in segments. [`Store::cold_layout`] has the others.
     pub tombstones: u64,
     pub bytes: u64,
 }
@@ -98,7 +99,7 @@ impl Store {
         let Reopened { keyword, dense, token, tally } = index::reopen(&shared)?;
         let Shared { disk, guard, config, documents, .. } = shared;
         let has_rows = !keyword.snapshot().segments.is_empty();
-        Ok(Self {
+        let store = Self {
             disk,
             guard,
             config,
@@ -115,7 +116,8 @@ impl Store {
             scrubbed: Mutex::default(),
             verified_writes: AtomicU64::new(0),
             verifying_writes: Mutex::default(),
-        })
+        };
+        store.remove_unnamed_tombstone_files().map(|()| store)
     }
 
     /// Makes what the first searches would otherwise have to do without: the copies of fields.
@@ -131,7 +133,8 @@ impl Store {
     /// The last checkpoints' files by path, manifests last. They stay valid through later compactions.
     pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
         self.ensure_sound()?;
-        let mut files = [self.keyword.export()?, self.dense.export()?, self.token.export()?].concat();
+        let indexes = || Ok([self.keyword.export()?, self.dense.export()?, self.token.export()?].concat());
+        let mut files = self.export_with_tombstones(indexes)?;
         files.sort_by_key(|(path, _)| index::is_manifest(path));
         Ok(files)
     }
@@ -192,6 +195,7 @@ impl Store {
         self.documents.table.length()
     }
 
+    /// Of the segments, which searches want cached.
     pub(crate) fn bytes(&self) -> u64 {
         self.keyword.snapshot().bytes() + self.dense.snapshot().bytes() + self.token.snapshot().bytes()
     }
@@ -213,6 +217,7 @@ impl Store {
                 }
             });
         }
+        progress.disk_bytes += self.documents.tombstones.cold().bytes();
         progress
     }
 
@@ -254,7 +259,11 @@ impl Store {
                 });
                 Ok(merged? | self.maintain_tally())
             }
-            (Index::Token, Tier::Disk | Tier::NewFiles) => self.token.merge_on_disk(self.bytes(), |_| ()),
+            (Index::Token, Tier::Disk | Tier::NewFiles) => {
+                // This index has the least merging to do. On a full disk, either job may make room for the other.
+                let cooled = self.maintain_tombstones();
+                Ok(self.token.merge_on_disk(self.bytes(), |_| ())? | cooled?)
+            }
         })?
     }
 
@@ -272,11 +281,17 @@ impl Store {
     pub fn scrub(&self) -> Result<(), StoreError> {
         let mut scrubbed = self.scrubbed.lock();
         let next_after = |after: &str| {
-            let next = |index| Some((with_index!(self, index, |store| store.path_after(after))?, index));
-            Index::ALL.into_iter().filter_map(next).min()
+            let next =
+                |index| Some((with_index!(self, index, |store| store.path_after(after))?, Some(index)));
+            let cold = self.documents.tombstones.cold();
+            let of_cold = cold.paths().filter(|path| path.as_str() > after).map(|path| (path, None));
+            Index::ALL.into_iter().filter_map(next).chain(of_cold).min()
         };
         let Some((path, index)) = next_after(&scrubbed).or_else(|| next_after("")) else { return Ok(()) };
         scrubbed.clone_from(&path);
-        with_index!(self, index, |store| store.scrub(&path))
+        match index {
+            Some(index) => with_index!(self, index, |store| store.scrub(&path)),
+            None => self.scrub_tombstones(&path),
+        }
     }
 }

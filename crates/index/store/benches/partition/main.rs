@@ -240,8 +240,9 @@ impl Bench {
             println!("{name:40}{calls:9}{:11.1}{p99:11.0}{most:11.0}{share:>11}", total / calls as f64);
         }
         Index::ALL.into_iter().for_each(|index| println!("{index}: {:?}", self.store.layout(index)));
+        println!("{:?}", self.store.cold_layout());
         let progress = self.store.progress();
-        let per_document = |bytes| bytes / progress.documents.keyword;
+        let per_document = |bytes| bytes / progress.documents.keyword.max(1);
         let memory = per_document(self.env.process_usage().anonymous_bytes);
         println!("bytes a document: {} on disk, {memory} in memory", per_document(progress.disk_bytes));
         println!("verified so far: {} MB", self.store.verified_bytes() / 1_000_000);
@@ -286,6 +287,7 @@ fn main() {
         timings: Mutex::default(),
     };
     if bench.store.documents() == 0 {
+        bench.age();
         bench.with_upkeep(|index| bench.load(index), || ());
         bench.report(&format!("Loaded and trained in {:.0?}", started.elapsed()), documents);
     } else {
@@ -319,7 +321,8 @@ fn main() {
     }
 
     // Follows on from an earlier run in the same folder.
-    let loading_commits = documents.div_ceil(LOAD_COMMIT_DOCUMENTS) + RETAINED_COMMITS;
+    let loading_commits =
+        documents.div_ceil(LOAD_COMMIT_DOCUMENTS) + RETAINED_COMMITS + bench.aging_commits();
     let first_block = (bench.store.applied().keyword.0 - loading_commits) * bench.blocks_per_commit();
     let (bench, started) = (&bench, Instant::now());
     let search = move |seed| {

@@ -34,6 +34,9 @@ pub struct Options {
     /// Make no searches, but replace every document with a new one this many times, and print the memory in use
     #[arg(long, default_value_t = 0)]
     pub turnover: u64,
+    /// Before loading, delete this many other documents from each index. Give it again whenever the folder is reopened
+    #[arg(long, default_value_t = 0)]
+    pub aged: u64,
     /// Threads that open the files
     #[arg(long, default_value_t = 8)]
     pub opening_threads: usize,

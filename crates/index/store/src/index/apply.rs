@@ -16,18 +16,16 @@ use std::{
 
 use bytes::Bytes;
 use tidemark_core::{
-    Commit, Index, Veil,
+    Commit, Index,
     record::{Delete, Put, Record},
 };
-
-use tidemark_requests::Removal;
 
 use super::{IndexStore, Snapshot};
 use crate::{
     assignments::Assignments,
     documents::own_deletes,
     formats::IndexFormat,
-    segment::{self, NewRow, Segment, Span},
+    segment::{self, NewRow, NewSeals, Segment, Span},
     table::{Contender, Joining, Ordinal, Version},
     tombstones::{DeletedRevision, StoredTombstone},
 };
@@ -53,9 +51,7 @@ struct Winner {
 pub struct Outcome {
     pub span: Span,
     winners: Vec<Winner>,
-    tombstones: Vec<StoredTombstone>,
-    veils: Vec<(Commit, Veil)>,
-    pub(super) removals: Vec<(Commit, Removal)>,
+    pub(super) seals: NewSeals,
     /// Each version that ends, by its birth; and for each, the commit that ends it.
     pub ended: Vec<(Ordinal, Commit)>,
     pub ended_by: Vec<Commit>,
@@ -76,11 +72,7 @@ impl Outcome {
 
     /// Nothing, if the commits change nothing.
     pub fn build<F: IndexFormat>(&self, steps: &[Step<'_>]) -> Option<Arc<Segment<F>>> {
-        if self.winners.is_empty()
-            && self.tombstones.is_empty()
-            && self.veils.is_empty()
-            && self.removals.is_empty()
-        {
+        if self.winners.is_empty() && self.seals.is_empty() {
             return None;
         }
         let rows = self.winners.iter().map(|Winner { ordinal, version, put }| NewRow {
@@ -88,8 +80,7 @@ impl Outcome {
             version,
             put: &steps[self.place_of(version.born())].puts[*put],
         });
-        let segment =
-            segment::build(self.span, &Vec::from_iter(rows), &self.tombstones, &self.veils, &self.removals);
+        let segment = segment::build(self.span, &Vec::from_iter(rows), &self.seals);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
     }
 }
@@ -105,15 +96,15 @@ impl<F: IndexFormat> IndexStore<F> {
     pub fn decide(&self, steps: &[Step<'_>]) -> Outcome {
         let commit = |place: usize| steps[place].record.stamp.commit;
         let span = Span { first: commit(0), last: commit(steps.len() - 1) };
-        let (winners, tombstones, veils, removals, ended, ended_by, superseded) = Default::default();
-        let mut outcome = Outcome { span, winners, tombstones, veils, removals, ended, ended_by, superseded };
+        let (winners, seals, ended, ended_by, superseded) = Default::default();
+        let mut outcome = Outcome { span, winners, seals, ended, ended_by, superseded };
         for step @ Step { record, .. } in steps {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
             assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
             self.seal(record);
             self.waiver_times.lock().follow(step.directives);
             self.decide_deletes(record, &mut outcome);
-            outcome.veils.extend(self.new_veils(record));
+            outcome.seals.veils.extend(self.new_veils(record));
             self.decide_removals(step, &mut outcome);
             self.decide_puts(step, &mut outcome);
         }
@@ -135,7 +126,7 @@ impl<F: IndexFormat> IndexStore<F> {
                 document.note_held_nothing(F::INDEX, commit);
             }
             let (key, revision) = (delete.key.0, DeletedRevision::new(delete.revision, held_nothing));
-            outcome.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
+            outcome.seals.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
             outcome.superseded.push((commit, ordinal));
             if let Some(held) =
                 document.held(F::INDEX, previous).filter(|held| held.revision() <= delete.revision)
@@ -157,9 +148,10 @@ impl<F: IndexFormat> IndexStore<F> {
         let key = |(_, put): &(usize, &Put)| put.key;
         let oldest = *self.documents.oldest_saved.lock();
         let joining = Joining { oldest, waivers: self.waiver_times.lock().all().collect() };
+        let mut revived = Vec::new();
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
-            let put = Contender { version: put.version(), is_move: place < moved };
-            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put, &joining) else {
+            let contender = Contender { version: put.version(), is_move: place < moved };
+            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, contender, &joining) else {
                 return;
             };
             outcome.winners.push(Winner { ordinal, version: born.version, put: place });
@@ -168,8 +160,12 @@ impl<F: IndexFormat> IndexStore<F> {
             }
             if born.has_predecessor {
                 outcome.superseded.push((record.stamp.commit, ordinal));
+            } else if born.follows_a_delete {
+                revived.push(put.key);
             }
         });
+        let carried = self.documents.tombstones.to_carry(&revived);
+        outcome.seals.carried.extend(carried.into_iter().map(|it| (record.stamp.commit, it)));
     }
 
     /// `observe` sees the segments, the new one among them, before any search can name the commits.
@@ -223,6 +219,6 @@ impl<F: IndexFormat> IndexStore<F> {
         outcome.superseded.iter().for_each(|&(commit, ordinal)| pruner.note(commit, ordinal));
         pruner.prune(&self.documents.table, F::INDEX, &retention, outcome.span.last);
         drop(pruner);
-        self.documents.free_deleted(outcome.tombstones.len());
+        self.documents.free_deleted(outcome.seals.tombstones.len());
     }
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidemark_core::Commit;
+use tidemark_core::{Commit, DocKey};
 use tidemark_env::{File, state_file};
 use tidemark_segment::SectionWriter;
 
@@ -172,6 +172,7 @@ impl<F: IndexFormat> IndexStore<F> {
     /// Writes a merge's result to a durable file, which no manifest names yet.
     pub(super) fn write_file(&self, merge: &mut Merge<'_, F>) -> Result<Segment<F>, StoreError> {
         Self::verify_inputs(merge)?;
+        merge.cooled = self.documents.tombstones.cooled(F::INDEX);
         let number = self.next_file.fetch_add(1, Ordering::Relaxed);
         let path = files::segment_path(F::INDEX, number);
         let write = || {
@@ -236,6 +237,21 @@ impl<F: IndexFormat> IndexStore<F> {
         if saved.is_outdated { self.save(&mut saved) } else { Ok(()) }
     }
 
+    /// Visits the key of every dead row that a crash could leave in a file.
+    pub fn visit_dead_keys(&self, mut visit: impl FnMut(DocKey)) -> Result<(), StoreError> {
+        let mut saved = self.saved.lock();
+        if saved.is_outdated {
+            self.save(&mut saved)?;
+        }
+        let segments = self.snapshot().segments.clone();
+        drop(saved);
+        for segment in segments.iter() {
+            let dead = (0..segment.rows()).filter(|&row| segment.died(row) != Commit::NEVER);
+            dead.for_each(|row| visit(segment.catalog.key(row)));
+        }
+        Ok(())
+    }
+
     /// Fills in the newest segments and retention that fit the manifest's commit, and writes it.
     fn write_manifest(&self, mut manifest: Manifest, saved: &mut Saved) -> Result<(), StoreError> {
         let commit = manifest.timeline.newest().commit;
@@ -245,6 +261,7 @@ impl<F: IndexFormat> IndexStore<F> {
             segments.iter().map(|segment| segment.file.expect("a checkpoint wrote it")).collect();
         // The newest retention promises no more than any merge has kept.
         manifest.retention = snapshot.retention.keeping(commit);
+        manifest.cooled = self.documents.tombstones.cooled(F::INDEX);
 
         let named: BTreeSet<String> = manifest.paths(F::INDEX).collect();
         saved.paths.extend(named.iter().cloned());
@@ -252,7 +269,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let path = files::manifest_path(F::INDEX);
         state_file::save(&*self.disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))?;
         (saved.manifest, saved.is_outdated) = (manifest, false);
-        self.documents.tombstones.publish(F::INDEX, commit, segments);
+        self.documents.tombstones.publish(F::INDEX, commit, saved.manifest.retention.floor, segments);
         self.documents.oldest_saved.lock()[F::INDEX] = saved.manifest.retention.oldest();
 
         // Files that a checkpoint has written for a later manifest are still in use.

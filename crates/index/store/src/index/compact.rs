@@ -20,6 +20,7 @@ use crate::{
     retention::Retention,
     segment::{Blanks, Merge, Segment},
     store::with_index,
+    tombstones::StoredTombstone,
 };
 
 /// Replaced files take up room until the searches that hold them end, and the next call lets go of them.
@@ -195,9 +196,12 @@ impl<F: IndexFormat> IndexStore<F> {
 
     fn weigh(&self, snapshot: &Snapshot<F>, places: Range<usize>, retention: &Retention) -> Vec<Weight> {
         let searches = self.demand.searches_since(snapshot.segments.iter().map(|it| it.span().first));
+        let cooled = self.documents.tombstones.cooled(F::INDEX);
         let weigh = |place: usize| {
             let segment = &snapshot.segments[place];
-            let garbage_bytes = segment.waste(retention).garbage_bytes.min(segment.bytes);
+            let cooled_bytes = segment.catalog.tombstones.count_through(segment.span(), cooled)
+                * size_of::<StoredTombstone>() as u64;
+            let garbage_bytes = (segment.waste(retention).garbage_bytes + cooled_bytes).min(segment.bytes);
             Weight {
                 span: segment.span(),
                 kept_bytes: segment.bytes - garbage_bytes,

@@ -13,12 +13,12 @@ use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Assignment, Generation};
 
 use super::WaiverTimes;
-use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Timeline};
+use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Timeline, tombstones};
 
 pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
-/// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times.
-pub const VERSION: u32 = 3;
+/// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times, and version 4 `cooled`.
+pub const VERSION: u32 = 4;
 
 /// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,11 +31,14 @@ pub struct Manifest {
     pub segments: Vec<u64>,
     pub assignments: Vec<(Commit, Assignment)>,
     pub codebooks: Vec<Generation>,
-    /// The cut of the last erasure that the files have been through. Older manifests end before this field or the next.
+    /// The cut of the last erasure that the files have been through. Older manifests end before this field or a later one.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub erased: Commit,
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub waiver_times: WaiverTimes,
+    /// The segments rely on the cold store for the tombstones up to this commit.
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    pub cooled: Commit,
 }
 
 impl Manifest {
@@ -49,6 +52,7 @@ impl Manifest {
             codebooks: Vec::new(),
             erased: Commit::ZERO,
             waiver_times: WaiverTimes::default(),
+            cooled: Commit::ZERO,
         }
     }
 
@@ -173,7 +177,12 @@ impl Store {
         chunk: &[u8],
         is_last: bool,
     ) -> Result<(), StoreError> {
-        if !Index::ALL.into_iter().any(|index| folder_of(path) == folder(index)) {
+        if !Index::ALL
+            .map(folder)
+            .into_iter()
+            .chain([tombstones::FOLDER.into()])
+            .any(|own| own == folder_of(path))
+        {
             return Err(StoreError::Mismatch(format!("{path:?} is not a file of a store")));
         }
         let draft = format!("{path}.draft");

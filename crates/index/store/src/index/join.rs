@@ -14,8 +14,8 @@ use crate::{
     documents::Documents,
     retention::Retention,
     segment::Catalog,
-    table::{Document, Ordinal, PARTS, Version, part_of, tag},
-    tombstones::{StoredTombstone, TombstoneSection},
+    table::{Document, Ordinal, PARTS, Tombstone, Version, part_of, tag},
+    tombstones::{Carried, Cold, StoredTombstone, TombstoneSection},
 };
 
 /// How many rows ahead a join prefetches.
@@ -37,8 +37,12 @@ pub struct SortedFile {
     pub index: Index,
     rows: Vec<Row>,
     row_counts: [usize; PARTS],
-    section: TombstoneSection,
-    /// Those of the section that may belong to a row.
+    /// Nothing, if it has no tombstones after `cooled`.
+    section: Option<TombstoneSection>,
+    /// The cold store has those up to this commit.
+    cooled: Commit,
+    carried: Vec<(Commit, Carried)>,
+    /// The later ones of the section that may belong to a row.
     tombstones: Vec<Vec<StoredTombstone>>,
     pub removals: Vec<(Commit, Removal)>,
 }
@@ -57,7 +61,7 @@ pub fn sort_tombstones(
     files: &mut [&mut SortedFile],
     each: impl Fn(&mut [&mut SortedFile], &(dyn Fn(&mut SortedFile) + Sync)),
 ) {
-    if files.iter().all(|file| file.section.count() == 0) {
+    if files.iter().all(|file| file.section.is_none()) {
         return;
     }
     let rows: usize = files.iter().map(|file| file.rows()).sum();
@@ -69,8 +73,8 @@ pub fn sort_tombstones(
             }
         }
     });
-    each(files, &|SortedFile { section, tombstones, .. }| {
-        for &stored in section.all() {
+    each(files, &|SortedFile { section, cooled, tombstones, .. }| {
+        for &stored in section.iter().flat_map(TombstoneSection::all).filter(|it| it.commit.get() > *cooled) {
             let (word, bit) = keys.bit(DocKey(stored.key));
             if word.load(Relaxed) & bit != 0 {
                 tombstones[part_of(DocKey(stored.key))].push(stored);
@@ -79,8 +83,29 @@ pub fn sort_tombstones(
     });
 }
 
+/// The tombstones that rows need and that have left their own segments, by index and by part of the table.
+pub struct WarmTombstones(PerIndex<Vec<Vec<StoredTombstone>>>);
+
+impl WarmTombstones {
+    pub fn read<'a>(cold: &Cold, files: impl Iterator<Item = &'a SortedFile>) -> Self {
+        let mut sorted = PerIndex::from_fn(|_| vec![Vec::new(); PARTS]);
+        let mut add = |key, tombstone: Tombstone| {
+            sorted[tombstone.index][part_of(key)].push(StoredTombstone::new(key, tombstone));
+        };
+        for deleted in cold.warm.iter().flat_map(|file| file.all()) {
+            deleted.tombstones.iter().for_each(|&tombstone| add(deleted.key, tombstone));
+        }
+        for file in files {
+            let needed =
+                file.carried.iter().filter(|(put, it)| *put > file.cooled && it.is_by(&cold.through));
+            needed.for_each(|(_, it)| add(it.key, it.tombstone));
+        }
+        Self(sorted)
+    }
+}
+
 impl SortedFile {
-    pub fn new(index: Index, sections: &Sections) -> Result<Self, Damaged> {
+    pub fn new(index: Index, sections: &Sections, cooled: Commit) -> Result<Self, Damaged> {
         let catalog = Catalog::open(sections)?;
         let (keys, mut row_counts) = (catalog.keys().iter().copied().map(DocKey), [0; PARTS]);
         keys.clone().for_each(|key| row_counts[part_of(key)] += 1);
@@ -100,7 +125,9 @@ impl SortedFile {
             index,
             rows,
             row_counts,
-            section: catalog.tombstones,
+            section: Some(catalog.tombstones).filter(|it| it.count() > 0 && catalog.span.last > cooled),
+            cooled,
+            carried: catalog.carried.read()?,
             tombstones: vec![Vec::new(); PARTS],
             removals,
         })
@@ -141,13 +168,18 @@ pub struct Part<'a> {
     shares: Vec<Share<'a>>,
 }
 
-pub fn parts<'a>(files: impl Iterator<Item = &'a mut SortedFile>) -> Vec<Part<'a>> {
+pub fn parts<'a>(files: impl Iterator<Item = &'a mut SortedFile>, warm: &'a WarmTombstones) -> Vec<Part<'a>> {
     let mut parts = Vec::from_iter((0..PARTS).map(|number| Part { number, shares: Vec::new() }));
     for SortedFile { index, rows, row_counts, tombstones, .. } in files {
         let mut rest = &mut rows[..];
         for ((part, &count), tombstones) in parts.iter_mut().zip(&*row_counts).zip(&*tombstones) {
             let rows = rest.split_off_mut(..count).expect("the rows were counted");
             part.shares.push(Share { index: *index, rows, tombstones });
+        }
+    }
+    for (index, tombstones) in warm.0.iter() {
+        for (part, tombstones) in parts.iter_mut().zip(tombstones) {
+            part.shares.push(Share { index, rows: &mut [], tombstones });
         }
     }
     parts

@@ -41,14 +41,14 @@ use checkpoint::Saved;
 use compact::Compacting;
 use demand::Demand;
 pub use erase::{Erasing, StepKind, room_to_write};
-pub use files::{FOLDER, is_manifest};
-pub use open::{Shared, saved_commit, saved_erasure, saved_shape};
+pub use files::{FOLDER, is_manifest, verify_on_device};
+pub use open::{Shared, remove_others, saved_commit, saved_erasure, saved_shape};
 use parking_lot::{Mutex, RwLock};
 pub use pruner::Pruner;
 pub use reopen::{Reopened, reopen};
 pub use replacement::Replacement;
-pub use soundness::checked;
-use tidemark_core::{Commit, CommitStamp, record::Record};
+pub use soundness::{checked, checked_in_order};
+use tidemark_core::{Commit, CommitStamp, Timestamp, record::Record};
 use tidemark_env::Disk;
 use tidemark_requests::ReadError;
 use tidemark_segment::{Guard, GuardedFile};
@@ -175,6 +175,10 @@ impl<F: IndexFormat> IndexStore<F> {
 
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn latest_waiver_time(&self) -> Option<Timestamp> {
+        self.waiver_times.lock().all().max()
     }
 
     pub fn stamp(&self, commit: Commit) -> Option<CommitStamp> {

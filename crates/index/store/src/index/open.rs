@@ -48,11 +48,11 @@ impl<F: IndexFormat> IndexStore<F> {
             codebooks: codebooks.collect::<Result<_, _>>()?,
         };
         let paths = manifest.paths(F::INDEX).collect();
-        remove_others(&*disk, F::INDEX, &paths)?;
+        remove_others(&*disk, &files::folder(F::INDEX), &paths)?;
 
         let applied = manifest.timeline.newest();
         pruner.prune(&documents.table, F::INDEX, &manifest.retention, applied.commit);
-        documents.tombstones.publish(F::INDEX, applied.commit, &segments);
+        documents.tombstones.publish(F::INDEX, applied.commit, manifest.retention.floor, &segments);
         documents.oldest_saved.lock()[F::INDEX] = manifest.retention.oldest();
         let has_saved_old_codebook = !assignments.under_old_codebooks().is_empty();
         let snapshot = Snapshot {
@@ -147,12 +147,11 @@ fn read_codebook(disk: &dyn Disk, index: Index, generation: Generation) -> Resul
 }
 
 /// Removes what a crash left half written, or replaced but not yet removed.
-fn remove_others(disk: &dyn Disk, index: Index, named: &BTreeSet<String>) -> Result<(), StoreError> {
-    let folder = files::folder(index);
-    let names = disk.list(&folder).map_err(StoreError::io(&folder))?;
+pub fn remove_others(disk: &dyn Disk, folder: &str, named: &BTreeSet<String>) -> Result<(), StoreError> {
+    let names = disk.list(folder).map_err(StoreError::io(folder))?;
     if !names.is_empty() {
         // The manifest may have been renamed and not synced. A power loss must not bring back the one before.
-        disk.sync_dir(&folder).map_err(StoreError::io(&folder))?;
+        disk.sync_dir(folder).map_err(StoreError::io(folder))?;
     }
     let mut paths = names.iter().map(|name| format!("{folder}/{name}"));
     paths.try_for_each(|path| match named.contains(&path) || files::is_manifest(&path) {

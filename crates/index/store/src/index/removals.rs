@@ -25,7 +25,7 @@ impl<F: IndexFormat> IndexStore<F> {
                 let noted = NotedRemoval { index: F::INDEX, commit, version: removal.version };
                 outcome.end(ordinal, self.documents.remove(ordinal, noted), commit);
                 outcome.superseded.push((commit, ordinal));
-                outcome.removals.push((commit, removal));
+                outcome.seals.removals.push((commit, removal));
             });
         }
     }

@@ -16,8 +16,9 @@ use tidemark_segment::Sections;
 use tidemark_vector::{DenseSegment, TokenSegment};
 
 use super::{
-    IndexStore, Pruner, Shared, files,
-    join::{self, SortedFile},
+    IndexStore, Pruner, Shared, checked,
+    files::{self, Manifest},
+    join::{self, SortedFile, WarmTombstones},
     open::read_manifest,
     removals::SavedRemovals,
 };
@@ -25,6 +26,7 @@ use crate::{
     StoreError,
     formats::{IndexFormat, KeywordFormat},
     segment::Segment,
+    tombstones::{self, Cold},
 };
 
 /// Counting its words makes a keyword row about this many times the work of another.
@@ -54,6 +56,7 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     let Shared { disk, config, documents, .. } = shared;
     let threads = config.most_threads;
     let manifests = PerIndex::try_from_fn(|index| read_manifest(&**disk, index, config))?;
+    documents.tombstones.publish_cold(Arc::new(open_cold_store(shared, &manifests)?));
 
     let names =
         manifests.iter().flat_map(|(index, it)| it.segments.iter().map(move |&number| (index, number)));
@@ -78,11 +81,14 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     documents.gaps.prune();
     let mut removals = SavedRemovals::default();
     files.iter().for_each(|File { sorted, .. }| removals.extend(sorted.index, &sorted.removals));
+    let warm = WarmTombstones::read(&documents.tombstones.cold(), files.iter().map(|file| &file.sorted));
+    // With a tombstone missing, opening would go on to take dead rows for live ones.
+    checked(&shared.guard, || ())?;
     let mut sorted = Vec::from_iter(files.iter_mut().map(|file| &mut file.sorted));
     join::sort_tombstones(&mut sorted, |files, work| {
         _ = spread(threads, files, |file| file.rows() as u64, |file| work(file))
     });
-    let parts = join::parts(sorted.into_iter());
+    let parts = join::parts(sorted.into_iter(), &warm);
     let successions = spread(threads, parts, |_| 0, |part| part.enter(documents, &retentions, &removals));
     let pruner = |index: Index| {
         let mut all = Vec::from_iter(successions.iter().flat_map(|part| &part[index]).copied());
@@ -118,13 +124,36 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     Ok(reopened)
 }
 
-fn read_file(Shared { disk, guard, .. }: &Shared, index: Index, number: u64) -> Result<File, StoreError> {
+/// Refuses a cold store that does not fit the indexes, as after a copy that was cut short.
+fn open_cold_store(
+    Shared { disk, guard, .. }: &Shared,
+    manifests: &PerIndex<Manifest>,
+) -> Result<Cold, StoreError> {
+    let cold = Cold::open(&**disk, guard)?;
+    for (index, manifest) in manifests.iter() {
+        let damaged =
+            |file: String| StoreError::Damaged { file, cause: "it is missing or out of date".into() };
+        if cold.through[index] < manifest.cooled {
+            return Err(damaged(tombstones::MANIFEST.into()));
+        } else if cold.through[index] > manifest.timeline.newest().commit {
+            return Err(damaged(files::manifest_path(index)));
+        }
+    }
+    Ok(cold)
+}
+
+fn read_file(
+    Shared { disk, guard, documents, .. }: &Shared,
+    index: Index,
+    number: u64,
+) -> Result<File, StoreError> {
     let path = files::segment_path(index, number);
     // A plain read brings the file into the cache far faster than page faults would.
     let verify = if guard.is_memory_short() { files::verify_on_device } else { files::verify };
     verify(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
     let sections = files::map_segment(guard, &path)?;
-    let sorted = SortedFile::new(index, &sections).map_err(StoreError::damaged(&path))?;
+    let sorted = SortedFile::new(index, &sections, documents.tombstones.cooled(index))
+        .map_err(StoreError::damaged(&path))?;
     Ok(File { number, sections, sorted })
 }
 

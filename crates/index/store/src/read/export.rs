@@ -112,7 +112,25 @@ impl Store {
         stop: &dyn Fn() -> bool,
     ) -> Result<(), Halt> {
         let &Inventory { index, at, after, .. } = request;
-        for section in &self.documents.tombstones.of(index).sections {
+        let saved = self.documents.tombstones.of(index);
+        let cold = self.documents.tombstones.cold();
+        for (seen, deleted) in (0..).zip(cold.starting_at(after.unwrap_or_default())) {
+            if seen % DOCUMENTS_BETWEEN_CHECKS == 0 {
+                check(stop)?;
+            }
+            if page.ends_before(deleted.key) {
+                break;
+            }
+            let last = deleted.tombstones.iter().rfind(|it| it.index == index && it.commit.get() <= at);
+            if let Some(last) = last.filter(|_| Some(deleted.key) > after) {
+                page.add(Stocked {
+                    key: deleted.key,
+                    deleted_revision: Some(last.revision.get()),
+                    ..Stocked::default()
+                });
+            }
+        }
+        for section in saved.files.iter().map(|file| &file.section) {
             for (seen, stored) in (0..).zip(section.starting(|key| Some(key) <= after)) {
                 if seen % DOCUMENTS_BETWEEN_CHECKS == 0 {
                     check(stop)?;

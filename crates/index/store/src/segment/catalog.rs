@@ -2,11 +2,9 @@
 
 use std::{
     io::{self, Write},
-    marker::PhantomData,
     ops::Range,
 };
 
-use serde::{Serialize, de::DeserializeOwned};
 use tidemark_core::{Commit, DocKey, PutStamp, Veil};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
@@ -15,9 +13,10 @@ use zerocopy::{
     little_endian::{U32, U64},
 };
 
+use super::CommitList;
 use crate::{
     table::{FixedVersion, Version, packed::PackedCommit},
-    tombstones::TombstoneSection,
+    tombstones::{Carried, TombstoneSection},
 };
 
 /// The first and last of the commits that a segment covers.
@@ -33,7 +32,7 @@ impl Span {
 }
 
 /// Gathers small items into long writes, which checksum and compress several times quicker.
-fn write_each<T>(
+pub(super) fn write_each<T>(
     items: impl Iterator<Item = T>,
     mut out: impl Write,
     mut append: impl FnMut(T, &mut Vec<u8>),
@@ -72,61 +71,6 @@ fn read_compressed<T: FromBytes + IntoBytes + Default + Clone>(
     if bytes.ok() == Some(count * size_of::<T>()) { Ok(items) } else { Err(Damaged::Malformed(name)) }
 }
 
-/// Something that a few commits have, and that merges keep for ever.
-pub trait Lasting: Serialize + DeserializeOwned {
-    const SECTION: &'static str;
-}
-
-impl Lasting for Veil {
-    const SECTION: &'static str = "s.veils";
-}
-
-impl Lasting for Removal {
-    const SECTION: &'static str = "s.gone";
-}
-
-/// In postcard, one after another with its commit, in commit order. A segment that has none lacks the section.
-pub struct LastingList<T>(Option<Paged>, PhantomData<T>);
-
-impl<T: Lasting> LastingList<T> {
-    pub fn write(items: &[(Commit, T)], out: &mut SectionWriter<'_>) -> io::Result<()> {
-        if items.is_empty() {
-            return Ok(());
-        }
-        out.begin(T::SECTION)?;
-        write_each(items.iter(), out, |item, buffer| {
-            postcard::to_io(item, buffer).expect("writing to memory cannot fail");
-        })
-    }
-
-    /// Joins the lists of neighbouring segments, which come in commit order.
-    fn merge<'a>(inputs: impl Iterator<Item = &'a Self>, out: &mut SectionWriter<'_>) -> io::Result<()>
-    where
-        T: 'a,
-    {
-        let mut sections = inputs.filter_map(|input| input.0.as_ref()).peekable();
-        if sections.peek().is_some() {
-            out.begin(T::SECTION)?;
-        }
-        sections.try_for_each(|section| out.write_all(section.read_all()))
-    }
-
-    fn open(sections: &Sections) -> Self {
-        Self(sections.paged(T::SECTION).ok(), PhantomData)
-    }
-
-    pub fn read(&self) -> Result<Vec<(Commit, T)>, Damaged> {
-        let mut rest = self.0.as_ref().map_or(&[][..], Paged::read_all);
-        let mut items = Vec::new();
-        while !rest.is_empty() {
-            let item;
-            (item, rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged::Malformed(T::SECTION))?;
-            items.push(item);
-        }
-        Ok(items)
-    }
-}
-
 pub struct Catalog {
     pub span: Span,
     keys: Paged,
@@ -139,8 +83,9 @@ pub struct Catalog {
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
-    pub veils: LastingList<Veil>,
-    pub removals: LastingList<Removal>,
+    pub veils: CommitList<Veil>,
+    pub removals: CommitList<Removal>,
+    pub carried: CommitList<Carried>,
 }
 
 impl Catalog {
@@ -176,15 +121,6 @@ impl Catalog {
         out.section("s.idends", id_ends.as_bytes())
     }
 
-    /// Writes the veils and removals of neighbouring segments.
-    pub fn merge_lasting<'a>(
-        inputs: impl Iterator<Item = &'a Self> + Clone,
-        out: &mut SectionWriter<'_>,
-    ) -> io::Result<()> {
-        LastingList::merge(inputs.clone().map(|input| &input.veils), out)?;
-        LastingList::merge(inputs.map(|input| &input.removals), out)
-    }
-
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
         let [first, last] = <[PackedCommit; 2]>::read_from_bytes(&sections.get("s.span")?)
             .map_err(|_| Damaged::Malformed("s.span"))?;
@@ -197,8 +133,9 @@ impl Catalog {
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
-            veils: LastingList::open(sections),
-            removals: LastingList::open(sections),
+            veils: CommitList::open(sections),
+            removals: CommitList::open(sections),
+            carried: CommitList::open(sections),
         };
         let fits = catalog.id_ends.len() == catalog.rows() * size_of::<U32>();
         if fits { Ok(catalog) } else { Err(Damaged::Malformed("catalog")) }

@@ -5,6 +5,7 @@
 
 mod alive;
 mod catalog;
+mod commit_list;
 mod gone;
 mod locator;
 mod write;
@@ -20,13 +21,14 @@ use std::{
 
 use alive::Alive;
 pub use catalog::{Catalog, Span};
+pub use commit_list::CommitList;
 use fixedbitset::FixedBitSet;
 pub use gone::Gone;
 use locator::Locator;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, PutVersion, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
-pub use write::{Blanks, Merge, NewRow, build};
+pub use write::{Blanks, Merge, NewRow, NewSeals, build};
 
 use crate::{
     formats::IndexFormat,
@@ -386,7 +388,7 @@ mod tests {
         for later in [1, u64::from(u32::MAX) - 2, u64::from(u32::MAX) - 1, u32::MAX.into(), 1 << 40] {
             let rows = [NewRow { ordinal: Ordinal(0), version: &version, put }];
             let span = Span { first: Commit(7), last: Commit(7) };
-            let segment = build::<TokenSegment>(span, &rows, &[], &[], &[]).unwrap();
+            let segment = build::<TokenSegment>(span, &rows, &NewSeals::default()).unwrap();
             segment.end(0, Commit(7 + later));
             assert!(segment.is_visible(0, Commit(6 + later)) && !segment.is_visible(0, Commit(7 + later)));
         }

@@ -4,15 +4,15 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tidemark_core::{Commit, Veil, record::Put};
+use tidemark_core::{Commit, Index, Veil, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, Segment, Span, catalog::LastingList};
+use super::{Catalog, CommitList, Segment, Span};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
-    tombstones::{StoredTombstone, TombstoneSection},
+    tombstones::{Carried, StoredTombstone, TombstoneSection},
 };
 
 /// A put that won.
@@ -22,13 +22,27 @@ pub struct NewRow<'a> {
     pub put: &'a Put,
 }
 
+/// What a run of commits leaves in its segment besides rows. Each list is in commit order.
+#[derive(Default)]
+pub struct NewSeals {
+    pub tombstones: Vec<StoredTombstone>,
+    pub veils: Vec<(Commit, Veil)>,
+    pub removals: Vec<(Commit, Removal)>,
+    pub carried: Vec<(Commit, Carried)>,
+}
+
+impl NewSeals {
+    /// Only a row carries tombstones, so those don't count.
+    pub fn is_empty(&self) -> bool {
+        self.tombstones.is_empty() && self.veils.is_empty() && self.removals.is_empty()
+    }
+}
+
 /// Makes a segment in memory.
 pub fn build<F: Format>(
     span: Span,
     rows: &[NewRow<'_>],
-    tombstones: &[StoredTombstone],
-    veils: &[(Commit, Veil)],
-    removals: &[(Commit, Removal)],
+    NewSeals { tombstones, veils, removals, carried }: &NewSeals,
 ) -> io::Result<Segment<F>> {
     let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
     // All that a vector index needs, and a good start for a keyword segment.
@@ -40,8 +54,9 @@ pub fn build<F: Format>(
     Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
     let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
     TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
-    LastingList::write(veils, &mut out)?;
-    LastingList::write(removals, &mut out)?;
+    CommitList::write(veils, &mut out)?;
+    CommitList::write(removals, &mut out)?;
+    CommitList::write(carried, &mut out)?;
     out.finish()?;
     let lives = ordered.map(|row| (row.ordinal, row.version.born(), Commit::NEVER));
     Sections::open(bytes.into_boxed_slice().into())
@@ -78,6 +93,8 @@ impl Blanks {
 pub struct Merge<'a, F> {
     pub inputs: &'a [Arc<Segment<F>>],
     pub blanks: Blanks,
+    /// The cold store has the tombstones up to this commit, so they are left out.
+    pub cooled: Commit,
     retention: &'a Retention,
     death_counts: Vec<usize>,
     origins: Vec<Origin>,
@@ -86,7 +103,14 @@ pub struct Merge<'a, F> {
 impl<'a, F: Format> Merge<'a, F> {
     pub fn new(inputs: &'a [Arc<Segment<F>>], retention: &'a Retention) -> Self {
         let death_counts = inputs.iter().map(|input| input.death_count()).collect();
-        Self { inputs, blanks: Blanks::default(), retention, death_counts, origins: Vec::new() }
+        Self {
+            inputs,
+            blanks: Blanks::default(),
+            cooled: Commit::ZERO,
+            retention,
+            death_counts,
+            origins: Vec::new(),
+        }
     }
 
     /// Writes exactly the rows and deletes that a readable commit can see, and all the veils and removals.
@@ -116,21 +140,32 @@ impl<'a, F: Format> Merge<'a, F> {
         let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;
-        let at_most = self.inputs.iter().map(|input| input.catalog.tombstones.count()).sum();
-        TombstoneSection::write(self.tombstones(), at_most, &mut out)?;
-        Catalog::merge_lasting(self.inputs.iter().map(|input| &input.catalog), &mut out)?;
+        let catalogs = || self.inputs.iter().map(|input| &input.catalog);
+        let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
+        let is_kept = |it: &&StoredTombstone| it.commit.get() > self.cooled;
+        let kept = Vec::from_iter(sections.map(|section| section.iter().filter(is_kept)));
+        let at_most = kept.iter().map(|section| section.clone().count()).sum();
+        let sorted = kept.into_iter().kmerge_by(|a, b| a.order() < b.order()).copied();
+        TombstoneSection::write(self.unsuperseded(sorted), at_most, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.veils), Commit::ZERO, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.removals), Commit::ZERO, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.carried), self.cooled, &mut out)?;
         out.finish()
     }
 
-    /// A tombstone goes only when a higher one has been in force at every readable commit and ever since. The
-    /// last before which its index held something stays, to show since when the index has lacked the document.
-    fn tombstones(&self) -> impl Iterator<Item = StoredTombstone> {
-        let (inputs, oldest) = (self.inputs.iter(), self.retention.oldest());
-        let all = inputs.map(|input| input.catalog.tombstones.all()).kmerge_by(|a, b| a.order() < b.order());
-        all.copied().coalesce(move |earlier, later| {
-            let supersedes = later.key == earlier.key && later.commit.get() <= oldest;
-            let is_last_to_take = later.revision.held_nothing() && !earlier.revision.held_nothing();
-            if supersedes && !is_last_to_take { Ok(later) } else { Err((earlier, later)) }
+    fn unsuperseded(
+        &self,
+        sorted: impl Iterator<Item = StoredTombstone>,
+    ) -> impl Iterator<Item = StoredTombstone> {
+        let oldest = self.retention.oldest();
+        sorted.coalesce(move |earlier, later| {
+            // They are all of one index, and it does not matter which.
+            let [old, new] = [earlier, later].map(|it| it.of_index(Index::Keyword));
+            if later.key == earlier.key && new.supersedes(&old, oldest) {
+                Ok(later)
+            } else {
+                Err((earlier, later))
+            }
         })
     }
 

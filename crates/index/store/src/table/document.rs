@@ -9,22 +9,11 @@ use tidemark_core::{
 };
 
 use super::{
-    packed::{PackedCommit, PackedRevision},
+    Tombstone, Tombstones, add_tombstone,
     veils::Veils,
     version::{Cuts, Version},
 };
 use crate::retention::Retention;
-
-/// A delete that raised one index's highest deleted revision.
-#[derive(Clone, Copy, Debug)]
-pub struct Tombstone {
-    pub index: Index,
-    pub commit: PackedCommit,
-    pub revision: PackedRevision,
-    /// The index held no revision of the document just before, which nothing else shows once dead versions are
-    /// forgotten. It is set when the commit is applied. An index's last tombstone without it is never forgotten.
-    pub held_nothing: bool,
-}
 
 /// A put, as the table judges it.
 #[derive(Clone, Copy)]
@@ -50,6 +39,8 @@ pub struct Born {
     pub replaced: Option<Version>,
     /// The index had an earlier version, held or deleted.
     pub has_predecessor: bool,
+    /// Some index has a tombstone of the document.
+    pub follows_a_delete: bool,
 }
 
 /// The most earlier versions, and the most tombstones, that an entry packs: one edit and one delete in each index.
@@ -62,7 +53,7 @@ pub struct Document {
     /// Revision 0 where an index has had no put, or none since a delete that every readable commit includes.
     pub(super) latest: PerIndex<Version>,
     pub(super) earlier: SmallVec<[(Index, Version); PACKED_PAST]>,
-    pub(super) tombstones: SmallVec<[Tombstone; PACKED_PAST]>,
+    pub(super) tombstones: Tombstones,
     pub(super) veils: Option<Box<Veils>>,
 }
 
@@ -246,7 +237,7 @@ impl Document {
         };
         let has_predecessor = self.latest(index).is_some();
         self.insert_version(index, version.clone());
-        Some(Born { version, replaced, has_predecessor })
+        Some(Born { version, replaced, has_predecessor, follows_a_delete: !self.tombstones.is_empty() })
     }
 
     /// A view from `oldest` on in which some index lacks the document has sealed the revisions up to this.
@@ -280,9 +271,7 @@ impl Document {
 
     /// Adds one in any order.
     pub fn add_tombstone(&mut self, tombstone: Tombstone) {
-        let order = |it: &Tombstone| (it.index, it.commit.get());
-        let place = self.tombstones.partition_point(|other| order(other) <= order(&tombstone));
-        self.tombstones.insert(place, tombstone);
+        add_tombstone(&mut self.tombstones, tombstone);
     }
 
     /// The birth and death of each of the index's versions that has died.

@@ -13,8 +13,8 @@ use tidemark_segment::prefetch;
 use zerocopy::{Unalign, little_endian::U32};
 
 use super::{
-    Ordinal,
-    document::{Document, PACKED_PAST, Tombstone},
+    Ordinal, Tombstone,
+    document::{Document, PACKED_PAST},
     unusual::Unusual,
     varints::{MAX_NUMBER_BYTES, MAX_VERSION_NUMBERS, Packer, read, read_version},
     version::Version,

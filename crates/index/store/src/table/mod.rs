@@ -12,6 +12,7 @@ mod entry;
 mod key_map;
 pub mod packed;
 mod removals;
+mod tombstone;
 mod unusual;
 mod varints;
 mod veils;
@@ -22,7 +23,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering},
 };
 
-pub use document::{Born, Contender, Document, Joining, Tombstone};
+pub use document::{Born, Contender, Document, Joining};
 pub use entry::Sighting;
 use entry::{Entry, Locked};
 use key_map::KeyMap;
@@ -30,6 +31,7 @@ use parking_lot::{Mutex, RwLock};
 pub use removals::NotedRemoval;
 use tidemark_core::{Commit, DocKey, Index, View};
 use tidemark_segment::prefetch;
+pub use tombstone::{Tombstone, Tombstones, add_tombstone};
 use unusual::Unusual;
 pub use version::{FixedVersion, Version};
 
@@ -124,6 +126,11 @@ impl Table {
     /// How many entries there are, in use or freed.
     pub fn length(&self) -> u32 {
         self.length.load(Ordering::Acquire)
+    }
+
+    pub fn in_use(&self) -> u32 {
+        let freed = self.freed.lock().len() as u32;
+        self.length() - freed
     }
 
     pub fn find(&self, key: DocKey) -> Option<Ordinal> {

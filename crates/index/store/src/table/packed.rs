@@ -1,5 +1,6 @@
 //! Unsigned integers of six or seven bytes, which keep versions and tombstones small.
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tidemark_core::{Commit, Revision, Timestamp};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -17,6 +18,21 @@ macro_rules! packed {
                 let mut wide = [0; 8];
                 wide[..$bytes].copy_from_slice(&self.0);
                 $value(u64::from_le_bytes(wide) as _)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                (self.get().0 as u64).serialize(to)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                match u64::deserialize(from)? {
+                    value if value < 1 << (8 * $bytes) => Ok($value(value as _).into()),
+                    _ => Err(D::Error::custom("it is out of range")),
+                }
             }
         }
 

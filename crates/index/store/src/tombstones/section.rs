@@ -5,18 +5,23 @@ use std::{
     ops::Range,
 };
 
-use tidemark_core::{DocKey, Index, Revision};
+use tidemark_core::{Commit, DocKey, Index, Revision};
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U64};
 
-use crate::table::{
-    Tombstone,
-    packed::{PackedCommit, PackedRevision},
+use super::filter::probe;
+use crate::{
+    segment::Span,
+    table::{
+        Tombstone,
+        packed::{PackedCommit, PackedRevision},
+    },
 };
 
-/// Each key sets this many bits of one word, and a word serves this many keys. About one absent key in 200 passes.
-const BITS_A_KEY: usize = 5;
+/// Of the Bloom filter.
 const KEYS_A_WORD: usize = 4;
+/// Enough to tell a share of the tombstones to within a tenth.
+const SAMPLE: usize = 64;
 /// Long writes checksum several times quicker.
 const WRITTEN_AT_ONCE: usize = 2048;
 
@@ -50,6 +55,10 @@ impl DeletedRevision {
 }
 
 impl StoredTombstone {
+    pub fn new(key: DocKey, Tombstone { commit, revision, held_nothing, .. }: Tombstone) -> Self {
+        Self { key: key.0, commit, revision: DeletedRevision::new(revision.get(), held_nothing) }
+    }
+
     pub fn of_index(&self, index: Index) -> Tombstone {
         let held_nothing = self.revision.held_nothing();
         Tombstone { index, commit: self.commit, revision: self.revision.get().into(), held_nothing }
@@ -59,13 +68,6 @@ impl StoredTombstone {
     pub fn order(&self) -> (u128, u64) {
         (u128::from_be_bytes(self.key), self.commit.get().0)
     }
-}
-
-/// A key's word in a filter of this many, and its bits there. Keys are hashes, apart from their first two bytes.
-fn probe(key: &[u8; 16], words: usize) -> (usize, u64) {
-    let hash = u64::from_le_bytes(*key.last_chunk().expect("a key has 16 bytes"));
-    let bits = (0..BITS_A_KEY).fold(0, |bits, place| bits | 1 << (hash >> (6 * place) & 63));
-    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
 }
 
 #[derive(Clone)]
@@ -91,7 +93,7 @@ impl TombstoneSection {
                 return out.section("s.tombf", filter.as_bytes());
             }
             for tombstone in &some {
-                let (word, bits) = probe(&tombstone.key, filter.len());
+                let (word, bits) = probe(DocKey(tombstone.key), filter.len());
                 filter[word] |= bits;
             }
             out.write_all(some.as_bytes())?;
@@ -108,6 +110,21 @@ impl TombstoneSection {
 
     pub fn count(&self) -> usize {
         self.sorted.count::<StoredTombstone>()
+    }
+
+    /// About how many are from `commit` or earlier. `span` is that of their segment.
+    pub fn count_through(&self, span: Span, commit: Commit) -> u64 {
+        if commit < span.first {
+            return 0;
+        } else if commit >= span.last {
+            return self.count() as u64;
+        }
+        // Keys are hashes, so these places are a random sample.
+        let sample = (0..self.count()).step_by(self.count().div_ceil(SAMPLE).max(1));
+        let size = sample.len().max(1);
+        let early =
+            sample.filter(|&place| self.sorted.entry::<StoredTombstone>(place).commit.get() <= commit);
+        (early.count() * self.count() / size) as u64
     }
 
     pub fn all(&self) -> &[StoredTombstone] {
@@ -155,7 +172,7 @@ impl TombstoneSection {
 
     pub fn prefetch(&self, key: DocKey) {
         if let Some(filter) = &self.filter {
-            let start = probe(&key.0, filter.count::<U64>()).0 * size_of::<U64>();
+            let start = probe(key, filter.count::<U64>()).0 * size_of::<U64>();
             filter.prefetch(start..start + size_of::<U64>());
         }
     }
@@ -163,7 +180,7 @@ impl TombstoneSection {
     /// One document's tombstones, oldest first.
     pub fn of(&self, key: DocKey) -> impl Iterator<Item = &StoredTombstone> {
         let may_have = self.filter.as_ref().is_none_or(|filter| {
-            let (word, bits) = probe(&key.0, filter.count::<U64>());
+            let (word, bits) = probe(key, filter.count::<U64>());
             filter.entry::<U64>(word).get() & bits == bits
         });
         let from_key = may_have.then(|| self.starting_within(self.around(key), move |other| other < key));
@@ -173,8 +190,6 @@ impl TombstoneSection {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::Commit;
-
     use super::*;
 
     #[test]

@@ -38,13 +38,13 @@ fn upkeep(store: &Store) -> Result<(), StoreError> {
 }
 
 fn files(disk: &MemoryDisk) -> Vec<String> {
-    let in_folder = |index: Index| {
+    let in_folder = |index: &'static str| {
         disk.list(&format!("store/{index}"))
             .unwrap()
             .into_iter()
             .map(move |name| format!("store/{index}/{name}"))
     };
-    Index::ALL.into_iter().flat_map(in_folder).collect()
+    ["keyword", "dense", "token", "tombstones"].into_iter().flat_map(in_folder).collect()
 }
 
 fn assert_no_stray_files(store: &Store, disk: &MemoryDisk) {
@@ -194,9 +194,9 @@ fn newer_or_foreign_files_are_refused_and_left_alone() {
     let before = files(&disk);
     let other = StoreConfig::new(SlotRange::of_partition(0, 2), DENSE_DIMS, TOKEN_DIMS);
     assert!(matches!(Store::open(Arc::new(disk.clone()), other), Err(StoreError::Mismatch(_))));
-    state_file::save(&disk, "store/dense/manifest", 4, &()).unwrap();
+    state_file::save(&disk, "store/dense/manifest", 5, &()).unwrap();
     let opened = Store::open(Arc::new(disk.clone()), eager_config());
-    assert!(matches!(opened, Err(StoreError::Newer { version: 4, .. })));
+    assert!(matches!(opened, Err(StoreError::Newer { version: 5, .. })));
     assert_eq!(files(&disk), before);
 }
 

@@ -206,6 +206,8 @@ pub fn eager_config() -> StoreConfig {
     StoreConfig {
         large_merge_bytes: 4000,
         max_garbage_percent: 0,
+        min_cooled_tombstones: 1,
+        min_stack_documents: 8,
         min_projected_rows: 1,
         scarce_documents: 3,
         most_threads: 2,
@@ -224,6 +226,15 @@ pub fn compact(store: &Store) {
         store.checkpoint(index).unwrap();
         while store.maintain(index, Tier::Disk).unwrap() {}
     }
+}
+
+/// A disk with the files that a peer would copy.
+pub fn copy_of(store: &Store) -> MemoryDisk {
+    let disk = MemoryDisk::new(2);
+    for (path, bytes) in store.export().unwrap() {
+        Store::install(&disk, &path, 0, &bytes, true).unwrap();
+    }
+    disk
 }
 
 pub fn restart(store: Store, disk: &MemoryDisk) -> Store {

@@ -1,6 +1,7 @@
 //! The store, through its public calls alone.
 
 mod audits;
+mod cold;
 mod crashes;
 mod crowds;
 mod erasure;

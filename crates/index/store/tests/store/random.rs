@@ -23,8 +23,8 @@ use tidemark_vector::{Corpus, Directive, Generation, Sample};
 use crate::{
     exhaustive,
     history::{
-        DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, WORDS, coarse_vector, compact, eager_config, open, put,
-        veil,
+        DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, WORDS, coarse_vector, compact, copy_of, eager_config,
+        open, put, veil,
     },
     model::Model,
     queries::Search,
@@ -37,6 +37,8 @@ enum Extras {
     /// Many puts have blank token vectors. Searches take other paths as soon as a store has one.
     Blanks,
     Veils,
+    /// Most documents are deleted from every index, reach the cold store, and now and then come back.
+    Turnover,
 }
 
 struct World {
@@ -110,10 +112,12 @@ impl World {
     fn random_op(&mut self, index: Index) -> Op {
         let document = self.random.random_range(0..self.model.documents);
         let newest = &mut self.revisions[document as usize];
-        *newest += u64::from(*newest == 0 || self.random.random_bool(0.3));
+        let edits = if self.extras == Extras::Turnover { 0.03 } else { 0.3 };
+        *newest += u64::from(*newest == 0 || self.random.random_bool(edits));
         let revision = newest.saturating_sub(self.random.random_range(0..8_u64).saturating_sub(4)).max(1);
         match self.random.random_range(0..10) {
             0 => Op::Delete(document, revision),
+            2 | 3 if self.extras == Extras::Turnover => Op::Delete(document, *newest),
             1 => Op::Delete(document, (revision - 1).max(1)),
             2 if self.extras == Extras::Veils && index == Index::Keyword => {
                 Op::Veil(self.random_veil(document, revision))
@@ -255,6 +259,9 @@ impl World {
             1 => self.store.checkpoint(index).map(|_| None),
             _ => self.store.maintain(index, Tier::Disk).map(|did| did.then_some("a merge on disk")),
         };
+        if self.extras == Extras::Turnover && self.store.cold_layout().stacks > 1 {
+            self.mark("a split stack");
+        }
         match outcome {
             Ok(mark) => mark.into_iter().for_each(|mark| self.mark(mark)),
             Err(StoreError::Io { .. }) if is_full => self.mark("a full disk"),
@@ -269,6 +276,9 @@ impl World {
         self.mark(if finished.is_ok() { "a crash" } else { "a crash while saving" });
         let promised = self.store.checkpointed();
         self.disk.crash();
+        if self.extras == Extras::Turnover && finished.is_ok() && self.random.random() {
+            self.disk = copy_of(&open(&self.disk));
+        }
         self.store = Store::open(Arc::new(self.disk.clone()), self.config).unwrap();
         assert!(self.store.applied().reaches(&promised));
         assert_eq!(self.store.sealed(), self.store.applied());
@@ -371,15 +381,16 @@ fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, search: &Search) {
 }
 
 fn check_random_histories(extras: Extras) {
-    let seeds = std::env::var("STORE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let (seeds, steps, paths) = if extras == Extras::Turnover { (20, 1500, 11) } else { (60, 500, 10) };
+    let seeds = std::env::var("STORE_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
     let mut marks = BTreeMap::new();
     for seed in 0..seeds {
         println!("seed {seed}");
         let mut world = World::new(seed, extras);
-        (0..500).for_each(|_| world.step());
+        (0..steps).for_each(|_| world.step());
         marks.extend(world.marks);
     }
-    assert_eq!(marks.len(), 10, "some path never ran: {marks:?}");
+    assert_eq!(marks.len(), paths, "some path never ran: {marks:?}");
 }
 
 #[test]
@@ -395,6 +406,11 @@ fn random_histories_with_blank_token_vectors_agree_with_the_model() {
 #[test]
 fn random_histories_with_veils_agree_with_the_model() {
     check_random_histories(Extras::Veils);
+}
+
+#[test]
+fn random_histories_that_reach_the_cold_store_agree_with_the_model() {
+    check_random_histories(Extras::Turnover);
 }
 
 #[test]

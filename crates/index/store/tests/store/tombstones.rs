@@ -9,10 +9,10 @@ use tidemark_store::{Store, Tier};
 
 use crate::history::{History, Op, compact, key, open, put, restart};
 
-const LIVE: u32 = 100;
+pub const LIVE: u32 = 100;
 
 /// Each round puts new documents and deletes those of the round before. Returns the deleted ones.
-fn turn_over(history: &mut History, store: &Store, rounds: u32) -> Range<u32> {
+pub fn turn_over(history: &mut History, store: &Store, rounds: u32) -> Range<u32> {
     for round in 0..=rounds {
         let old = round.saturating_sub(1) * LIVE..round * LIVE;
         let new = (round * LIVE..(round + 1) * LIVE).map(|document| put(document, 1));
@@ -23,7 +23,7 @@ fn turn_over(history: &mut History, store: &Store, rounds: u32) -> Range<u32> {
 }
 
 /// Lets the store free all the entries that it can.
-fn settle(history: &mut History, store: &Store) {
+pub fn settle(history: &mut History, store: &Store) {
     for _ in 0..2 {
         history.expire();
         history.feed(store);
@@ -32,7 +32,7 @@ fn settle(history: &mut History, store: &Store) {
 }
 
 /// Checks what receipts, reads and backups are told of the documents.
-fn assert_deleted(store: &Store, view: View, documents: Range<u32>, revision: Option<u64>) {
+pub fn assert_deleted(store: &Store, view: View, documents: Range<u32>, revision: Option<u64>) {
     let (keys, revision) = (Vec::from_iter(documents.map(key)), revision.map(Revision));
     let standings = store.standings(&GetStandings { view, keys: keys.clone() }).unwrap();
     assert!(standings.iter().all(|standing| standing.sealed == revision.unwrap_or_default()));
