@@ -13,15 +13,22 @@ use tidemark_seals::{ExportedFact, Fact, Veil};
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
 const EVENT_BYTES: usize = 8 << 10;
 
+/// The outcome of a longer list repeats only its first entry, which about halves a busy cluster's log.
+const REPEATED_BYTES: usize = 256;
+
 // `tidemark seals import --audit-log` reads the events that have these words.
 pub const ABOUT_TO: &str = "about to ";
 pub const DELETE: &str = "delete";
+pub const AND_MORE: &str = "and the rest of its list";
+pub const NOT_SAVED: &str = "not saved";
 pub const KEEP_ORDER: &str = "keep seal order";
 pub const END_ORDER: &str = "withhold from receipts";
 
 pub struct Audit {
     /// Each action and subject makes one event.
     events: Vec<(&'static str, String)>,
+    /// Shorter subjects for the outcomes of the events in the same places.
+    abridged: Vec<Option<String>>,
     outcome: String,
 }
 
@@ -32,9 +39,14 @@ impl Audit {
 
     /// Writes nothing if the list is empty.
     pub fn of_deletes(index: Index, deletes: &DeleteList) -> Self {
-        Self::announce(
-            deletes.deletes.iter().chain(&deletes.veils).map(|line| (DELETE, format!("{index}:{line}"))),
-        )
+        let lines = || deletes.deletes.iter().chain(&deletes.veils);
+        let mut audit = Self::announce(lines().map(|line| (DELETE, format!("{index}:{}", line.entries))));
+        let abridge = |Line { entries, first_bytes }: &Line| {
+            (entries.len() > first_bytes + REPEATED_BYTES)
+                .then(|| format!("{index}:{} {AND_MORE}", &entries[..*first_bytes]))
+        };
+        audit.abridged = lines().map(abridge).collect();
+        audit
     }
 
     /// Gives each fact's name, and the text by which it can be added again.
@@ -68,7 +80,7 @@ impl Audit {
         for (action, subject) in &events {
             tracing::info!(target: "audit", subject = %subject, "{ABOUT_TO}{action}");
         }
-        Self { events, outcome: "unknown".into() }
+        Self { events, abridged: Vec::new(), outcome: "unknown".into() }
     }
 
     pub fn end(mut self, outcome: String) {
@@ -88,7 +100,12 @@ impl Audit {
 
 impl Drop for Audit {
     fn drop(&mut self) {
-        for (action, subject) in &self.events {
+        // This outcome takes back each entry, so it names them all.
+        if self.outcome.starts_with(NOT_SAVED) {
+            self.abridged.clear();
+        }
+        for (place, (action, subject)) in self.events.iter().enumerate() {
+            let subject = self.abridged.get(place).and_then(Option::as_ref).unwrap_or(subject);
             tracing::info!(target: "audit", subject = %subject, outcome = %self.outcome, "{action}");
         }
     }
@@ -116,8 +133,15 @@ fn on_one_line(text: &str) -> String {
 /// Every delete of a batch, as `"id"@revision` with the id in JSON, and every veil. Each list is cut into lines.
 #[derive(Clone, Default)]
 pub struct DeleteList {
-    deletes: Vec<String>,
-    veils: Vec<String>,
+    deletes: Vec<Line>,
+    veils: Vec<Line>,
+}
+
+#[derive(Clone)]
+struct Line {
+    entries: String,
+    /// The length of the first.
+    first_bytes: usize,
 }
 
 impl DeleteList {
@@ -154,9 +178,12 @@ impl DeleteList {
     }
 }
 
-fn add(lines: &mut Vec<String>, entry: Arguments<'_>) {
-    match lines.last_mut().filter(|line| line.len() < EVENT_BYTES) {
-        Some(line) => drop(line.write_fmt(entry)),
-        None => lines.push(entry.to_string()),
+fn add(lines: &mut Vec<Line>, entry: Arguments<'_>) {
+    match lines.last_mut().filter(|line| line.entries.len() < EVENT_BYTES) {
+        Some(line) => drop(line.entries.write_fmt(entry)),
+        None => {
+            let entries = entry.to_string();
+            lines.push(Line { first_bytes: entries.len(), entries });
+        }
     }
 }

@@ -71,6 +71,7 @@ impl Node {
         command.env_remove("TIDEMARK_CLUSTER_KEY").env_remove("TIDEMARK_API_KEYS");
         // No load balancer stands in front of it.
         command.env("TIDEMARK_DRAIN", "0s");
+        command.env("TIDEMARK_LOG_FILE", &self.log_file);
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
         // In a group of its own, Ctrl-C reaches only the parent, which stops the nodes in order.
         command.process_group(0).kill_on_drop(true);

@@ -10,13 +10,13 @@ use std::{
     collections::BTreeMap,
     fs::File,
     io::{BufRead, BufReader},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::api::Seal;
 use tidemark_core::{DocKey, Index, Revision, record::Delete};
-use tidemark_gateway::audit::{ABOUT_TO, DELETE, END_ORDER, KEEP_ORDER};
+use tidemark_gateway::audit::{ABOUT_TO, AND_MORE, DELETE, END_ORDER, KEEP_ORDER, NOT_SAVED};
 use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
 
 use self::{
@@ -82,7 +82,7 @@ impl Changes {
             let attempts = self.all.entry(change).or_default();
             match &outcome {
                 None => attempts.open += 1,
-                Some(outcome) if outcome.starts_with("not saved") => attempts.open -= 1,
+                Some(outcome) if outcome.starts_with(NOT_SAVED) => attempts.open -= 1,
                 Some(outcome) => {
                     attempts.may_be_saved = true;
                     attempts.is_done |= outcome == "done";
@@ -112,7 +112,7 @@ impl Changes {
         }
         ensure!(
             is_log,
-            "no line is as a node writes it; give the log uncompressed, in UTF-8 and without colours"
+            "no line is as a node writes it; give the log uncompressed or as .zst, in UTF-8 and without colours"
         );
         Ok(has_events)
     }
@@ -172,7 +172,8 @@ fn deletes(subject: &str) -> Option<Vec<Change>> {
     let (index, mut rest) = subject.split_once(": ")?;
     let index = index.parse().ok()?;
     let mut deletes = Vec::new();
-    while !rest.is_empty() {
+    // An outcome may repeat only the start of its list, which the event before the change has in full.
+    while !rest.is_empty() && rest != AND_MORE {
         if let Some(veil) = rest.strip_prefix("veil(") {
             let after_name = split_id(veil).map_or(veil, |(_, after)| after).strip_prefix(")=")?;
             let (word, after) = after_name.split_once(' ').unwrap_or((after_name, ""));
@@ -197,12 +198,21 @@ fn deletes(subject: &str) -> Option<Vec<Change>> {
     Some(deletes)
 }
 
+/// A node compresses its full log files.
+fn open(path: &Path) -> Result<Box<dyn BufRead>> {
+    let file = File::open(path)?;
+    Ok(match path.extension().is_some_and(|extension| extension == "zst") {
+        true => Box::new(BufReader::new(zstd::Decoder::new(file)?)),
+        false => Box::new(BufReader::new(file)),
+    })
+}
+
 /// Reads all the logs before it returns any entry.
 pub fn read(paths: &[PathBuf]) -> Result<(impl Iterator<Item = Result<Entry>>, LoggedRules)> {
     let mut changes = Changes::default();
     let mut has_events = false;
     for path in paths {
-        let mut read = || changes.read(BufReader::new(File::open(path)?));
+        let mut read = || changes.read(open(path)?);
         let has_own = read().with_context(|| format!("cannot read {}", path.display()))?;
         if !has_own {
             eprintln!("Warning: {} has no audit event.", path.display());
@@ -211,7 +221,7 @@ pub fn read(paths: &[PathBuf]) -> Result<(impl Iterator<Item = Result<Entry>>, L
     }
     ensure!(
         has_events,
-        "no audit event was found; name the gateways' logs, uncompressed and without colours"
+        "no audit event was found; name the gateways' logs, uncompressed or as .zst, and without colours"
     );
     Ok(changes.finish())
 }

@@ -23,6 +23,7 @@ use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitEx
 
 use super::{
     link::{self, LinkArgs},
+    log_file::{self, LogFile},
     log_queue::{LogQueue, MAX_QUEUED_BYTES},
     vitals::{self, CountWarnings},
 };
@@ -54,6 +55,9 @@ pub struct Args {
     /// Log one JSON object a line. TIDEMARK_LOG sets the level, such as debug
     #[arg(long)]
     log_json: bool,
+    /// Log to this file in place of standard error. At 64 MiB it is renamed, compressed and kept
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_LOG_FILE")]
+    log_file: Option<PathBuf>,
     /// Stop when standard input closes, so as not to outlive the parent process
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
@@ -120,7 +124,16 @@ struct GatewayArgs {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let log = LogQueue::start(io::stderr(), MAX_QUEUED_BYTES)?;
+    let log = match &args.log_file {
+        None => LogQueue::start(io::stderr(), MAX_QUEUED_BYTES)?,
+        Some(path) => {
+            let file = LogFile::open(path.clone(), log_file::FULL_BYTES, log_file::replace_stderr);
+            LogQueue::start(
+                file.with_context(|| format!("cannot write {}", path.display()))?,
+                MAX_QUEUED_BYTES,
+            )?
+        }
+    };
     start_logging(log.clone(), args.log_json);
     let outcome = run_until_stopped(args).await;
     log.finish(LOG_PATIENCE);

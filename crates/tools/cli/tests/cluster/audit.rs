@@ -1,6 +1,6 @@
 //! What the audit log records, whatever becomes of the gateway.
 
-use std::{fs, path::PathBuf};
+use std::{fs, io::Write, path::PathBuf};
 
 use serde_json::json;
 use tidemark_wire::map::Settings;
@@ -71,6 +71,34 @@ async fn deletes_and_rules_are_repeated_by_what_the_log_says() {
 
     let made = seal(&["--forever", "--filter", subject("about to add seal rule")]).await;
     assert!(made.contains(rule["rule"]["id"].as_str().unwrap()));
+}
+
+#[tokio::test]
+async fn a_long_list_is_logged_once_and_its_deletes_are_made_again_from_rotated_files() {
+    let small = Settings { partitions: 1, replicas: 1, ..SETTINGS };
+    let (mut old, new) =
+        tokio::join!(Cluster::start_with(small.clone(), |_| {}), Cluster::start_with(small, |_| {}));
+    old.write("keyword", deletes(0..1000, 7)).await;
+    let log = audit_log(&old);
+    assert_eq!(log.matches(&format!("{:?}@7", name(1))).count(), 1);
+    assert!(has_event(&log, &[&format!("{:?}@7 and the rest", name(0)), "outcome=commit "]));
+
+    let gateway = old.node("gateway-1");
+    gateway.kill().await;
+    let mut file = fs::File::options().append(true).open(&gateway.log_file).unwrap();
+    file.write_all(format!("{:1023}\n", "").repeat(64 << 10).as_bytes()).unwrap();
+    gateway.start().unwrap();
+    let folder = gateway.log_file.parent().unwrap().to_owned();
+    let rotated = eventually("the full log is compressed", async || {
+        let mut paths = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
+        paths.find(|path| path.extension().is_some_and(|it| it == "zst"))
+    })
+    .await;
+    assert!(!audit_log(&old).contains("about to delete"));
+
+    Desk::new().run(&new, &format!("seals import --audit-log {}", rotated.display())).await.unwrap();
+    let read = new.read("keyword", json!({"ids": names(0..1000), "session": new.load(&[]).await})).await;
+    assert!((0..1000).all(|place| read["documents"][place]["deleted_revision"] == 7));
 }
 
 #[tokio::test]

@@ -1,0 +1,159 @@
+//! A node's log as a file that the node itself rotates, so that no line is lost between two files.
+//!
+//! A full `gateway-1.log` is renamed to `gateway-1.20270108T100000.000Z.log`, and then compressed to that name with `.zst`. So
+//! `gateway-1.*log*` lists them in order. None is ever removed, since they have the only record of who sealed what.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    mem::ManuallyDrop,
+    os::fd::{FromRawFd, OwnedFd},
+    path::{Path, PathBuf},
+    thread::{self, JoinHandle},
+    time::SystemTime,
+};
+
+/// About two minutes of deletes, if one gateway takes all of a busy cluster's.
+pub const FULL_BYTES: u64 = 64 << 20;
+
+pub struct LogFile {
+    path: PathBuf,
+    file: File,
+    /// What may still be written before it is rotated.
+    room: u64,
+    full_bytes: u64,
+    is_within_a_line: bool,
+    /// Is given each new file.
+    on_open: fn(&File) -> io::Result<()>,
+    compressing: Option<JoinHandle<()>>,
+}
+
+/// Sends panics and the program's last error to the file too.
+pub fn replace_stderr(file: &File) -> io::Result<()> {
+    // SAFETY: standard error is open for as long as the process runs, and this never closes it.
+    let mut stderr = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(2) });
+    Ok(rustix::io::dup2(file, &mut stderr)?)
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().create(true).append(true).open(path)
+}
+
+fn stem(path: &Path) -> String {
+    path.file_stem().unwrap_or_default().to_string_lossy().into()
+}
+
+/// Whether a file beside the log is one that it has filled, and that is not compressed yet.
+fn awaits_compression(log: &Path, name: &str) -> bool {
+    let time = name.strip_prefix(&format!("{}.", stem(log))).and_then(|rest| rest.strip_suffix("Z.log"));
+    time.is_some_and(|time| time.chars().all(|it| it.is_ascii_digit() || "T.".contains(it)))
+}
+
+/// The plain file stays until the compressed one is durable. This also finishes what a crash or a full disk has left.
+fn compress_full_files(log: &Path) -> io::Result<()> {
+    let folder = log.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        let Some(name) = name.to_str().filter(|name| awaits_compression(log, name)) else { continue };
+        let draft = folder.join(format!(".{name}.draft"));
+        let compress = || {
+            let mut out = zstd::Encoder::new(File::create(&draft)?, 0)?;
+            out.include_checksum(true)?;
+            io::copy(&mut File::open(folder.join(name))?, &mut out)?;
+            out.finish()?.sync_all()
+        };
+        compress().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        fs::rename(&draft, folder.join(format!("{name}.zst")))?;
+        File::open(folder)?.sync_all()?;
+        fs::remove_file(folder.join(name))?;
+    }
+    Ok(())
+}
+
+impl LogFile {
+    pub fn open(path: PathBuf, full_bytes: u64, on_open: fn(&File) -> io::Result<()>) -> io::Result<Self> {
+        let file = open(&path)?;
+        on_open(&file)?;
+        let room = full_bytes.saturating_sub(file.metadata()?.len());
+        let mut log =
+            Self { path, file, room, full_bytes, is_within_a_line: false, on_open, compressing: None };
+        log.start_compressing();
+        Ok(log)
+    }
+
+    fn rotate(&mut self) -> io::Result<()> {
+        let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string().replace(['-', ':'], "");
+        let name = format!("{}.{time}.log", stem(&self.path));
+        let full = self.path.with_file_name(&name);
+        // The clock may have gone back.
+        if full.exists() || self.path.with_file_name(name + ".zst").exists() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        fs::rename(&self.path, &full)?;
+        self.file = open(&self.path).inspect_err(|_| drop(fs::rename(&full, &self.path)))?;
+        self.room = self.full_bytes;
+        self.start_compressing();
+        (self.on_open)(&self.file)
+    }
+
+    /// Files that are left over wait for the next call.
+    fn start_compressing(&mut self) {
+        if self.compressing.as_ref().is_none_or(JoinHandle::is_finished) {
+            let path = self.path.clone();
+            let compress = move || {
+                if let Err(error) = compress_full_files(&path) {
+                    tracing::warn!(%error, "a full log file could not be compressed, and stays as it is");
+                }
+            };
+            self.compressing = thread::Builder::new().name("log-zstd".into()).spawn(compress).ok();
+        }
+    }
+}
+
+impl Write for LogFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.room == 0 && !self.is_within_a_line {
+            // If it fails, the line goes to the full file, and the next one tries again.
+            _ = self.rotate();
+        }
+        let written = self.file.write(bytes)?;
+        self.room = self.room.saturating_sub(written as u64);
+        self.is_within_a_line = bytes[..written].last().map_or(self.is_within_a_line, |&last| last != b'\n');
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_files_in_the_order_of_their_names_have_every_line_whole_and_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("gateway-1.log");
+        let other = folder.path().join("gateway-1.notes.log");
+        fs::write(&other, "").unwrap();
+        let lines = Vec::from_iter((0..3000).map(|number| format!("about to delete \"ca1-{number}\"@1\n")));
+        for part in [&lines[..1000], &lines[1000..], &[]] {
+            let mut log = LogFile::open(path.clone(), 10_000, |_| Ok(())).unwrap();
+            for line in part {
+                line.as_bytes().chunks(20).for_each(|piece| log.write_all(piece).unwrap());
+            }
+            log.compressing.take().unwrap().join().unwrap();
+        }
+        fs::remove_file(other).unwrap();
+
+        let mut paths = Vec::from_iter(fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path()));
+        paths.sort();
+        assert_eq!(paths.pop().as_ref(), Some(&path));
+        let mut texts =
+            Vec::from_iter(paths.iter().map(|it| zstd::decode_all(File::open(it).unwrap()).unwrap()));
+        texts.push(fs::read(path).unwrap());
+        assert!(texts.len() > 2 && texts.iter().all(|text| text.ends_with(b"\n")));
+        assert_eq!(texts.concat(), lines.concat().as_bytes());
+    }
+}
