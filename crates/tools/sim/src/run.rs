@@ -5,6 +5,8 @@ use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use tidemark_check::{Options, Oracle, drive, history::Entry};
+use tidemark_env::Disk;
+use tidemark_wire::Address;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -122,6 +124,11 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
         },
     };
     cluster.all().iter().for_each(|address| cluster.kill(address));
+    // One of the files is the manifest, and one may be the warm file.
+    let has_stacks = |shard: &&Address| {
+        cluster.bed.disk(shard).list("store/tombstones").is_ok_and(|names| names.len() > 2)
+    };
+    trace::add("shards with cold tombstones".into(), cluster.all().iter().filter(has_stacks).count() as u64);
     let failures = [failures.into_inner(), broken].concat();
     Outcome { failures, digest, simulated: began.elapsed(), counts: trace::take() }
 }

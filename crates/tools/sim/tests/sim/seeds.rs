@@ -19,6 +19,7 @@ fn the_quick_seeds_pass_and_reach_the_rare_paths() {
         "changed a Raft group's members",
         "call SnapshotPart",
         "call RelayChanges",
+        "shards with cold tombstones",
     ] {
         assert!(summary.contains(path), "no seed reached {path:?}:\n{summary}");
     }

@@ -3,6 +3,7 @@
 mod age;
 mod bucket;
 mod closed_output;
+mod cold_tombstones;
 mod corrections;
 mod histories;
 mod late_writers;
