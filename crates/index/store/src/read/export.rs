@@ -60,15 +60,16 @@ impl Store {
         })
     }
 
-    /// The stamp that a put must pass to beat each latest version and veil of its own revision. It is one pass over the table.
+    /// The stamp that a put must pass to beat each latest version, removal and veil of its own revision. It is one pass over the table.
     pub fn highest_stamps(&self) -> PerIndex<PutStamp> {
         let table = &self.documents.table;
         let mut highest = PerIndex::<PutStamp>::default();
         for ordinal in (0..table.length()).map(Ordinal) {
             let document = table.lock(ordinal);
             for index in Index::ALL {
-                highest[index] =
-                    document.latest(index).map_or(PutStamp::ZERO, |it| it.stamp).max(highest[index]);
+                let removed = document.removals(index).iter().map(|it| it.version.stamp);
+                let latest = document.latest(index).map(|it| it.stamp);
+                highest[index] = removed.chain(latest).fold(highest[index], Ord::max);
             }
             let of_veils = document.veils(Commit::NEVER).iter().map(|noted| noted.veil.version.stamp);
             // No put is meant to beat a veil over a whole revision.

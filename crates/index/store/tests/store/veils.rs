@@ -303,6 +303,18 @@ fn a_put_that_had_lost_to_an_erased_row_still_loses() {
     }
 }
 
+/// A forced recovery must step past these, or no vector of the filing could be put again.
+#[test]
+fn the_highest_stamps_include_those_of_erased_rows() {
+    let (mut history, disk, store) = loaded(3);
+    history.commit_to_all([in_court(1, SEALED_COURT)]);
+    veil_all(&mut history, [FILING], 1);
+    history.feed(&store);
+    let highest = store.highest_stamps();
+    erase_all(&mut history, &store);
+    assert_eq!(restart(store, &disk).highest_stamps(), highest);
+}
+
 #[test]
 fn an_erased_filing_gives_up_its_entry_once_every_index_has_deleted_it() {
     let (mut history, disk, store) = loaded(20);
