@@ -7,9 +7,11 @@
 mod bands;
 mod column_index;
 mod dictionary;
+mod extents;
 mod field_test;
 mod likeness;
 mod matcher;
+mod order;
 mod segment;
 mod sweep;
 mod term;

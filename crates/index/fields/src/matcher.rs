@@ -7,11 +7,12 @@ use std::{
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::Filter;
-use tidemark_segment::{RowFilter, prefetch};
+use tidemark_segment::{GROUP_ROWS, RowFilter, prefetch};
 
 use crate::{
     FieldsSegment, Sought,
     column_index::Recipe,
+    extents::{Extents, GROUP_BLOCKS, Groups},
     segment::Field,
     sweep::{Codes, Column},
 };
@@ -31,6 +32,11 @@ const PASSES_SPARED: f32 = 0.7;
 /// A condition that takes more passes than this is widened to the index's cuts for sifting.
 const MOST_EXACT_PASSES: f32 = 4.0;
 
+/// A condition with more ranges of codes than this leaves few groups without a row.
+const MOST_GROUPED_RANGES: usize = 16;
+/// If one row in this many meets a condition in the groups that it leaves, testing a search's finalists is quicker than sifting.
+const UNSIFTED_ONE_IN: usize = 5;
+
 /// Says which rows of one segment pass a filter.
 pub struct Matcher<'a> {
     rows: usize,
@@ -39,6 +45,10 @@ pub struct Matcher<'a> {
     share: f32,
     /// The most selective first.
     tests: Vec<Test<'a>>,
+    /// Those that may have a row that passes every test, if some have none.
+    groups: OnceCell<Option<FixedBitSet>>,
+    /// The extents of their blocks have been asked for, up to this block of their bits.
+    asked_through: Cell<usize>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every test is of a column")]
@@ -52,8 +62,19 @@ struct ColumnTest<'a> {
     column: Column<'a>,
     terms: Vec<Range<usize>>,
     codes: Codes,
+    /// The rows that meet it.
+    passing: usize,
     recipe: OnceCell<Option<Recipe>>,
     sieve: OnceCell<Option<Sieve>>,
+    groups: OnceCell<Option<Grouped<'a>>>,
+}
+
+/// What a column's [`Extents`] say of a condition.
+struct Grouped<'a> {
+    extents: &'a Extents,
+    groups: Groups,
+    /// Enough rows meet it in the groups that it leaves.
+    needs_no_sieve: bool,
 }
 
 /// Has every row that meets a condition.
@@ -86,15 +107,40 @@ impl FieldsSegment {
         for (name, condition) in &sought.0 {
             let wanted = self.unnoted_field(name).map(|field| (field, condition.in_field(&field)));
             let Some((field, terms)) = wanted.filter(|(_, terms)| !terms.is_empty()) else {
-                return Matcher { rows, at_most: 0, share: 0.0, tests: vec![Test::Rows(FixedBitSet::new())] };
+                return Matcher {
+                    rows,
+                    at_most: 0,
+                    share: 0.0,
+                    tests: vec![Test::Rows(FixedBitSet::new())],
+                    groups: OnceCell::new(),
+                    asked_through: Cell::new(0),
+                };
             };
             let at_most: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
             let test = |column| {
-                let (codes, terms, (recipe, sieve)) = (Codes::new(&terms), terms.clone(), Default::default());
-                (at_most, Test::Column(ColumnTest { field, column, terms, codes, recipe, sieve }))
+                let (codes, terms, (recipe, sieve, groups)) =
+                    (Codes::new(&terms), terms.clone(), Default::default());
+                (
+                    at_most,
+                    Test::Column(ColumnTest {
+                        field,
+                        column,
+                        terms,
+                        codes,
+                        passing: at_most,
+                        recipe,
+                        sieve,
+                        groups,
+                    }),
+                )
             };
             match field.column() {
-                Some(column) => tests.push(test(column)),
+                Some(column) => {
+                    if rows > FEW_ROWS {
+                        field.note_condition(at_most);
+                    }
+                    tests.push(test(column));
+                }
                 None => {
                     let mut own = field.rows_of(&terms);
                     if let Some((_, earlier)) = &listed {
@@ -109,7 +155,14 @@ impl FieldsSegment {
         let at_most = tests.first().map_or(rows, |&(at_most, _)| at_most.min(rows));
         let shares = tests.iter().map(|&(at_most, _)| (at_most as f32 / rows.max(1) as f32).min(1.0));
         let share = shares.product::<f32>().max(if at_most == 0 { 0.0 } else { f32::MIN_POSITIVE });
-        Matcher { rows, at_most, share, tests: tests.into_iter().map(|(_, test)| test).collect() }
+        Matcher {
+            rows,
+            at_most,
+            share,
+            tests: tests.into_iter().map(|(_, test)| test).collect(),
+            groups: OnceCell::new(),
+            asked_through: Cell::new(0),
+        }
     }
 }
 
@@ -125,6 +178,23 @@ impl Matcher<'_> {
         for test in &self.tests {
             if let Test::Column(test) = test {
                 test.column.prefetch(row as usize);
+            }
+        }
+    }
+
+    /// Asks for what sifting will read of the groups from this one on. They are too scattered for the processor to foresee.
+    fn prefetch_extents(&self, group: usize) {
+        let Some(wanted) = self.groups() else { return };
+        let end = wanted.as_slice().len().min(group / 64 + 3);
+        for place in self.asked_through.replace(end).max(group / 64)..end {
+            for test in &self.tests {
+                let Test::Column(test) = test else { continue };
+                let Some(own) = test.groups().filter(|own| own.extents.has_blocks()) else { continue };
+                let mut unsettled = wanted.as_slice()[place] & !own.groups.all.as_slice()[place];
+                while unsettled != 0 {
+                    own.extents.prefetch_blocks(64 * place + unsettled.trailing_zeros() as usize);
+                    unsettled &= unsettled - 1;
+                }
             }
         }
     }
@@ -165,6 +235,19 @@ impl RowFilter for Matcher<'_> {
         self.share
     }
 
+    fn groups(&self) -> Option<&FixedBitSet> {
+        let find = || {
+            let mut each = self.tests.iter().filter_map(|test| match test {
+                Test::Column(test) => Some(&test.groups()?.groups),
+                Test::Rows(_) => None,
+            });
+            let mut some = each.next()?.some.clone();
+            each.for_each(|others| some.intersect_with(&others.some));
+            Some(some).filter(|some| 5 * some.count_ones(..) < 3 * some.len())
+        };
+        self.groups.get_or_init(find).as_ref()
+    }
+
     fn listing_cost(&self) -> f32 {
         let (by_tests, by_sets) = self.listing_costs();
         by_tests.min(by_sets)
@@ -194,13 +277,12 @@ impl RowFilter for Matcher<'_> {
     }
 
     fn sift(&self, first_row: u32, blocks: &mut [Block]) -> bool {
+        self.prefetch_extents(first_row as usize / GROUP_ROWS as usize);
         let mut is_sifted = true;
         for test in &self.tests {
             is_sifted &= match test {
                 Test::Rows(rows) => rows.sift(first_row, blocks),
-                Test::Column(test) => {
-                    test.sieve().is_some_and(|sieve| sieve.sift(&test.field, first_row, blocks))
-                }
+                Test::Column(test) => test.sift(first_row, blocks, self.groups()),
             };
         }
         is_sifted
@@ -240,7 +322,67 @@ impl Test<'_> {
     }
 }
 
-impl ColumnTest<'_> {
+impl<'a> ColumnTest<'a> {
+    fn groups(&self) -> Option<&Grouped<'a>> {
+        let rows = self.field.rows();
+        let is_worthwhile = rows > FEW_ROWS && self.terms.len() <= MOST_GROUPED_RANGES;
+        let find = || {
+            let extents = is_worthwhile.then(|| self.field.extents())??;
+            let groups = extents.groups(&self.terms);
+            let left = groups.some.count_ones(..) * GROUP_BLOCKS * Block::BITS as usize;
+            Some(Grouped { extents, groups, needs_no_sieve: self.passing * UNSIFTED_ONE_IN >= left })
+        };
+        self.groups.get_or_init(find).as_ref()
+    }
+
+    /// As [`RowFilter::sift`]. No row passes outside the `wanted` groups.
+    fn sift(&self, first_row: u32, mut blocks: &mut [Block], wanted: Option<&FixedBitSet>) -> bool {
+        let by_rows = |first_row, blocks: &mut [Block]| {
+            self.sieve().is_some_and(|it| it.sift(&self.field, first_row, blocks))
+        };
+        let Some(wanted) = wanted else { return by_rows(first_row, blocks) };
+        let outcome = |group: usize| match self.groups() {
+            _ if !wanted.contains(group) => Some(false),
+            Some(own) if own.groups.all.contains(group) => Some(true),
+            _ => None,
+        };
+        let mut first = (first_row / Block::BITS) as usize;
+        let end = first + blocks.len();
+        let mut is_sifted = true;
+        while first < end {
+            let groups = first / GROUP_BLOCKS..end.div_ceil(GROUP_BLOCKS);
+            let passes = outcome(groups.start);
+            let next =
+                groups.skip(1).find(|&group| outcome(group) != passes).map_or(end, |it| it * GROUP_BLOCKS);
+            let run = blocks.split_off_mut(..next - first).expect("it ends with the blocks");
+            match (passes, self.groups()) {
+                (Some(true), _) => {}
+                (Some(false), _) => run.fill(0),
+                (None, Some(own)) if own.extents.has_blocks() => {
+                    self.sift_blocks(own.extents, first, run);
+                    is_sifted = false;
+                }
+                (None, Some(own)) if own.needs_no_sieve => is_sifted = false,
+                (None, _) => is_sifted &= by_rows(first as u32 * Block::BITS, run),
+            }
+            first = next;
+        }
+        is_sifted
+    }
+
+    /// Clears the blocks that have no row with a code in range. The first is the segment's block `first`.
+    fn sift_blocks(&self, extents: &Extents, mut first: usize, mut blocks: &mut [Block]) {
+        while !blocks.is_empty() {
+            let group = first / GROUP_BLOCKS;
+            let kept = extents.blocks(group, &self.terms) >> (first % GROUP_BLOCKS);
+            let count = blocks.len().min(GROUP_BLOCKS - first % GROUP_BLOCKS);
+            for (place, block) in blocks.split_off_mut(..count).into_iter().flatten().enumerate() {
+                *block &= Block::from(kept >> place & 1).wrapping_neg();
+            }
+            first += count;
+        }
+    }
+
     /// Nothing, if reading the column is quicker.
     fn recipe(&self) -> Option<&Recipe> {
         let field = &self.field;
@@ -297,7 +439,7 @@ impl ColumnTest<'_> {
 impl Sieve {
     fn sift(&self, field: &Field<'_>, first_row: u32, blocks: &mut [Block]) -> bool {
         /// The blocks that are put together at a time, in the nearest cache.
-        const PART: usize = 512;
+        const PART: usize = 128;
         const LINE: usize = 8;
         const AHEAD: usize = 96 * LINE;
         for (first, blocks) in
@@ -324,8 +466,19 @@ impl Sieve {
                 while let Some(row) = run.get(place)
                     && let Some(block) = own.get_mut((row.wrapping_sub(first_row) / Block::BITS) as usize)
                 {
-                    *block ^= 1 << (row % Block::BITS);
-                    place += 1;
+                    // In a sorted column the rows are neighbours, and each would wait for the last to be stored.
+                    let rest = (Block::BITS - row % Block::BITS) as usize;
+                    let are_neighbours =
+                        |count: usize| run.get(place + count - 1) == Some(&(row + count as u32 - 1));
+                    let count = match are_neighbours(4) {
+                        true => [rest, rest.min(16)]
+                            .into_iter()
+                            .find(|&it| are_neighbours(it))
+                            .unwrap_or(rest.min(4)),
+                        false => 1,
+                    };
+                    *block ^= Block::MAX >> (Block::BITS as usize - count) << (row % Block::BITS);
+                    place += count;
                 }
                 prefetch(run.as_ptr().wrapping_add(place + 32));
                 cursor.set(place);

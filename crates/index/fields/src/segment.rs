@@ -1,6 +1,12 @@
 //! The stored form of a segment's fields, read in place.
 
-use std::{ops::Range, sync::OnceLock};
+use std::{
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -13,6 +19,7 @@ use zerocopy::{
 use crate::{
     column_index::{ColumnIndex, shared, sorted},
     dictionary::Shapes,
+    extents::Extents,
     sweep::{Codes, Column},
     term,
     words::WordIndex,
@@ -64,6 +71,9 @@ pub struct FieldsSegment {
 struct Made {
     shapes: OnceLock<Box<Shapes>>,
     index: OnceLock<Box<ColumnIndex>>,
+    extents: OnceLock<Option<Box<Extents>>>,
+    /// How many filters have had a condition on it that sorting would speed up.
+    broad_searches: AtomicU64,
     words: OnceLock<Box<WordIndex>>,
 }
 
@@ -123,6 +133,14 @@ impl FieldsSegment {
             if others.iter().any(|other| is_used(other, field.name)) {
                 field.shapes();
                 sorted(&field);
+            }
+            let name = str::from_utf8(field.name).ok();
+            let theirs = others.iter().filter_map(|other| other.unnoted_field(name?));
+            let searches = theirs.map(|field| field.broad_searches().load(Relaxed)).max().unwrap_or(0);
+            // Halving lets fields that are no longer searched fade.
+            field.broad_searches().store(searches / 2, Relaxed);
+            if searches > 0 {
+                field.extents();
             }
         }
         for other in others {
@@ -251,6 +269,14 @@ impl<'a> Field<'a> {
     /// It must be a column.
     pub fn index(&self) -> &'a ColumnIndex {
         shared::<Box<_>>(&self.segment.made[self.place].index, || Box::new(ColumnIndex::new(self)))
+    }
+
+    pub fn extents(&self) -> Option<&'a Extents> {
+        shared(&self.segment.made[self.place].extents, || Extents::new(self).map(Box::new)).as_deref()
+    }
+
+    pub fn broad_searches(&self) -> &'a AtomicU64 {
+        &self.segment.made[self.place].broad_searches
     }
 
     pub fn shapes(&self) -> &'a Shapes {

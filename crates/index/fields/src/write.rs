@@ -182,7 +182,7 @@ impl Taken {
 }
 
 /// The distinct terms in order, and the place among them of each term given.
-fn dictionary(terms: Vec<&[u8]>) -> (Vec<&[u8]>, Vec<u32>) {
+pub(crate) fn dictionary(terms: Vec<&[u8]>) -> (Vec<&[u8]>, Vec<u32>) {
     // Most terms differ in their first bytes, which compare as one number.
     let compare = |a: &(u128, u32), b: &(u128, u32)| {
         a.0.cmp(&b.0).then_with(|| match (terms[a.1 as usize], terms[b.1 as usize]) {

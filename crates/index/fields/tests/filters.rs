@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use strategies::{PLAIN_TEXT, as_json, condition, plain_scalar};
 use tidemark_core::{Condition, Filter, Scalar};
 use tidemark_fields::{FieldsSegment, Marker, Sought};
-use tidemark_segment::{Origin, RowFilter, SectionWriter, Sections};
+use tidemark_segment::{GROUP_ROWS, Origin, RowFilter, SectionWriter, Sections};
 
 fn written(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<()>) -> (FieldsSegment, Vec<u8>) {
     let mut file = Vec::new();
@@ -44,6 +44,12 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
             assert!(is_kept == passes(row) || (is_kept && !is_exact), "{filter:?} from {first}");
         }
     }
+
+    let groups = matcher.groups();
+    assert!(
+        expected.iter().all(|row| groups.is_none_or(|groups| groups[row / GROUP_ROWS as usize])),
+        "{filter:?}"
+    );
 
     let (end, mut listed) = (rows.len() as u32, Vec::new());
     let step = (end / 3).max(1).next_multiple_of(128);
@@ -163,6 +169,65 @@ fn ranges_and_values_of_every_share_are_found_in_a_skewed_column() {
             assert_agrees(&segment, &rows, &Filter(vec![("n".into(), condition)]));
         }
     }
+}
+
+/// Sorted as a merge would: by the first key into three slabs, and each of those by the second.
+fn in_tiles(rows: &[Value], segment: &FieldsSegment) -> Vec<Value> {
+    let keys = FieldsSegment::sort_keys(&[segment]).unwrap().remove(0);
+    let mut order = Vec::from_iter(0..rows.len());
+    order.sort_by_key(|&row| keys[row][0]);
+    order.chunks_mut(rows.len().div_ceil(3)).for_each(|slab| slab.sort_by_key(|&row| keys[row][1]));
+    order.into_iter().map(|row| rows[row].clone()).collect()
+}
+
+fn filings() -> Vec<Value> {
+    let filing = |row: usize| {
+        let scattered = |modulus: usize| row * 7919 % 20_011 % modulus;
+        let filed = format!("{}-0{}-11", 1900 + row * 31 % 120, 1 + row % 7);
+        let court = (!row.is_multiple_of(41)).then(|| scattered(50));
+        json!({ "case": scattered(5000), "court": court, "filed": filed, "judge": scattered(11), "kind": "brief" })
+    };
+    (0..20_011).map(filing).collect()
+}
+
+fn one(name: &str, condition: Condition) -> Filter {
+    Filter(vec![(name.into(), condition)])
+}
+
+#[test]
+fn filters_agree_where_whole_groups_of_rows_pass_or_fail() {
+    let rows = in_tiles(&filings(), &built(&filings()).0);
+    let (segment, _) = built(&rows);
+    let courts = [any_of(json!(0)), any_of(json!(49)), range(json!(7), json!(19))].map(|it| one("court", it));
+    let years =
+        [("1900", "1938"), ("1950", "1951")].map(|(from, to)| one("filed", range(json!(from), json!(to))));
+    for filter in courts.iter().chain(&years) {
+        assert!(segment.matcher(filter).groups().is_some(), "{filter:?}");
+        assert_agrees(&segment, &rows, filter);
+        for other in [&years[0], &one("judge", any_of(json!(3)))] {
+            assert_agrees(&segment, &rows, &Filter([&filter.0[..], &other.0].concat()));
+        }
+    }
+    let many = Condition::AnyOf((0..50).step_by(2).map(Scalar::Integer).collect());
+    assert_agrees(&segment, &rows, &one("court", many));
+}
+
+#[test]
+fn rows_are_sorted_by_a_date_and_a_category_until_searches_favour_another_field() {
+    let rows = filings();
+    let (segment, _) = built(&rows);
+    let filters = [("filed", json!("1901")), ("court", json!(3)), ("judge", json!(3))]
+        .map(|(name, value)| one(name, range(value.clone(), value)));
+    let sorted_by = || {
+        let (tiled, _) = built(&in_tiles(&rows, &segment));
+        filters.each_ref().map(|filter| tiled.matcher(filter).groups().is_some())
+    };
+    assert_eq!(sorted_by(), [true, true, false]);
+    // A case has too few rows to gain from any order.
+    (0..100).for_each(|case| drop(segment.matcher(&one("case", any_of(json!(case))))));
+    assert_eq!(sorted_by(), [true, true, false]);
+    (0..100).for_each(|_| drop(segment.matcher(&filters[2])));
+    assert_eq!(sorted_by(), [true, false, true]);
 }
 
 #[test]

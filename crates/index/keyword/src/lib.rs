@@ -21,7 +21,7 @@ pub use bound::{Matches, matching_rows};
 pub use content::{encode, encode_under, fields_of, text_bytes, text_of};
 pub use probe::Probe;
 pub use search::{Instructions, Ranking, Source, search, search_with};
-pub use segment::KeywordSegment;
+pub use segment::{KeywordSegment, SortKeys};
 pub use tally::{Change, Tally};
 
 /// Asked now and then during long work, which ends if it fails.

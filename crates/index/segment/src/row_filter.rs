@@ -8,11 +8,19 @@ use crate::prefetch;
 
 const BLOCK_ROWS: usize = Block::BITS as usize;
 
+/// The rows that a filter can rule out together: see [`RowFilter::groups`].
+pub const GROUP_ROWS: u32 = 1024;
+
 /// Some of one segment's rows. A search tests its few candidates if many rows pass, and otherwise starts from
 /// those that do. The estimates guide that choice, and never change an answer.
 pub trait RowFilter {
     /// About what share of the rows pass. It is 0 only if none does.
     fn share(&self) -> f32;
+
+    /// A bit for each [`GROUP_ROWS`] rows, which is clear only if none of them passes. Nothing, if few would be clear.
+    fn groups(&self) -> Option<&FixedBitSet> {
+        None
+    }
 
     /// About how many nanoseconds [`Self::list`] takes for each row of its range.
     fn listing_cost(&self) -> f32;

@@ -107,8 +107,8 @@ impl Format for KeywordFormat {
 
     fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
         let texts: Vec<_> = inputs.iter().map(|(input, rows)| (&input.text, *rows)).collect();
-        let origins = KeywordSegment::merge(&texts, out)?;
         let fields: Vec<_> = inputs.iter().map(|(input, _)| &input.fields).collect();
+        let origins = KeywordSegment::merge_by_keys(&texts, || FieldsSegment::sort_keys(&fields), out)?;
         FieldsSegment::merge(&fields, &origins, out)?;
         Ok(origins)
     }

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
+use tidemark_fields::FieldsSegment;
 use tidemark_keyword::{KeywordSegment, encode};
 use tidemark_segment::{Format, SectionWriter, Sections};
 use tidemark_workload::{Corpus, CorpusShape, Version};
@@ -69,9 +70,22 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 fn write_documents(corpus: &Corpus, documents: Range<u64>, file: &mut dyn Write) {
     let versions = Vec::from_iter(documents.map(Version::loaded));
     let content = |&version: &Version| encode(&corpus.text(version), &corpus.fields(version).json());
-    let parts =
-        versions.par_chunks(20_000).map(|versions| build(&Vec::from_iter(versions.iter().map(content))));
-    merge(&parts.collect::<Vec<_>>(), file);
+    let part = |versions: &[Version]| {
+        let segment = build(&Vec::from_iter(versions.iter().map(content)));
+        let mut file = Vec::new();
+        write_fields(&segment, &mut file);
+        (segment, open_fields(file.into()))
+    };
+    let (segments, fields): (Vec<_>, Vec<_>) = versions.par_chunks(20_000).map(part).unzip();
+    merge(&segments, &Vec::from_iter(&fields), file);
+}
+
+fn write_fields(segment: &KeywordSegment, file: &mut dyn Write) {
+    write_to(file, |out| FieldsSegment::build((0..segment.rows()).map(|row| segment.fields(row)), out));
+}
+
+fn open_fields(file: Bytes) -> FieldsSegment {
+    Sections::open(file).and_then(|sections| FieldsSegment::open(&sections)).expect("the fields are sound")
 }
 
 fn write_to<T>(file: &mut dyn Write, write: impl FnOnce(&mut SectionWriter<'_>) -> std::io::Result<T>) {
@@ -89,8 +103,8 @@ fn build(contents: &[Bytes]) -> KeywordSegment {
     open(file.into())
 }
 
-fn merge(segments: &[KeywordSegment], file: &mut dyn Write) {
+fn merge(segments: &[KeywordSegment], fields: &[&FieldsSegment], file: &mut dyn Write) {
     let rows: Vec<Vec<u32>> = segments.iter().map(|segment| (0..segment.rows()).collect()).collect();
     let inputs: Vec<_> = segments.iter().zip(&rows).map(|(segment, rows)| (segment, &rows[..])).collect();
-    write_to(file, |out| KeywordSegment::merge(&inputs, out));
+    write_to(file, |out| KeywordSegment::merge_by_keys(&inputs, || FieldsSegment::sort_keys(fields), out));
 }

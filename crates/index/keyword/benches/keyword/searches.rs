@@ -11,16 +11,16 @@ use std::{
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use rand::{Rng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use tidemark_core::{Commit, Filter};
 use tidemark_fields::FieldsSegment;
 use tidemark_keyword::{Instructions, KeywordSegment, Ranking, Source, Tally, search_with};
-use tidemark_segment::{Collector, RowFilter, Scored, Sections, Stopped};
+use tidemark_segment::{Collector, RowFilter, Scored, Stopped};
 use tidemark_text::Statistics;
 use tidemark_workload::Corpus;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{kinds, open, timed, write_documents, write_to};
+use crate::{kinds, open, open_fields, timed, write_documents, write_fields};
 
 /// Each segment's share of 10,000 rows: files near the cap, those still growing, and the latest commits.
 const SEGMENTS: [u64; 14] = [2000, 1900, 1800, 1700, 1500, 700, 250, 90, 40, 12, 4, 2, 1, 1];
@@ -50,33 +50,31 @@ pub struct Options {
     seed: u64,
 }
 
-/// Maps a file of the folder, which is written first if it is missing.
-fn mapped(path: PathBuf, write: impl FnOnce(&mut dyn Write)) -> Bytes {
+/// Reads a file of the folder, which is written first if it is missing.
+fn read(path: PathBuf, write: impl FnOnce(&mut dyn Write)) -> Bytes {
     if !path.exists() {
         write(&mut BufWriter::with_capacity(2 << 20, File::create(&path).expect("the file can be made")));
     }
     // SAFETY: nothing changes the file while it is mapped.
     let map = unsafe { memmap2::Mmap::map(&File::open(&path).expect("the file exists")) }.expect("it maps");
-    // As a store asks. Where the file system has no huge pages, this does nothing.
-    _ = map.advise(memmap2::Advice::HugePage);
-    Bytes::from_owner(map)
+    // A store's files get huge pages, which some file systems lack. Memory has them.
+    let mut copy = memmap2::MmapMut::map_anon(map.len()).expect("there is memory");
+    _ = copy.advise(memmap2::Advice::HugePage);
+    copy.copy_from_slice(&map);
+    Bytes::from_owner(copy)
 }
 
 fn load(corpus: &Corpus, options: &Options) -> Vec<(KeywordSegment, FieldsSegment)> {
     std::fs::create_dir_all(&options.folder).expect("the folder can be made");
     let start = |place: usize| corpus.shape().documents * SEGMENTS[..place].iter().sum::<u64>() / 10_000;
     let segment = |place: usize| {
-        let file = mapped(options.folder.join(format!("{place}.segment")), |file| {
+        let file = read(options.folder.join(format!("{place}.segment")), |file| {
             write_documents(corpus, start(place)..start(place + 1), file)
         });
         let segment = open(file);
-        let fields = mapped(options.folder.join(format!("{place}.fields")), |file| {
-            write_to(file, |out| {
-                FieldsSegment::build((0..segment.rows()).map(|row| segment.fields(row)), out)
-            })
-        });
-        let fields = Sections::open(fields).and_then(|sections| FieldsSegment::open(&sections));
-        (segment, fields.expect("the fields are sound"))
+        let fields =
+            read(options.folder.join(format!("{place}.fields")), |file| write_fields(&segment, file));
+        (segment, open_fields(fields))
     };
     (0..SEGMENTS.len()).into_par_iter().with_max_len(1).map(segment).collect()
 }
@@ -129,11 +127,12 @@ impl Ranking for Best<'_> {
 pub fn run(corpus: &Corpus, options: &Options) {
     let loaded = load(corpus, options);
     let segments: Vec<&KeywordSegment> = loaded.iter().map(|(segment, _)| segment).collect();
-    let random = &mut StdRng::seed_from_u64(1);
-    let mut hide = |segment: &&KeywordSegment| {
-        Vec::from_iter((0..segment.rows()).map(|_| random.random_bool(0.07).into()))
+    // By their fields, so that the same documents are hidden in any order of rows.
+    let hide = |segment: &&KeywordSegment| {
+        let is_hidden = |row| xxh3_64(segment.fields(row).as_bytes()) % 100 < 7;
+        Vec::from_iter((0..segment.rows()).map(|row| is_hidden(row).into()))
     };
-    let hidden: Vec<Vec<u64>> = segments.iter().map(&mut hide).collect();
+    let hidden: Vec<Vec<u64>> = segments.iter().map(hide).collect();
     let visible = |place: usize| {
         let mut rows = FixedBitSet::with_capacity(hidden[place].len());
         rows.extend((0..rows.len()).filter(|&row| hidden[place][row] == 0));
@@ -159,6 +158,7 @@ pub fn run(corpus: &Corpus, options: &Options) {
         for (filter, (_, fields)) in
             filters.iter().flat_map(|filter| loaded.iter().map(move |own| (filter, own)))
         {
+            fields.matcher(filter).rows();
             fields.matcher(filter).sift(0, &mut [0]);
         }
         let [mut counting, mut recounting] = [Duration::ZERO; 2];

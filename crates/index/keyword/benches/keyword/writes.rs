@@ -52,7 +52,7 @@ pub fn run(corpus: &Corpus) {
             if tiers[tier].len() == FAN_IN {
                 let merged = timed(&mut merging[tier], || {
                     let mut file = Vec::with_capacity(1200 * PUTS as usize * FAN_IN.pow(tier as u32 + 1));
-                    merge(&std::mem::take(&mut tiers[tier]), &mut file);
+                    merge(&std::mem::take(&mut tiers[tier]), &[], &mut file);
                     open(file.into())
                 });
                 tiers[tier + 1].push(merged);

@@ -74,6 +74,7 @@ impl Sweep<'_, '_> {
             candidates.count_ones(..).min(self.need.at_most(&|term| self.lists.terms[term].postings)),
         );
         let (mut tfs, mut dampings) = (vec![0; 64 * lines + 64], vec![0.0; 64 * lines + 64]);
+        let mut lengths = vec![[0; 64]; lines];
         for (first, own) in
             (0..).step_by(WINDOW_ROWS).zip(candidates.as_mut_slice().chunks_mut(WINDOW_ROWS / 64))
         {
@@ -93,7 +94,8 @@ impl Sweep<'_, '_> {
             wide(
                 #[inline(always)]
                 || {
-                    let (start, count) = (scores.len(), self.dampings(first, own, &mut dampings));
+                    let (start, count) =
+                        (scores.len(), self.dampings(first, own, (&mut lengths, &mut tfs), &mut dampings));
                     scores.resize(start + count, 0.0);
                     for step in &self.scorer.steps {
                         let Some(weight) = step.weight else { continue };
@@ -179,20 +181,30 @@ impl Sweep<'_, '_> {
         }
     }
 
-    /// Writes the damping of each of the window's candidates, and counts those. `dampings` must have room for 64 more.
+    /// Writes the damping of each of the window's candidates, and counts those. It works in a column, and in bytes for one.
     #[inline(always)]
-    fn dampings(&self, first: u32, candidates: &[Block], dampings: &mut [f32]) -> usize {
-        let (lengths, mut count) = (&self.segment.lengths, 0);
-        for (first, &word) in (first..).step_by(64).zip(candidates) {
-            let (own, shortest) = (&mut dampings[count..][..64], lengths.of(first));
-            if shortest == lengths.of((first + 63).min(lengths.rows() - 1)) {
-                own.fill(self.scorer.damping.of(shortest));
-            } else {
-                for (damping, row) in own.iter_mut().zip(ones(word as u64)) {
-                    *damping = self.scorer.damping.of(lengths.of(first + row));
-                }
+    fn dampings(
+        &self,
+        first: u32,
+        candidates: &[Block],
+        (column, taken): (&mut [Line], &mut [u8]),
+        dampings: &mut [f32],
+    ) -> usize {
+        let lengths = &self.segment.lengths;
+        let lines = lengths.short_from(first).as_chunks().0;
+        let (short, others) = candidates.split_at(lines.len().min(candidates.len()));
+        let column = &mut column[..short.len()];
+        column.copy_from_slice(&lines[..short.len()]);
+        Columns::best().take(column, short, taken);
+        let mut count = bits::count(short);
+        for (damping, &length) in dampings.iter_mut().zip(&taken[..count]) {
+            *damping = self.scorer.damping.of(length.into());
+        }
+        for (first, &word) in (first + 64 * short.len() as u32..).step_by(64).zip(others) {
+            for row in ones(word as u64) {
+                dampings[count] = self.scorer.damping.of(lengths.of(first + row));
+                count += 1;
             }
-            count += word.count_ones() as usize;
         }
         count
     }

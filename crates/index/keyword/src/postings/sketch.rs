@@ -255,6 +255,24 @@ impl<'a> Sketch<'a> {
         self.prefetch_starts(first..first + BYTES_AHEAD / HEADS_BYTES);
     }
 
+    /// The first of two steps that bring in a whole quad.
+    #[inline(always)]
+    pub fn prefetch_quad_start(&self, quad: usize) {
+        prefetch(self.starts, if self.is_full() { 0 } else { quad + 1 });
+    }
+
+    #[inline(always)]
+    pub fn prefetch_quad(&self, quad: usize) {
+        let Some(&[start, end]) = self.starts.get(quad..).and_then(<[U32]>::first_chunk) else {
+            return (0..QUAD).for_each(|strip| prefetch(self.quads, (QUAD * quad + strip) * LINE));
+        };
+        let [start, end] = [start, end].map(|at| at.get() as usize);
+        // The last strip is read as a whole line, wherever it ends.
+        [start, start + LINE, end.wrapping_sub(LINE / 2), end + LINE / 2]
+            .into_iter()
+            .for_each(|at| prefetch(self.quads, at));
+    }
+
     /// The first of two steps that let the cache misses of many strips overlap.
     #[inline(always)]
     pub fn prefetch_start(&self, strip: usize) {

@@ -72,7 +72,7 @@ impl Guess {
         self.score
     }
 
-    /// Starts a segment with what the earlier ones suggest. Its own rows are in order of length, so they are
+    /// Starts a segment with what the earlier ones suggest. Its own rows are sorted, so they are
     /// no fair sample until all are in, and it counts as wholly searched from now on.
     pub fn enter(&mut self, plan: &Plan<'_>, ranking: &dyn Ranking) {
         self.score = f32::NEG_INFINITY;

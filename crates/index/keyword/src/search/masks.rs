@@ -6,15 +6,18 @@
 //! | So few that the others would keep many strips alive | Each strip gets a mask |
 //! | More | Only the finalists are tested |
 
+use std::ops::Range;
+
 use fixedbitset::Block;
 
 use super::{plan::Plan, scatter::STRIPS, stream::grow, window::Window};
+use crate::postings::{QUAD, STRIP_ROWS};
 
 /// Rows are listed if at most one in this many passes, and that takes no more than these nanoseconds for each row of
 /// the segment.
 const LISTED_ONE_IN: f32 = 1024.0;
 const MOST_LISTING_COST: f32 = 0.02;
-/// Masks are used if under this share of the rows pass, or if without them over one strip in so many stays alive.
+/// Masks are used if under this share of the swept rows pass, or if without them over one strip in so many stays alive.
 const MASKED_SHARE: f32 = 0.004;
 const ALIVE_ONE_IN: usize = 12;
 /// They stay on once the filter has turned away a finalist for every so many strips of a window.
@@ -57,11 +60,29 @@ impl Masks {
     #[inline(always)]
     pub fn begin_window(&mut self, plan: &Plan<'_>, window: &Window) {
         (self.are_on, self.are_exact) = (false, false);
-        let pays = self.are_needed || self.are_kept || plan.share < MASKED_SHARE;
-        if let Some(filter) = plan.filter.filter(|_| pays) {
-            let blocks = self.turn_on(window)[window.strips()].as_flattened_mut();
+        let swept_share = plan.quads.map_or(1.0, |quads| quads.count_ones(..) as f32 / quads.len() as f32);
+        let pays = self.are_needed || self.are_kept || plan.share < MASKED_SHARE * swept_share;
+        let Some(filter) = plan.filter.filter(|_| pays) else { return };
+        self.turn_on(window);
+        let mut sift = |strips: Range<usize>| {
+            let first = window.base + strips.start as u32 * STRIP_ROWS;
+            let blocks = self.passing[strips].as_flattened_mut();
             blocks.fill(Block::MAX);
-            self.are_exact = filter.sift(window.rows.start, &mut blocks[..window.rows.len().div_ceil(64)]);
+            let count = blocks.len().min((window.rows.end - first).div_ceil(64) as usize);
+            self.are_exact &= filter.sift(first, &mut blocks[..count]);
+        };
+        if plan.quads.is_none() {
+            return sift(window.strips());
+        }
+        for zone in window.zones() {
+            let mut left = zone.strips;
+            while left != 0 {
+                let first = left.trailing_zeros() as usize;
+                let count = (left >> first).trailing_ones() as usize;
+                let start = QUAD * zone.quads.start + first;
+                sift(start..start + count);
+                left &= left.wrapping_add(1 << first);
+            }
         }
     }
 
@@ -82,7 +103,8 @@ impl Masks {
     /// Says about how many strips a sweep would have left alive with no masks.
     #[inline(always)]
     pub fn note_alive(&mut self, strips: usize, window: &Window) {
-        self.are_needed = strips * ALIVE_ONE_IN > window.strips().len();
+        let swept: u32 = window.zones().iter().map(|zone| zone.strips.count_ones()).sum();
+        self.are_needed = strips * ALIVE_ONE_IN > swept as usize;
     }
 
     /// Drops the finalists that fail the filter, and that no mask has kept out.

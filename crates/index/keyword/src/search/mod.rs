@@ -25,6 +25,7 @@ mod kernels;
 mod masks;
 mod plan;
 mod roots;
+mod route;
 mod scatter;
 mod stream;
 mod survivors;
@@ -191,8 +192,10 @@ impl Run<'_> {
         swept: &mut Swept<'a, K>,
     ) -> Result<bool, Stopped> {
         self.sweep.begin_segment(plan);
+        swept.route.begin_segment(plan);
         plan.offered_before = plan.offered.len();
-        let (mut next_row, mut reaching) = (0, std::mem::take(self.reaching));
+        let mut next_row = plan.next_wanted(0);
+        let mut reaching = std::mem::take(self.reaching);
         while next_row < plan.lengths.rows() {
             let threshold = self.threshold();
             // Whatever has a computed bound below this has a score below the threshold, rounding included.
@@ -200,7 +203,7 @@ impl Run<'_> {
                 kernels,
                 self.window.advance(kernels, plan, next_row, self.damping, threshold * self.safety)
             );
-            next_row = self.window.rows.end;
+            next_row = plan.next_wanted(self.window.rows.end);
             reaching.clear();
             let work = apart!(kernels, self.sweep.run(kernels, plan, self.window, swept, &mut reaching));
             self.spend(work)?;

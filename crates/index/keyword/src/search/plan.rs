@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use fixedbitset::FixedBitSet;
 use tidemark_segment::{RowFilter, Stopped};
 use tidemark_text::{Query, TermId};
 
@@ -41,6 +42,8 @@ pub(super) struct Plan<'a> {
     pub sketches: Vec<(Sketch<'a>, f32)>,
     pub sketch_ranks: Vec<usize>,
     pub filter: Option<&'a dyn RowFilter>,
+    /// The quads that may have a row that passes, unless nearly all may.
+    pub quads: Option<&'a FixedBitSet>,
     pub groups: Option<Groups<'a>>,
     /// About what share of the rows pass the filter.
     pub share: f32,
@@ -71,11 +74,24 @@ impl<'a> Plan<'a> {
             rare,
             sketches,
             filter: source.filter,
+            quads: source.filter.and_then(RowFilter::groups),
             groups,
             guess: f32::NEG_INFINITY,
             offered: Vec::with_capacity(32),
             offered_before: 0,
         }
+    }
+
+    /// The first row from `row` on that is in one of [`Self::quads`], or the segment's end.
+    #[inline(always)]
+    pub fn next_wanted(&self, row: u32) -> u32 {
+        let Some(quads) = self.quads else { return row };
+        let first = (row / QUAD_ROWS) as usize;
+        let later = (first / 64..).zip(&quads.as_slice()[first / 64..]).find_map(|(place, &bits)| {
+            let bits = if place == first / 64 { bits >> (first % 64) << (first % 64) } else { bits };
+            (bits != 0).then(|| 64 * place as u32 + bits.trailing_zeros())
+        });
+        later.map_or(self.lengths.rows(), |quad| row.max(quad * QUAD_ROWS))
     }
 
     /// Starts loading what the first window reads first.

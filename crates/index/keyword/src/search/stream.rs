@@ -118,6 +118,16 @@ impl Stream {
     #[inline(always)]
     pub fn take(&mut self, kernels: impl Kernels, zone: &Zone, out: &mut [Entry]) -> usize {
         let (first, end, mut count) = (zone.rows.start << ROW_SHIFT, zone.rows.end << ROW_SHIFT, 0);
+        // The zones before it may have been passed over.
+        if self.entries[self.next] < first {
+            for entries in self.entries[self.next..].as_chunks().0 {
+                let below = kernels.leading_below(entries, first);
+                self.next += below;
+                if below < LANES {
+                    break;
+                }
+            }
+        }
         self.zone_starts[zone.place % ZONES] = self.next as u32;
         let own = &self.entries[self.next..];
         for (entries, out) in own.as_chunks::<LANES>().0.iter().zip(out.as_chunks_mut::<LANES>().0) {

@@ -70,11 +70,14 @@ impl Sweep {
         let swept = plan.sketch_ranks.partition_point(|&rank| rank < self.swept_ranks);
         let swept = if self.listed.is_some() { 0 } else { swept };
         let first_quad = window.base_quad() + window.strips().start / QUAD;
-        for (sketch, _) in plan.sketches[..swept].iter().skip(std::mem::replace(&mut self.streaming, swept)) {
-            sketch.prefetch_sweep(first_quad);
-        }
-        if let Some((next, _)) = plan.sketches.get(swept) {
-            next.prefetch_starts(first_quad..window.base_quad() + window.strips().end.div_ceil(QUAD));
+        let new = plan.sketches[..swept].iter().skip(std::mem::replace(&mut self.streaming, swept));
+        if plan.quads.is_some() {
+            sketches.route.enter(first_quad, swept, new.map(|(sketch, _)| sketch));
+        } else {
+            new.for_each(|(sketch, _)| sketch.prefetch_sweep(first_quad));
+            if let Some((next, _)) = plan.sketches.get(swept) {
+                next.prefetch_starts(first_quad..window.base_quad() + window.strips().end.div_ceil(QUAD));
+            }
         }
         let mut work = 100 * plan.lists.len() + apart!(kernels, self.scatter.load(kernels, plan, window));
         let mut looked_at = None;
@@ -113,8 +116,7 @@ impl Sweep {
             let own = |needs| <[u8]>::first_chunk::<STRETCH>(needs).expect("the needs are padded");
             let (first_strip, needs) = (QUAD * zone.quads.start, own(&needs_at_first[zone.quads.start..]));
             let mut wanted = kernels.strips_of_zeros(needs) & zone.strips;
-            wanted |=
-                self.scatter.add(kernels, &zone, (wanted != zone.strips).then_some(needs)) & zone.strips;
+            wanted |= self.scatter.add(kernels, zone, (wanted != zone.strips).then_some(needs)) & zone.strips;
             reaching += if swept == 0 { wanted.count_ones() as usize } else { 0 };
             let passing = self.masks.get().map(|all| all[first_strip..].first_chunk().expect("it is padded"));
             if let Some(passing) = passing.filter(|_| wanted != 0) {
@@ -124,21 +126,26 @@ impl Sweep {
                 looked_at += QUAD * quads_of(wanted).count_ones() as usize;
                 let (scattered, needs) = (self.scatter.sums(), own(&needs_after[zone.quads.start..]));
                 let (task, known) = (Task { wanted, scattered, needs, passing }, self.alive.count());
-                sketches.enter(kernels, &plan.sketches[..swept], window, &zone);
+                sketches.enter(kernels, &plan.sketches[..swept], window, zone);
                 self.alive.add_zone(
                     first_strip,
                     #[inline(always)]
                     |alive| match swept {
                         0 => task.keep_as_scattered(kernels, alive),
-                        _ => reaching += apart!(kernels, sketches.run(kernels, &zone, &task, alive)),
+                        _ => {
+                            reaching +=
+                                apart!(kernels, sketches.run(kernels, &plan.sketches, zone, &task, alive))
+                        }
                     },
                 );
                 // The first sketch to be probed comes from memory while the next zones are swept.
                 if let Some(&(next, _)) = plan.sketches.get(swept) {
                     self.alive.strips(known, window).for_each(|strip| next.prefetch_strip(strip));
                 }
+            } else {
+                sketches.pass_over(&plan.sketches[..swept], zone);
             }
-            self.scatter.clear(&zone);
+            self.scatter.clear(zone);
         }
         self.masks.note_alive(reaching, window);
         looked_at

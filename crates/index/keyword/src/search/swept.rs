@@ -4,6 +4,7 @@
 use super::{
     kernels::{Kernels, Sums},
     masks::Bits,
+    route::Route,
     scatter::STRIPS,
     survivors::Room,
     window::{Table, Window, Zone},
@@ -23,6 +24,7 @@ pub(super) fn quads_of(strips: u64) -> u64 {
 
 /// The sketches that are swept, as they are read in one zone.
 pub(super) struct Swept<'a, K: Kernels> {
+    pub route: Route,
     packed: Vec<(K::Adder, Stretch<'a>)>,
     full: Vec<(K::Adder, &'a [[Cells; QUAD]])>,
 }
@@ -51,7 +53,7 @@ impl Task<'_> {
 
 impl<'a, K: Kernels> Swept<'a, K> {
     pub fn new() -> Self {
-        Self { packed: Vec::new(), full: Vec::new() }
+        Self { route: Route::default(), packed: Vec::new(), full: Vec::new() }
     }
 
     #[inline(always)]
@@ -78,24 +80,66 @@ impl<'a, K: Kernels> Swept<'a, K> {
         }
     }
 
-    /// Pushes the strips that are alive with these sketches added. Returns how many quads would have one with no filter.
+    /// Pushes the strips that are alive with the swept ones of `sketches` added.
+    /// Returns how many quads would have one with no filter.
     #[inline(always)]
-    pub fn run(&self, kernels: K, zone: &Zone, task: &Task<'_>, alive: &mut Room<'_>) -> usize {
+    pub fn run(
+        &mut self,
+        kernels: K,
+        sketches: &[(Sketch<'a>, f32)],
+        zone: &Zone,
+        task: &Task<'_>,
+        alive: &mut Room<'_>,
+    ) -> usize {
+        match self.route.is_on() {
+            true => self.run_with::<true>(kernels, sketches, zone, task, alive),
+            false => self.run_with::<false>(kernels, sketches, zone, task, alive),
+        }
+    }
+
+    /// Moves past a zone that needs no sweep.
+    #[inline(always)]
+    pub fn pass_over(&mut self, swept: &[(Sketch<'a>, f32)], zone: &Zone) {
+        if self.route.is_on() {
+            ones(quads_of(zone.strips)).for_each(|_| self.route.step(swept, None));
+        }
+    }
+
+    #[inline(always)]
+    fn run_with<const ROUTED: bool>(
+        &mut self,
+        kernels: K,
+        sketches: &[(Sketch<'a>, f32)],
+        zone: &Zone,
+        task: &Task<'_>,
+        alive: &mut Room<'_>,
+    ) -> usize {
+        let (swept, others) = sketches.split_at(self.packed.len() + self.full.len());
+        let probed = others.first().map(|(sketch, _)| sketch);
         let (Task { wanted, scattered, needs, passing }, packed, full) =
             (*task, &self.packed[..], &self.full[..]);
         // The quads that are passed over must still start loading later ones.
         for quad in ones(quads_of(zone.strips) & !quads_of(wanted)).map(|first| first as usize / QUAD) {
+            if ROUTED {
+                self.route.step(swept, probed);
+                continue;
+            }
             packed.iter().for_each(|(_, stretch)| stretch.quad(quad).prefetch_ahead());
             full.iter().for_each(|(_, quads)| prefetch_ahead(&quads[quad]));
         }
         let mut reaching = 0;
         for quad in ones(quads_of(wanted)).map(|first| first as usize / QUAD % STRETCH) {
+            if ROUTED {
+                self.route.step(swept, probed);
+            }
             let mut sums = scattered[quad];
             for (table, stretch) in packed {
-                kernels.add_quad(&mut sums, stretch.quad(quad), table);
+                kernels.add_quad::<ROUTED>(&mut sums, stretch.quad(quad), table);
             }
             for (table, quads) in full {
-                prefetch_ahead(&quads[quad]);
+                if !ROUTED {
+                    prefetch_ahead(&quads[quad]);
+                }
                 for (sums, cells) in sums.iter_mut().zip(&quads[quad]) {
                     kernels.add(sums, cells, table);
                 }

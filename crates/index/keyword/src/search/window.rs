@@ -4,6 +4,8 @@
 
 use std::{array, ops::Range};
 
+use tidemark_segment::GROUP_ROWS;
+
 use super::{kernels::Kernels, plan::Plan, stream::grow};
 use crate::{
     bm25::{self, Damping},
@@ -16,7 +18,7 @@ pub(super) const ZONES: usize = ZONES_AT_ONCE;
 pub(super) const MAX_QUADS: usize = ZONES * STRETCH;
 const MAX_ROWS: u32 = (ZONES * MAX_ZONE_ROWS) as u32;
 const MIN_ROWS: u32 = STRIP_ROWS;
-const _: () = assert!(MAX_ZONE_ROWS == STRETCH * QUAD_ROWS as usize);
+const _: () = assert!(MAX_ZONE_ROWS == STRETCH * QUAD_ROWS as usize && GROUP_ROWS == QUAD_ROWS);
 
 /// With no threshold yet, any posting reaches 255 at this scale, and none overflows.
 const MAX_SCALE: f32 = 1e30;
@@ -36,14 +38,26 @@ pub(super) fn bound_of(scaled: f32) -> u8 {
     (if scaled < 254.0 { scaled + 0.501 } else { 255.0 } + 8_388_608.0).to_bits() as u8
 }
 
+/// Four bits for each bit.
+#[inline(always)]
+fn strips_of(quads: u16) -> u64 {
+    let mut bits = u64::from(quads);
+    bits = (bits | bits << 24) & 0x0000_00ff_0000_00ff;
+    bits = (bits | bits << 12) & 0x000f_000f_000f_000f;
+    bits = (bits | bits << 6) & 0x0303_0303_0303_0303;
+    bits = (bits | bits << 3) & 0x1111_1111_1111_1111;
+    bits * 0xf
+}
+
 /// The part of a zone that a window has, widened to whole quads.
+#[derive(Clone)]
 pub(super) struct Zone {
     /// Its place among the window's.
     pub place: usize,
     /// These two are counted from [`Window::base`].
     pub rows: Range<u32>,
     pub quads: Range<usize>,
-    /// A bit for each strip of those quads that the window has.
+    /// A bit for each strip of those quads that the window has, and that the filter does not rule out.
     pub strips: u64,
 }
 
@@ -54,6 +68,8 @@ pub(super) struct Window {
     /// The first row of the first zone, which may be before the window's own. Strips and quads are counted from it.
     pub base: u32,
     pub zone_shift: u32,
+    /// Those that have any strip.
+    zones: Vec<Zone>,
     /// From scores to bounds.
     pub scale: f32,
     /// The least of each zone.
@@ -95,19 +111,30 @@ impl Window {
     }
 
     #[inline(always)]
-    pub fn zones(&self) -> impl Iterator<Item = Zone> + use<> {
-        let (rows, shift) = (self.rows.start - self.base..self.rows.end - self.base, self.zone_shift);
-        (0..((rows.end - 1) >> shift) + 1).map(move |place| {
+    pub fn zones(&self) -> &[Zone] {
+        &self.zones
+    }
+
+    #[inline(always)]
+    fn find_zones(&mut self, plan: &Plan<'_>) {
+        let rows = self.rows.start - self.base..self.rows.end - self.base;
+        let shift = self.zone_shift;
+        self.zones.clear();
+        for place in 0..((rows.end - 1) >> shift) + 1 {
             let own = (place << shift).max(rows.start)..((place + 1) << shift).min(rows.end);
-            let (first, end) = (own.start / QUAD_ROWS, own.end.div_ceil(QUAD_ROWS));
-            let strips = own.len().div_ceil(STRIP_ROWS as usize);
-            Zone {
-                place: place as usize,
-                rows: first * QUAD_ROWS..end * QUAD_ROWS,
-                quads: first as usize..end as usize,
-                strips: u64::MAX >> (64 - strips) << (own.start % QUAD_ROWS / STRIP_ROWS),
+            let quads = (own.start / QUAD_ROWS) as usize..own.end.div_ceil(QUAD_ROWS) as usize;
+            let count = own.len().div_ceil(STRIP_ROWS as usize);
+            let mut strips = u64::MAX >> (64 - count) << (own.start % QUAD_ROWS / STRIP_ROWS);
+            if let Some(wanted) = plan.quads {
+                // A zone starts at a multiple of its size, so its bits are in one block.
+                let first = self.base_quad() + quads.start;
+                strips &= strips_of((wanted.as_slice()[first / 64] >> (first % 64)) as u16);
             }
-        })
+            if strips != 0 {
+                let rows = quads.start as u32 * QUAD_ROWS..quads.end as u32 * QUAD_ROWS;
+                self.zones.push(Zone { place: place as usize, rows, quads, strips });
+            }
+        }
     }
 
     /// From a strip to the place of its zone.
@@ -167,17 +194,19 @@ impl Window {
         self.run = run;
         grow(&mut self.tables, sketches, [Table::default(); ZONES]);
         grow(&mut self.needs, (sketches + 1) * run, 0);
-        let (mut shares, mut firsts, mut zones) = ([[0.0; 16]; ZONES], [0; ZONES], 0);
-        for Zone { place, quads, .. } in self.zones() {
-            shares[place] =
-                array::from_fn(|class| bm25::score(1.0, CLASS_TFS[class], self.dampings[place]) * self.scale);
-            (firsts[place], zones) = (quads.start, place + 1);
+        self.find_zones(plan);
+        let mut shares = [[0.0; 16]; ZONES];
+        for (shares, zone) in shares.iter_mut().zip(&self.zones) {
+            let damping = self.dampings[zone.place % ZONES];
+            *shares = array::from_fn(|class| bm25::score(1.0, CLASS_TFS[class], damping) * self.scale);
         }
         self.needs[sketches * run..][..run].fill(u8::MAX);
         for (place, (sketch, weight)) in plan.sketches.iter().enumerate().rev() {
             let (own, later) = self.needs[place * run..][..2 * run].split_at_mut(run);
-            for ((table, shares), &first) in self.tables[place].iter_mut().zip(&shares).zip(&firsts[..zones])
-            {
+            let tables = &mut self.tables[place];
+            for (zone, shares) in self.zones.iter().zip(&shares) {
+                let first = zone.quads.start;
+                let table = &mut tables[zone.place % ZONES];
                 *table = kernels.table(shares, *weight);
                 let later = later[first..].first_chunk().expect("it is padded");
                 // A zone of fewer quads writes past them, where the next zone then writes.

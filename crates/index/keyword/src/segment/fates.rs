@@ -1,7 +1,7 @@
 //! Where a merge takes each of its inputs' rows.
 //!
-//! Every posting looks its row up, and a table of a large merge's rows is many times the processor's cache. But rows of
-//! one length stay together, so nearly always 32 neighbours need only a bit each and the new row of the first.
+//! Every posting looks its row up, and a table of a large merge's rows is many times the processor's cache. But where
+//! rows stay together, 32 neighbours need only a bit each and the new row of the first.
 
 use tidemark_segment::Origin;
 
@@ -69,6 +69,8 @@ impl Run {
 /// The inputs' rows are numbered end to end.
 pub(super) struct Fates {
     pub first_rows: Vec<u32>,
+    /// Each input's rows come in the order that they had.
+    pub keep_order: bool,
     each: Vec<Fate>,
     /// Empty if too many are broken.
     runs: Vec<Run>,
@@ -82,11 +84,14 @@ impl Fates {
             each.extend((0..lengths.rows()).map(|row| Fate::new(Fate::DROPPED, lengths.position_width(row))));
         }
         assert!(each.len() < Fate::DROPPED as usize, "a merge takes fewer than 2^30 rows");
+        let mut keep_order = true;
+        let mut last_rows = vec![0; inputs.len()];
         for (new_row, &Origin { segment, row }) in (0..).zip(origins) {
+            keep_order &= std::mem::replace(&mut last_rows[segment as usize], row) <= row;
             let width = inputs[segment as usize].lengths.position_width(row);
             each[(first_rows[segment as usize] + row) as usize] = Fate::new(new_row, width);
         }
-        Self::of(first_rows, each)
+        Self { keep_order, ..Self::of(first_rows, each) }
     }
 
     fn of(first_rows: Vec<u32>, each: Vec<Fate>) -> Self {
@@ -94,7 +99,7 @@ impl Fates {
         if runs.iter().filter(|run| run.first == Run::BROKEN).count() * BROKEN_ONE_IN > runs.len() {
             runs = Vec::new();
         }
-        Self { first_rows, each, runs }
+        Self { first_rows, keep_order: false, each, runs }
     }
 
     /// Replaces each row with its fate.

@@ -1,7 +1,6 @@
-//! The number of words in each row, ascending, and the zones that the rows fall into.
+//! The number of words in each row, and the zones that the rows fall into.
 //!
-//! Sorting by length gives the rows of a zone nearly the same length, which makes bounds tight, and lets most
-//! lengths be read from a table small enough to stay in the processor's cache.
+//! The [order](super::order) of rows gives those of a zone nearly the same length, which makes bounds tight.
 
 use std::{io, iter, ops::Range};
 
@@ -10,9 +9,9 @@ use zerocopy::{IntoBytes, little_endian::U32};
 
 use crate::encoding::{array, prefetch};
 
-/// Each length that rows have, and how many have it.
+/// If the lengths ascend: each length that rows have, and how many have it.
 const COUNTS: &str = "k.counts";
-/// Files of 2dc3b9e have each row's length instead.
+/// Otherwise, and in files of 2dc3b9e: each row's length.
 const EACH_LENGTH: &str = "k.length";
 
 /// The most rows in a zone: a byte for each fits the first-level cache.
@@ -23,19 +22,15 @@ const MIN_ZONE_ROWS: u32 = 1 << 10;
 const WANTED_ZONES: u32 = 16;
 /// A value for each of this many zones fills two vector registers, which one instruction can look up in.
 pub(crate) const ZONES_AT_ONCE: usize = 32;
-/// Rows for each entry of the small table.
-const RUN: usize = 256;
-
-/// A run's first length, and in the low 9 bits how many rows have it, if the others are one word longer.
-/// Otherwise those bits are 0, and the rest is its place among the uneven runs.
-#[derive(Clone, Copy)]
-struct Run(u32);
+/// Rows of up to each of these lengths come before all longer ones. The first fit a byte, and the others' positions fit
+/// one byte and two.
+pub(super) const LIMITS: [u32; 3] = [u8::MAX as u32, 1 << 8, 1 << 16];
 
 pub(crate) struct Lengths {
     rows: u32,
-    runs: Vec<Run>,
-    /// The lengths of the runs in which they change fast: nearly all of a small segment's, and few of a large one's.
-    uneven: Vec<[u32; RUN]>,
+    /// Those of the first rows, and of the others.
+    short: Vec<u8>,
+    long: Vec<u32>,
     /// The least length in each zone, and padding.
     shortest: Vec<u32>,
     zone_shift: u32,
@@ -44,34 +39,36 @@ pub(crate) struct Lengths {
     total: u64,
 }
 
+pub(super) fn zone_shift(rows: usize) -> u32 {
+    (rows as u32 / WANTED_ZONES).clamp(MIN_ZONE_ROWS, MAX_ZONE_ROWS as u32).ilog2()
+}
+
 impl Lengths {
-    pub fn from_sorted(all: &[u32]) -> Self {
-        let zone_shift = (all.len() as u32 / WANTED_ZONES).clamp(MIN_ZONE_ROWS, MAX_ZONE_ROWS as u32).ilog2();
-        let mut uneven = Vec::new();
-        let run = |lengths: &[u32]| {
-            let (first, last) = (lengths[0], lengths[lengths.len() - 1]);
-            if last.wrapping_sub(first) <= 1 && first < 1 << 23 {
-                return Run(first << 9 | lengths.partition_point(|&length| length == first) as u32);
-            }
-            uneven.push(std::array::from_fn(|place| lengths.get(place).copied().unwrap_or(last)));
-            Run((uneven.len() as u32 - 1) << 9)
-        };
+    fn new(all: &[u32]) -> Self {
+        let zone_shift = zone_shift(all.len());
+        let [short, narrow, middling] = LIMITS.map(|most| all.partition_point(|&length| length <= most));
+        let shortest = all.chunks(1 << zone_shift).map(|zone| zone.iter().copied().min().unwrap_or(0));
         Self {
             rows: all.len() as u32,
-            runs: all.chunks(RUN).map(run).collect(),
-            uneven,
-            shortest: all.chunks(1 << zone_shift).map(|zone| zone[0]).chain([0; ZONES_AT_ONCE]).collect(),
+            short: all[..short].iter().map(|&length| length as u8).collect(),
+            long: all[short..].to_vec(),
+            shortest: shortest.chain([0; ZONES_AT_ONCE]).collect(),
             zone_shift,
-            wide_from: [1 << 8, 1 << 16].map(|most| all.partition_point(|&length| length <= most) as u32),
+            wide_from: [narrow as u32, middling as u32],
             total: all.iter().copied().map(u64::from).sum(),
         }
     }
 
-    /// Writes the section of these lengths, which ascend.
+    /// Writes the section of these lengths, whose order keeps to the [`LIMITS`].
     pub fn write(all: &[u32], out: &mut SectionWriter<'_>) -> io::Result<Self> {
-        let counts = all.chunk_by(|a, b| a == b).map(|alike| [alike[0], alike.len() as u32].map(U32::new));
-        out.section(COUNTS, Vec::from_iter(counts).as_bytes())?;
-        Ok(Self::from_sorted(all))
+        if all.is_sorted() {
+            let counts =
+                all.chunk_by(|a, b| a == b).map(|alike| [alike[0], alike.len() as u32].map(U32::new));
+            out.section(COUNTS, Vec::from_iter(counts).as_bytes())?;
+        } else {
+            out.section(EACH_LENGTH, Vec::from_iter(all.iter().copied().map(U32::new)).as_bytes())?;
+        }
+        Ok(Self::new(all))
     }
 
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
@@ -92,7 +89,7 @@ impl Lengths {
                 .map(|length| length.get())
                 .collect(),
         };
-        Ok(Self::from_sorted(&all))
+        Ok(Self::new(&all))
     }
 
     #[inline(always)]
@@ -112,11 +109,15 @@ impl Lengths {
 
     #[inline(always)]
     pub fn of(&self, row: u32) -> u32 {
-        let (Run(run), place) = (self.runs[row as usize / RUN], row % RUN as u32);
-        match run & 0x1ff {
-            0 => self.uneven[run as usize >> 9][place as usize],
-            shorter => (run >> 9) + u32::from(place >= shorter),
+        match self.short.get(row as usize) {
+            Some(&length) => length.into(),
+            None => self.long[row as usize - self.short.len()],
         }
+    }
+
+    /// Those of the rows from `first` on, as far as each fits a byte.
+    pub fn short_from(&self, first: u32) -> &[u8] {
+        self.short.get(first as usize..).unwrap_or_default()
     }
 
     /// The bytes of each of a row's positions: 1, 2 or 4.
@@ -128,17 +129,14 @@ impl Lengths {
     /// Starts loading what a search reads first.
     pub fn prefetch_start(&self) {
         (0..3).for_each(|line| prefetch(&self.shortest, 16 * line));
-        prefetch(&self.runs, 0);
     }
 
-    /// Starts loading what [`Self::of`] is likely to read. A small segment's runs are in the cache already.
+    /// Starts loading what [`Self::of`] reads.
     #[inline(always)]
     pub fn prefetch(&self, row: u32) {
-        prefetch(&self.runs, row as usize / RUN);
-        if self.rows < 1 << 16
-            && let Some(&Run(run)) = self.runs.get(row as usize / RUN)
-        {
-            prefetch(self.uneven.as_flattened(), (run as usize >> 9) * RUN + row as usize % RUN);
+        match (row as usize).checked_sub(self.short.len()) {
+            None => prefetch(&self.short, row as usize),
+            Some(place) => prefetch(&self.long, place),
         }
     }
 

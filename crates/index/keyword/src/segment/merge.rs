@@ -1,7 +1,6 @@
 //! Joins segments word by word, without reading any text.
 //!
-//! Every input is sorted by length and so is the result, so an input's rows keep their order, and a word's new
-//! list is a merge of sorted runs. Memory is some 20 bytes a row, the longest list, and 23 bytes a word.
+//! Memory is some 30 bytes a row, the longest list, and 23 bytes a word.
 
 use std::io;
 
@@ -11,6 +10,7 @@ use super::{
     Column, FIELDS, KeywordSegment, Lengths, TEXTS,
     dictionary::{DictionaryWriter, Entries, Entry, Spelling},
     moving::Moving,
+    order::{self, LEAST_TILED_ROWS, SortKeys},
 };
 use crate::{encoding::ones, wide::wide};
 
@@ -19,6 +19,7 @@ const LANES: usize = 8;
 
 pub(super) fn merge(
     inputs: &[(&KeywordSegment, &[u32])],
+    keys: impl FnOnce() -> Option<SortKeys>,
     out: &mut SectionWriter<'_>,
 ) -> io::Result<Vec<Origin>> {
     let source = |origin: &Origin| inputs[origin.segment as usize].0;
@@ -26,9 +27,15 @@ pub(super) fn merge(
         .zip(inputs)
         .flat_map(|(segment, (_, rows))| rows.iter().map(move |&row| Origin { segment, row }))
         .collect();
-    origins.sort_by_key(|origin| source(origin).length(origin.row));
-    let lengths =
-        Lengths::write(&Vec::from_iter(origins.iter().map(|origin| source(origin).length(origin.row))), out)?;
+    let length = |origin: &Origin| source(origin).length(origin.row);
+    origins.sort_by_key(length);
+    if origins.len() >= LEAST_TILED_ROWS
+        && let Some(keys) = keys()
+    {
+        let lengths = Vec::from_iter(origins.iter().map(length));
+        order::tile(&mut origins, &lengths, &keys);
+    }
+    let lengths = Lengths::write(&Vec::from_iter(origins.iter().map(length)), out)?;
     Column::write(FIELDS, origins.iter().map(|origin| source(origin).fields.get(origin.row)), out)?;
     Column::write(TEXTS, origins.iter().map(|origin| source(origin).texts.get(origin.row)), out)?;
     super::earlier::write(

@@ -9,6 +9,7 @@ mod guide;
 mod lengths;
 mod merge;
 mod moving;
+mod order;
 mod ranks;
 mod vocabulary;
 
@@ -24,6 +25,7 @@ use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
 pub(crate) use guide::RootSearch;
 pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
+pub use order::SortKeys;
 
 use crate::{
     content,
@@ -72,6 +74,15 @@ pub struct KeywordSegment {
 }
 
 impl KeywordSegment {
+    /// [`Format::merge`], with the rows of a large result arranged so that filters on two keys pass over most of it.
+    pub fn merge_by_keys(
+        inputs: &[(&Self, &[u32])],
+        keys: impl FnOnce() -> Option<SortKeys>,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<Vec<Origin>> {
+        merge::merge(inputs, keys, out)
+    }
+
     pub fn rows(&self) -> u32 {
         self.lengths.rows()
     }
@@ -202,7 +213,7 @@ impl Format for KeywordSegment {
     }
 
     fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
-        merge::merge(inputs, out)
+        merge::merge(inputs, || None, out)
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {

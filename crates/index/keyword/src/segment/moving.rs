@@ -39,7 +39,7 @@ struct List {
 struct Word<'a> {
     spelling: Spelling<'a>,
     end: usize,
-    /// It has one list, so its postings are in order already.
+    /// It has one list, whose postings are in order already.
     is_sorted: bool,
 }
 
@@ -142,7 +142,7 @@ impl<'a> Moving<'a> {
     /// Returns whether it is time to [write](Self::write).
     #[inline(always)]
     pub fn end_word(&mut self, spelling: Spelling<'a>, lists: usize) -> bool {
-        self.words.push(Word { spelling, end: self.count, is_sorted: lists == 1 });
+        self.words.push(Word { spelling, end: self.count, is_sorted: lists == 1 && self.fates.keep_order });
         self.count >= BATCH_POSTINGS
     }
 

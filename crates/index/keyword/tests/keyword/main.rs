@@ -9,3 +9,4 @@ mod scifact;
 mod segments;
 mod statistics;
 mod support;
+mod tiles;

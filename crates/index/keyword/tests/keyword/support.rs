@@ -9,7 +9,7 @@ use tidemark_core::Commit;
 use tidemark_keyword::{
     Instructions, KeywordSegment, Matches, Ranking, Source, Tally, encode_under, search_with,
 };
-use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
+use tidemark_segment::{Collector, Format, RowFilter, Scored, SectionWriter, Sections, Stopped};
 use tidemark_text::{Query, Rules, Statistics};
 
 /// A segment, and the number of the document in each of its rows.
@@ -18,7 +18,7 @@ pub struct Part {
     pub documents: Vec<usize>,
 }
 
-fn written<T>(write: impl FnOnce(&mut SectionWriter<'_>) -> std::io::Result<T>) -> (KeywordSegment, T) {
+pub fn written<T>(write: impl FnOnce(&mut SectionWriter<'_>) -> std::io::Result<T>) -> (KeywordSegment, T) {
     let mut file = Vec::new();
     let mut out = SectionWriter::new(&mut file);
     let rows = write(&mut out).unwrap();
@@ -152,13 +152,22 @@ impl<'a> Searcher<'a> {
     ) -> Vec<(usize, f32)> {
         let filter = |part: &Part| passes.map(|passes| part.row_set(|document| passes[document]));
         let filters: Vec<_> = self.parts.iter().map(filter).collect();
-        let sources = self.parts.iter().zip(&filters);
-        let sources: Vec<_> = sources
-            .map(|(part, rows)| Source {
-                segment: &part.segment,
-                filter: rows.as_ref().map(|rows| rows as _),
-            })
-            .collect();
+        let filters = Vec::from_iter(filters.iter().map(|rows| rows.as_ref().map(|rows| rows as _)));
+        self.best_under(instructions, query, statistics, &filters, limit)
+    }
+
+    /// Takes a filter for each part.
+    pub fn best_under(
+        &self,
+        instructions: Instructions,
+        query: &Query,
+        statistics: &Statistics,
+        filters: &[Option<&dyn RowFilter>],
+        limit: usize,
+    ) -> Vec<(usize, f32)> {
+        let sources = self.parts.iter().zip(filters);
+        let sources =
+            Vec::from_iter(sources.map(|(part, &filter)| Source { segment: &part.segment, filter }));
         let [mut best, mut swept] =
             [(); 2].map(|()| Best { searcher: self, limit, hits: Vec::new(), offered: HashSet::new() });
         search_with(instructions, &sources, query, statistics, &mut best).unwrap();

@@ -28,6 +28,10 @@ impl RowFilter for Remaining<'_> {
         self.filter.map_or(1.0, RowFilter::share)
     }
 
+    fn groups(&self) -> Option<&FixedBitSet> {
+        self.filter?.groups()
+    }
+
     fn listing_cost(&self) -> f32 {
         self.filter.map_or(0.0, RowFilter::listing_cost)
     }

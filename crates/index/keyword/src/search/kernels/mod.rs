@@ -132,10 +132,17 @@ pub(super) trait Kernels: Copy {
         self.add(sums, &self.spread(strip), table);
     }
 
-    /// It also prefetches as [`PackedQuad::prefetch_ahead`] does.
+    /// Unless the sweep is `ROUTED`, it also prefetches as [`PackedQuad::prefetch_ahead`] does.
     #[inline(always)]
-    fn add_quad(self, sums: &mut [Sums; QUAD], quad: PackedQuad<'_>, table: &Self::Adder) {
-        quad.prefetch_ahead();
+    fn add_quad<const ROUTED: bool>(
+        self,
+        sums: &mut [Sums; QUAD],
+        quad: PackedQuad<'_>,
+        table: &Self::Adder,
+    ) {
+        if !ROUTED {
+            quad.prefetch_ahead();
+        }
         for (place, sums) in sums.iter_mut().enumerate() {
             self.add_strip(sums, quad.strip(place), table);
         }

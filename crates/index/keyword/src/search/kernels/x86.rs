@@ -174,9 +174,14 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn add_quad(self, sums: &mut [Sums; QUAD], quad: PackedQuad<'_>, table: &Self::Adder) {
+    fn add_quad<const ROUTED: bool>(
+        self,
+        sums: &mut [Sums; QUAD],
+        quad: PackedQuad<'_>,
+        table: &Self::Adder,
+    ) {
         // SAFETY: the features are present.
-        for (sums, cells) in sums.iter_mut().zip(unsafe { expand_quad(quad) }) {
+        for (sums, cells) in sums.iter_mut().zip(unsafe { expand_quad::<ROUTED>(quad) }) {
             self.add(sums, &transmute!(cells), table);
         }
     }
@@ -360,7 +365,7 @@ fn expand(Strip { kept, cells }: Strip<'_>) -> __m512i {
 /// The same for four strips. A sweep is bound by its number of instructions, and the compiler takes ten more.
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-fn expand_quad(PackedQuad(quad): PackedQuad<'_>) -> [__m512i; QUAD] {
+fn expand_quad<const ROUTED: bool>(PackedQuad(quad): PackedQuad<'_>) -> [__m512i; QUAD] {
     let (a, b, c, d);
     // SAFETY: three heads have at most 192 bits, so it reads only the quad. It changes only the registers that it names.
     unsafe {
@@ -382,9 +387,11 @@ fn expand_quad(PackedQuad(quad): PackedQuad<'_>) -> [__m512i; QUAD] {
             "vmovdqu8 {d}, [{quad} + {three} + 32]",
             "kmovq {mask}, [{quad} + 24]",
             "vpexpandb {d}{{{mask}}}{{z}}, {d}",
+            ".if {streams}",
             "prefetcht0 [{quad} + {ahead}]",
             "prefetcht0 [{quad} + {one} + 32 + {ahead}]",
             "prefetcht0 [{quad} + {three} + 32 + {ahead}]",
+            ".endif",
             quad = in(reg) quad,
             one = out(reg) _,
             two = out(reg) _,
@@ -394,6 +401,7 @@ fn expand_quad(PackedQuad(quad): PackedQuad<'_>) -> [__m512i; QUAD] {
             b = out(zmm_reg) b,
             c = out(zmm_reg) c,
             d = out(zmm_reg) d,
+            streams = const !ROUTED as u8,
             ahead = const BYTES_AHEAD,
             options(pure, readonly, nostack),
         );
