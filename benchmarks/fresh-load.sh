@@ -39,6 +39,7 @@ note "the load has ended"
 taskset -c "$other_cores" "$tidemark" bench run --writes "$writes" --searches "$searches" --seconds "$seconds" \
     --warm-up 2 --checks 6 "$@" >"$folder/report" || true
 cat "$folder/report"
-sed -n 's/\.[0-9]*Z .*codebook directive directive=/ /p' "$folder/shard.log" | sort -s -k1,1 - "$folder/events"
+sed -n 's/\.[0-9]*Z .*\(codebook directive directive=\|waiting for cells \)/ /p' "$folder/shard.log" |
+    sort -s -k1,1 - "$folder/events"
 sed -n '/^Windows/,/^$/p' "$folder/report" | tail -n +2 | cut -c1-51
 grep -E 'recall@100,|CPU per search| missed, .* refused' "$folder/report"

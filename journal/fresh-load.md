@@ -6,7 +6,7 @@ and had not recovered three minutes later.
 **Method.** `benchmarks/fresh-load.sh` with one shard on four cores of an Intel Xeon, short stand-in texts and 3,000 writes a second.
 Builds used the `sim` profile. Two million documents show the fault; 300,000 were tried only at low rates. Other work held the machine's
 load average between 55 and 600, so the shard had two or three cores, and **times can differ twofold between runs**. The order of
-the directives is the firmer evidence. [On a quiet machine](#on-a-quiet-machine), **the collapse is still there**.
+the directives is the firmer evidence. [On a quiet machine](#on-a-quiet-machine) the first changes left the collapse as it was, and [a bound](#a-bound) ended it.
 
 ## Causes
 
@@ -86,3 +86,22 @@ for training to end within it, and here it brings 180,000 documents a second.
 
 The changes stay, since they also mend the dip in recall and the false drift. What is missing is a bound on the rows that have no good cell. Two ways are untried:
 train a quick codebook at each doubling, or throttle dense puts while too many rows wait for one.
+
+## A bound
+
+Each codebook now has a capacity, and dense puts are refused while the index has half as many rows again, or too many strays.
+[The manual](../docs/internals/vector-indexes.md#during-a-load) has the numbers. The cost of a search then has a limit at every commit, however fast the load is.
+
+| Option | Verdict |
+| --- | --- |
+| Quick codebooks alone | No bound. A faster load still outruns each |
+| Waiting for the largest codebook alone | A million rows would be scanned whole first, at 9 ms a search |
+| A codebook at each doubling | Twice the moves of quadrupling. Not built |
+| Shards stop applying | Directives come in the same log, so they would wait too |
+| **A quick codebook at 180,000 rows, the largest at a million, and puts wait for both** | Chosen |
+
+- **Rows that wait to be applied count.** The lag bound of 10 s would let two million through.
+- **The first bound was too loose.** With 393,000 rows allowed before any codebook, a load of 380,000 left 179 of 15,000 searches missed in its first 10 s.
+- **Three quarters of the cores, above searches, was wrong once the cost had a bound.** One thread outranks searches, and its helpers rank below everything.
+  They get the cores when puts wait.
+- **Long steps of a move held up writes** for 1.2 to 1.6 s after a load of 1.5 million. They are now long only while puts wait anyway.

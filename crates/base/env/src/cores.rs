@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::lanes::Lane;
+use crate::{
+    Env,
+    lanes::{Lane, lower_priority},
+};
 pub(crate) use system::Thread;
 
 /// The cores that the process was allowed when it started.
@@ -51,6 +54,20 @@ impl Cores {
     /// Moves the calling thread, unless no core has less work than its own.
     pub fn enter(self: &Arc<Self>, lane: Lane) -> Place {
         self.place(lane, Thread::current().core).enter()
+    }
+}
+
+impl Env {
+    /// Makes the calling thread a job's helper, which takes only the time that no lane wants. Helpers are numbered from 0, and
+    /// each starts on the core of its number.
+    pub fn become_helper(number: usize) {
+        const NICE: i32 = Lane::LOWEST_NICE + 5;
+        let cores = system::allowed_cores();
+        let thread = Thread::current();
+        if thread.keep_to(&[cores[number % cores.len()]]) {
+            thread.keep_to(&cores);
+        }
+        lower_priority(NICE);
     }
 }
 

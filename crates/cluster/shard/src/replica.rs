@@ -38,6 +38,10 @@ pub(crate) struct State {
     pub room: Room,
     /// As last counted, which is every second or so.
     pub documents_to_resplit: u64,
+    /// The whole cluster's bytes in the dense batches that are sealed and not yet applied.
+    pub waiting_dense_bytes: u64,
+    /// Dense puts must wait for this replica's trainer.
+    pub awaits_cells: bool,
     /// Applying pauses above this.
     pub max_unsaved_bytes: PerIndex<u64>,
     closed: bool,
@@ -91,6 +95,8 @@ impl Replica {
             owes_erasure: true,
             room: Room::default(),
             documents_to_resplit: store.documents_to_resplit(),
+            waiting_dense_bytes: 0,
+            awaits_cells: false,
             max_unsaved_bytes: PerIndex::from_fn(|_| MAX_UNSAVED_BYTES),
             closed: false,
         });

@@ -6,10 +6,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, SLOTS};
 use tidemark_env::Lane;
 use tidemark_log::Submission;
-use tidemark_vector::{Assignment, Corpus, Directive, Policy, Settler, Trainer};
+use tidemark_vector::{Assignment, Brake, Corpus, Directive, Policy, Settler, Trainer};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -22,18 +22,55 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A step that takes longer has waited behind a bulk load, which the move must outpace.
 const LONGEST_REST: Duration = Duration::from_millis(500);
 const FOLLOW_UP_PAUSE: Duration = Duration::from_millis(500);
+/// A load overshoots the brake by what it brings in this time.
+const BRAKE_PAUSE: Duration = Duration::from_millis(50);
+/// What a put takes in a batch beside its vector, at the least.
+const PUT_BYTES: u64 = 40;
 const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Strays are settled beside the trainer, as they would pile up during a long training.
 pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
     let dims = usize::from(shard.map().settings.dense_dims);
-    let threads = (3 * shard.env.load(Lane::Search).threads / 4).max(1);
-    let trainer = Trainer::new(dims, shard.env.random()).with_threads(threads).starting_from(&*replica.store);
-    let settler = Settler::new(dims, shard.env.random());
+    let crew = replica.store.crew();
+    let trainer = Trainer::new(dims, shard.env.random()).with_crew(crew).starting_from(&*replica.store);
+    let settler = Settler::new(dims, shard.env.random()).with_crew(crew);
+    let brake = settler.brake();
     tokio::select! {
         biased;
         ended = direct(shard, replica, trainer) => ended,
         ended = direct(shard, replica, settler) => ended,
+        ended = watch_brake(shard, replica, brake) => ended,
+    }
+}
+
+fn has_job(shard: &Shard, replica: &Replica) -> bool {
+    replica.partition == 0 && shard.ready_replicas(0).first() == Some(&shard.address)
+}
+
+/// Keeps the replica's word to the gateways current: whether dense puts must wait for cells.
+async fn watch_brake(shard: &Shard, replica: &Replica, brake: Brake) -> Ended {
+    let put_bytes = PUT_BYTES + 2 * u64::from(shard.map().settings.dense_dims);
+    let slots = u64::from(replica.slots.end - replica.slots.start);
+    loop {
+        if !has_job(shard, replica) {
+            replica.update(|state| state.awaits_cells = false);
+            sleep(PAUSE).await;
+            continue;
+        }
+        let seen = replica.state();
+        let waiting = (seen.waiting_dense_bytes / put_bytes * slots / u64::from(SLOTS)) as usize;
+        let store = replica.store.clone();
+        let brake = brake.clone();
+        let is_on = move || brake.is_on(&*store, waiting);
+        let awaits_cells = shard.meter.run(Lane::Io(Index::Dense), Work::Train, is_on).await;
+        if awaits_cells != seen.awaits_cells {
+            tracing::info!(awaits_cells, "dense puts start or stop waiting for cells");
+            replica.update(|state| state.awaits_cells = awaits_cells);
+        }
+        sleep(BRAKE_PAUSE).await;
+        replica
+            .until(|state| state.sealed.dense > seen.sealed.dense || state.applied.dense > seen.applied.dense)
+            .await;
     }
 }
 
@@ -42,7 +79,7 @@ async fn direct(shard: &Shard, replica: &Replica, mut policy: impl Policy + Send
     let started = Instant::now();
     let mut documents = replica.store.documents();
     loop {
-        if replica.partition != 0 || shard.ready_replicas(0).first() != Some(&shard.address) {
+        if !has_job(shard, replica) {
             sleep(PAUSE).await;
             continue;
         }
@@ -122,9 +159,11 @@ async fn send(shard: &Shard, directive: Directive) -> Option<Commit> {
     Some(saved.ok()?.commit)
 }
 
-/// Waits until this replica has applied a commit, and as long again, which leaves each shard time for writes.
+/// Waits until this replica has applied a commit, and as long again, which leaves each shard time for any writes.
 async fn rest_after(replica: &Replica, commit: Commit) {
     let saved = Instant::now();
     replica.until(|state| state.applied.dense >= commit).await;
-    sleep(saved.elapsed().min(LONGEST_REST)).await;
+    if !replica.state().awaits_cells {
+        sleep(saved.elapsed().min(LONGEST_REST)).await;
+    }
 }

@@ -7,6 +7,7 @@
 const _: () = assert!(usize::BITS == 64);
 
 mod cells;
+mod crew;
 mod dense;
 mod kernel;
 mod quantize;
@@ -16,13 +17,14 @@ mod train;
 pub use cells::{
     Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
 };
+pub use crew::Crew;
 pub use dense::{
     DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Shortcuts, Standing,
     Subset, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};
-pub use train::{Corpus, Policy, Sample, Settler, Trainer, filing_backlog, train};
+pub use train::{Brake, Corpus, Policy, Sample, Settler, Trainer, filing_backlog, train};
 
 /// Reads bytes in place as a slice of little-endian entries.
 fn entries<T: zerocopy::FromBytes + zerocopy::Immutable + zerocopy::Unaligned>(bytes: &[u8]) -> &[T] {

@@ -19,6 +19,8 @@ pub struct Shape {
     pub gateways: usize,
     /// Nodes are dealt to this many zones in turn. With none, they name no zone.
     pub zones: usize,
+    /// [`crate::filings`] fit only the default.
+    pub dense_dims: u16,
     pub retention: Duration,
     pub lag_bound: Duration,
     pub raft_retention: Retention,
@@ -39,6 +41,7 @@ impl Default for Shape {
             spare_shards: 0,
             gateways: 2,
             zones: 0,
+            dense_dims: DIMENSIONS as u16,
             retention: Duration::from_secs(60),
             lag_bound: Duration::from_secs(10),
             raft_retention: Retention::default(),
@@ -64,6 +67,7 @@ impl Shape {
             spare_shards: one_of(&[0, 0, 1]).into(),
             gateways: one_of(&[1, 2, 2]).into(),
             zones: one_of(&[0, 0, 2, 3]).into(),
+            dense_dims: DIMENSIONS as u16,
             retention: Duration::from_secs(one_of(&[2, 5, 60]).into()),
             lag_bound: Duration::from_secs(one_of(&[1, 3, 10]).into()),
             network_delay: Duration::from_millis(one_of(&[0, 0, 1, 5]).into()),
@@ -84,7 +88,7 @@ impl Shape {
         Settings {
             partitions: self.partitions,
             replicas: self.replicas,
-            dense_dims: DIMENSIONS as u16,
+            dense_dims: self.dense_dims,
             token_dims: DIMENSIONS as u16,
             retention_ms: self.retention.as_millis() as u64,
             lag_bound_ms: self.lag_bound.as_millis() as u64,

@@ -88,7 +88,11 @@ impl Applier<'_> {
                     1 + rest[1..].iter().take_while(|(_, changes)| changes.directives.is_empty()).count();
                 let step = Vec::from_iter(rest.drain(..length));
                 self.until_there_is_room().await;
+                let bytes: u64 = step.iter().map(|(record, _)| record.batch_bytes()).sum();
                 self.run(self.lane_for(&step).await, move |store| store.apply(index, &step)).await;
+                if index == Index::Dense {
+                    self.replica.update(|state| state.waiting_dense_bytes -= bytes);
+                }
                 self.note_applied();
             }
         }

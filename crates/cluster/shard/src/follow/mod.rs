@@ -106,7 +106,12 @@ impl Follower<'_> {
                 self.backlog.acquire_many(weight(&record)).await.expect("it is never closed").forget();
                 self.note_seals(&record).await;
                 last = record.stamp;
-                replica.update(|state| state.sealed[index] = last.commit);
+                replica.update(|state| {
+                    state.sealed[index] = last.commit;
+                    if index == Index::Dense {
+                        state.waiting_dense_bytes += record.batch_bytes();
+                    }
+                });
                 replica.relays[index].add_record(&record);
                 let _ = sealed.send((record, Instant::now() + self.shard.config.apply_delay[index]));
             }

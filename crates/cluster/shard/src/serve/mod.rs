@@ -14,7 +14,10 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::{replica::Replica, shard::Shard};
+use crate::{
+    replica::{Replica, State},
+    shard::Shard,
+};
 
 /// A long poll answers this much before its deadline, so that the answer arrives in time.
 const POLL_MARGIN: Duration = Duration::from_millis(100);
@@ -36,6 +39,7 @@ fn progress(replica: &Replica) -> Progress {
     Progress {
         ready: replica.is_ready(),
         room: state.room,
+        awaits_cells: state.awaits_cells,
         documents_to_resplit: state.documents_to_resplit,
         ..replica.store.progress()
     }
@@ -48,8 +52,9 @@ async fn watch(
 ) -> Result<(Progress, Load), Refusal> {
     let (replica, arrived) = (shard.open_replica()?, Instant::now());
     if let Some(known) = request.beyond {
-        let _ =
-            timeout_at(deadline - POLL_MARGIN, replica.until(|state| !known.reaches(&state.applied))).await;
+        let awaited_cells = replica.state().awaits_cells;
+        let has_news = |state: &State| !known.reaches(&state.applied) || state.awaits_cells != awaited_cells;
+        let _ = timeout_at(deadline - POLL_MARGIN, replica.until(has_news)).await;
     }
     Ok((progress(&replica), batches::load(&shard, &replica, arrived)))
 }

@@ -3,7 +3,7 @@
 mod keyword;
 mod resplit;
 
-use std::{sync::Arc, thread};
+use std::sync::Arc;
 
 pub use keyword::{Built, Decided};
 pub use resplit::Resplit;
@@ -11,7 +11,7 @@ use tidemark_core::{
     Commit, DocKey, Index,
     record::{Changes, Put, Record},
 };
-use tidemark_vector::{DenseSegment, Moved};
+use tidemark_vector::{Crew, DenseSegment, Moved};
 
 use crate::{
     Store,
@@ -21,8 +21,8 @@ use crate::{
     table::Table,
 };
 
-/// A long step of a move is filed on several threads, each of which gets at least this many bytes of coarse planes.
-const SHARED_MOVE_BYTES: usize = 1 << 20;
+/// A step of a move is shared among threads in pieces of this many bytes of coarse planes: some milliseconds of work.
+const MOVE_PIECE_BYTES: usize = 128 << 10;
 
 impl Store {
     /// Notes the deletes of the index's next commit, which then bind every view whose seals reach it.
@@ -63,7 +63,8 @@ impl Store {
                 Arc::make_mut(&mut assignments).follow(first, directives, self.config.shape.dense_dims);
             for step in &moves {
                 let mut puts = rows_to_move(&snapshot, &self.documents.table, step);
-                self.share_among_threads(&mut puts, |part| file(&assignments, first, Some(step), part));
+                let pieces = puts.chunks_mut(MOVE_PIECE_BYTES / self.config.shape.dense_dims);
+                self.crew().share(pieces, |piece| file(&assignments, first, Some(step), piece), &|| false);
                 moved.extend(puts.into_iter().filter(|put| step.changes(&put.content)));
             }
         }
@@ -89,16 +90,12 @@ impl Store {
         self.dense.apply(&steps, Some(assignments));
     }
 
-    /// Does `work` on each part of a move's puts: the first on this thread, and any others on threads of their own.
-    fn share_among_threads(&self, puts: &mut [Put], work: impl Fn(&mut [Put]) + Sync) {
-        let threads = (3 * self.config.most_threads / 4).max(1);
-        let least_puts = SHARED_MOVE_BYTES / self.config.shape.dense_dims;
-        let mut parts = puts.chunks_mut(puts.len().div_ceil(threads).max(least_puts));
-        thread::scope(|scope| {
-            let (own, work) = (parts.next(), &work);
-            parts.for_each(|part| _ = scope.spawn(move || work(part)));
-            own.into_iter().for_each(work);
-        });
+    /// The threads that train codebooks and move rows to them.
+    pub fn crew(&self) -> Crew {
+        match self.config.most_threads {
+            ..=1 => Crew::ALONE,
+            helpers => Crew { helpers, prepare: tidemark_env::Env::become_helper },
+        }
     }
 }
 

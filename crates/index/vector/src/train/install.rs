@@ -114,7 +114,7 @@ pub(super) fn install(
         FirstTolerance::Inherited(last) => UNAUDITED_TOLERANCE * last,
         FirstTolerance::Measured(slots) => {
             let trial =
-                Trial::on_sample((&unseen, slots), &tolerating(0.0), &measured, plan.threads, random, stop)?;
+                Trial::on_sample((&unseen, slots), &tolerating(0.0), &measured, plan.crew, random, stop)?;
             UNAUDITED_TOLERANCE * trial.fit()
         }
     };

@@ -3,7 +3,7 @@
 use rand::{Rng, rngs::StdRng};
 
 use super::{Sample, Stop};
-use crate::{cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
+use crate::{Crew, cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
 
 /// How the centroids are improved.
 #[derive(Clone, Copy)]
@@ -15,18 +15,20 @@ pub(super) struct Plan {
     memory: f32,
     /// In this many rounds, a cell that gets too few rows is started again elsewhere.
     restarting_rounds: usize,
-    pub threads: usize,
+    pub crew: Crew,
 }
 
 impl Plan {
-    pub fn on(self, threads: usize) -> Self {
-        Self { threads, ..self }
+    pub fn on(self, crew: Crew) -> Self {
+        Self { crew, ..self }
     }
 }
 
 /// For a large sample. Many short rounds do better than few whole ones in the same time.
-pub(super) const QUICK: Plan = Plan { parts: 3, rounds: 9, memory: 0.7, restarting_rounds: 4, threads: 1 };
-pub(super) const THOROUGH: Plan = Plan { parts: 1, rounds: 4, memory: 0.0, restarting_rounds: 2, threads: 1 };
+pub(super) const QUICK: Plan =
+    Plan { parts: 3, rounds: 9, memory: 0.7, restarting_rounds: 4, crew: Crew::ALONE };
+pub(super) const THOROUGH: Plan =
+    Plan { parts: 1, rounds: 4, memory: 0.0, restarting_rounds: 2, crew: Crew::ALONE };
 const SEEDING_STAGES: usize = 16;
 /// Each seed is the worst served of this many random rows.
 const SEED_CHOICES: usize = 3;
@@ -52,7 +54,7 @@ pub(super) fn centroids(
         );
         part.extend(sample, own.clone());
         let centroids = Centroids::new(&rows, width);
-        part.assign_on(plan.threads, &centroids, stop)?;
+        part.assign_on(plan.crew, &centroids, stop)?;
         own.zip(&part.cells).for_each(|(row, &cell)| sample.cells[row] = cell);
         sums.iter_mut().for_each(|sum| *sum *= plan.memory);
         let mut counts = vec![0; cells];

@@ -1,5 +1,6 @@
 //! Training codebooks, measuring their recall, adding cells for strays, and deciding when to do each.
 
+mod brake;
 mod fit;
 mod install;
 mod k_means;
@@ -12,6 +13,7 @@ mod trial;
 
 use std::time::Duration;
 
+pub use brake::Brake;
 pub use install::train;
 pub use sample::{Corpus, Sample};
 pub use settler::Settler;

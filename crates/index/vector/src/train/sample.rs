@@ -1,12 +1,10 @@
 //! The trainer's copy of some of a partition's rows.
 
-use std::{iter, sync::Mutex, thread};
-
 use tidemark_core::SlotRange;
 
 use super::{Stop, mean};
 use crate::{
-    Assignment, Codebook, Codebooks, DenseSegment,
+    Assignment, Codebook, Codebooks, Crew, DenseSegment,
     cells::Centroids,
     dense::{Row, row_width},
 };
@@ -155,34 +153,25 @@ impl Sample {
 
     /// Files the rows under other centroids.
     pub(super) fn assign(&mut self, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
-        self.assign_on(1, centroids, stop)
+        self.assign_on(Crew::ALONE, centroids, stop)
     }
 
-    /// The same, on so many threads, of which this is one.
-    pub(super) fn assign_on(&mut self, threads: usize, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
-        self.cells = self.map_on(threads, |rows| centroids.nearest(rows), stop)?;
+    pub(super) fn assign_on(&mut self, crew: Crew, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
+        self.cells = self.map_on(crew, |rows| centroids.nearest(rows), stop)?;
         Some(())
     }
 
-    /// What `work` makes of each row. It is given some rows at a time, on so many threads, of which this is one.
+    /// What `work` makes of each row. It is given some rows at a time.
     pub(super) fn map_on<T: Copy + Default + Send>(
         &self,
-        threads: usize,
+        crew: Crew,
         work: impl Fn(&[&[u8]]) -> Vec<T> + Sync,
         stop: Stop<'_>,
     ) -> Option<Vec<T>> {
         let rows: Vec<&[u8]> = self.plane.chunks(self.width()).collect();
         let mut results = vec![T::default(); rows.len()];
-        let pieces = Mutex::new(rows.chunks(ASSIGN_ROWS).zip(results.chunks_mut(ASSIGN_ROWS)));
-        let next = || pieces.lock().expect("taking the next piece cannot panic").next();
-        let fill = |(rows, results): (_, &mut [T])| results.copy_from_slice(&work(rows));
-        thread::scope(|scope| {
-            (1..threads).for_each(|_| _ = scope.spawn(|| iter::from_fn(next).for_each(fill)));
-            let outcome = iter::from_fn(next).try_for_each(|piece| (!stop()).then(|| fill(piece)));
-            // After a stop, this leaves the other threads nothing to do.
-            iter::from_fn(next).for_each(drop);
-            outcome
-        })?;
+        let pieces = rows.chunks(ASSIGN_ROWS).zip(results.chunks_mut(ASSIGN_ROWS));
+        crew.share(pieces, |(rows, results)| results.copy_from_slice(&work(rows)), stop)?;
         Some(results)
     }
 

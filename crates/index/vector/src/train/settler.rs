@@ -2,16 +2,23 @@
 //!
 //! It works apart from the [`super::Trainer`], so that a long training never holds it up.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
-    Corpus, DRIFT, MOVE_BYTES, Policy, Sample, Stop, k_means, new_cells::NewCells, quantile,
+    Brake, Corpus, DRIFT, MOVE_BYTES, Policy, Sample, Stop, k_means, new_cells::NewCells, quantile,
     trainer::is_outgrown,
 };
 use crate::{
-    Assignment, Directive, Generation,
+    Assignment, Crew, Directive, Generation,
     dense::{Leaders, row_width},
     kernel::BLOCK_CELLS,
 };
@@ -55,13 +62,32 @@ pub struct Settler {
     dims: usize,
     random: StdRng,
     planned: VecDeque<Directive>,
-    /// How many strays were last found too long for this generation's cells.
-    long: (Generation, usize),
+    crew: Crew,
+    /// How many strays were last found too long for their cells, and the generation of those.
+    long_strays: Arc<AtomicUsize>,
+    long_under: Generation,
 }
 
 impl Settler {
     pub fn new(dims: usize, seed: u64) -> Self {
-        Self { dims, random: StdRng::seed_from_u64(seed), planned: VecDeque::new(), long: Default::default() }
+        Self {
+            dims,
+            random: StdRng::seed_from_u64(seed),
+            planned: VecDeque::new(),
+            crew: Crew::ALONE,
+            long_strays: Arc::default(),
+            long_under: Generation(0),
+        }
+    }
+
+    /// Lets it make cells with this crew while strays are a backlog.
+    pub fn with_crew(self, crew: Crew) -> Self {
+        Self { crew, ..self }
+    }
+
+    /// It holds only while this settler and a trainer are being stepped.
+    pub fn brake(&self) -> Brake {
+        Brake { dims: self.dims, long_strays: self.long_strays.clone() }
     }
 
     /// Does the work that is due. Commit the directive, if there is one, and step again once it is applied.
@@ -84,8 +110,9 @@ impl Settler {
         let limit = |allowance: Allowance| allowance.among(documents) + moving;
         // Rows that are too long for their cells do not settle, so they do not count. The trainer sees to it that they stay few.
         let all = corpus.strays(0, &mut Sample::new(self.dims));
-        let known_long = if self.long.0 == generation.trained() { self.long.1.min(all) } else { 0 };
-        self.long = (generation.trained(), known_long);
+        let is_known = std::mem::replace(&mut self.long_under, generation.trained()) == generation.trained();
+        let known_long = if is_known { self.long_strays.load(Ordering::Relaxed).min(all) } else { 0 };
+        self.long_strays.store(known_long, Ordering::Relaxed);
         if all - known_long <= limit(CALM_STRAYS) {
             return None;
         }
@@ -97,13 +124,14 @@ impl Settler {
         if all - known_long <= most {
             return None;
         }
+        let crew = if all > DRIFTING_STRAYS.among(documents) { self.crew } else { Crew::ALONE };
         let sampled = |rows| {
             let mut strays = Sample::new(self.dims);
             corpus.strays(rows, &mut strays);
-            strays.assign(codebook.centroids(), stop).map(|()| strays)
+            strays.assign_on(crew, codebook.centroids(), stop).map(|()| strays)
         };
         let short = (all as f64 * sampled(MEASURED_STRAYS)?.without_long(codebook).1) as usize;
-        self.long.1 = all - short;
+        self.long_strays.store(all - short, Ordering::Relaxed);
         // Rows on new subjects may get cells as long as they are.
         let count = if has_drifted { all } else { short };
         if count <= most {
@@ -117,7 +145,7 @@ impl Settler {
         let mut cells = NewCells::new(codebook);
         let tried = (strays.len() / ROWS_A_CELL).min(cells.room()) / BLOCK_CELLS * BLOCK_CELLS;
         if tried > 0 {
-            k_means::centroids(&mut strays, tried, k_means::THOROUGH, &mut self.random, stop)?;
+            k_means::centroids(&mut strays, tried, k_means::THOROUGH.on(crew), &mut self.random, stop)?;
             strays
                 .members()
                 .iter()

@@ -8,6 +8,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
     Corpus, DRIFT, MOVE_BYTES, Policy, Sample, Stop,
+    brake::is_overfull,
     fit::WORTHWHILE_SAVING,
     install::{FirstTolerance, install},
     k_means,
@@ -16,8 +17,8 @@ use super::{
     trial::Trial,
 };
 use crate::{
-    Assignment, Codebook, CodebookVersion, Directive, Generation, Reach, cells::Rules, dense::row_width,
-    kernel::BLOCK_CELLS,
+    Assignment, Codebook, CodebookVersion, Crew, Directive, Generation, Reach, cells::Rules,
+    dense::row_width, kernel::BLOCK_CELLS,
 };
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
@@ -41,15 +42,19 @@ const FRESH_SHARE: usize = 12;
 const LONGEST_STEP: usize = 24;
 /// A codebook is outgrown when the index calls for this many times its cells.
 const OUTGROWN: usize = 4;
-/// In an index with more bytes of coarse planes than this, it is then replaced in haste, by steps of so many usual ones.
-const URGENT_BYTES: usize = 16 << 20;
-const URGENT_STEP: usize = 8;
+/// In an index with more bytes of coarse planes than this, it is then replaced in haste. Scanning them takes 1.5 ms. At 64
+/// dimensions they make a codebook that lasts until the largest can be trained.
+const URGENT_BYTES: usize = 11 << 20;
+/// The steps of that move are so many usual ones, which holds up writes for a quarter of a second,
+const URGENT_STEP: usize = 2;
+/// and so many while puts wait for it anyway.
+const BRAKED_STEP: usize = 8;
 /// The backlog of such an index.
 const URGENT_BACKLOG: f64 = 2.0;
 /// The backlog of an index of that size whose codebook waits for its first audit, which about halves a search's scanning.
 const UNAUDITED_BACKLOG: f64 = 2.0;
 /// If a load will bring enough rows for the largest codebook within this time, a smaller one would only
-/// hold that up.
+/// hold that up. It is then trained only once it is urgent.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 /// While applying is behind, a load counts as going on for this long after a step found the index a hundredth larger.
 const LOAD_MEMORY: Duration = Duration::from_secs(10);
@@ -80,7 +85,7 @@ const LONGEST_RETRAINING_PAUSE: Duration = Duration::from_secs(3600);
 
 pub struct Trainer {
     dims: usize,
-    threads: usize,
+    crew: Crew,
     random: StdRng,
     /// The documents at the last step, and its time.
     last_step: Option<(usize, Duration)>,
@@ -106,7 +111,7 @@ impl Trainer {
     pub fn new(dims: usize, seed: u64) -> Self {
         Self {
             dims,
-            threads: 1,
+            crew: Crew::ALONE,
             random: StdRng::seed_from_u64(seed),
             last_step: None,
             grew_at: None,
@@ -122,9 +127,9 @@ impl Trainer {
         }
     }
 
-    /// Lets it train on this many threads while searches have no codebook, or one that the index has far outgrown.
-    pub fn with_threads(self, threads: usize) -> Self {
-        Self { threads, ..self }
+    /// Lets it train with this crew while searches have no codebook, or one that the index has far outgrown.
+    pub fn with_crew(self, crew: Crew) -> Self {
+        Self { crew, ..self }
     }
 
     /// Notes the size of the corpus at time zero, so that even the first step can tell that a load is going on.
@@ -162,7 +167,8 @@ impl Trainer {
         // A load that began since the last step is faster than it seems, and so is one that waits to be applied.
         let is_loading = corpus.is_behind() && self.grew_at.is_some_and(|then| now < then + LOAD_MEMORY);
         let expected = if is_loading || 2 * added > documents { usize::MAX } else { documents + coming };
-        let is_premature = (documents + 1..expected).contains(&sampled_rows(self.dims, most_cells));
+        let is_premature = (documents + 1..expected).contains(&sampled_rows(self.dims, most_cells))
+            && cell_backlog(corpus, self.dims) < URGENT_BACKLOG;
         if generation == Generation(0) && is_premature {
             return None;
         }
@@ -181,6 +187,7 @@ impl Trainer {
         }
         let is_last_due = cells == most_cells && cells > rules.trained_cells;
         if is_last_due
+            || is_outgrown(codebook, corpus)
             || cells >= OUTGROWN * rules.trained_cells && !is_premature
             || cells * 8 <= rules.trained_cells
         {
@@ -205,8 +212,13 @@ impl Trainer {
         let moving = known.map_or(documents, |(_, rows)| rows);
         self.moving = Some((generation, moving));
         let usual = MOVE_BYTES / row_width(self.dims);
-        let is_urgent = cell_backlog(corpus, self.dims) >= URGENT_BACKLOG;
-        let least = if is_urgent { URGENT_STEP * usual } else { usual };
+        let least = if is_overfull(corpus, self.dims, 0) {
+            BRAKED_STEP * usual
+        } else if cell_backlog(corpus, self.dims) >= URGENT_BACKLOG {
+            URGENT_STEP * usual
+        } else {
+            usual
+        };
         // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
         let rows = (4 * added).clamp(least, LONGEST_STEP * usual);
         let all = usize::from(Assignment::SHARES);
@@ -232,7 +244,7 @@ impl Trainer {
             sample.push_blank();
         }
         let is_urgent = cell_backlog(corpus, self.dims) >= URGENT_BACKLOG;
-        let plan = k_means::QUICK.on(if is_urgent { self.threads } else { 1 });
+        let plan = k_means::QUICK.on(if is_urgent { self.crew } else { Crew::ALONE });
         // An outgrown codebook may never have been audited. With its tolerance of 0, the new cells would save nothing.
         let tolerance = if is_urgent {
             FirstTolerance::Measured(corpus.slots())
@@ -347,24 +359,31 @@ fn scan_backlog(corpus: &dyn Corpus, dims: usize) -> f64 {
     URGENT_BACKLOG * corpus.documents() as f64 * row_width(dims) as f64 / URGENT_BYTES as f64
 }
 
-/// How far an index has outgrown the oldest codebook that still has rows.
-pub(super) fn cell_backlog(corpus: &dyn Corpus, dims: usize) -> f64 {
+/// How many documents the oldest codebook that still has rows is good for. Nothing, if it has as many cells as any.
+pub(super) fn oldest_capacity(corpus: &dyn Corpus, dims: usize) -> Option<usize> {
     let (assignment, codebooks) = corpus.assignment();
-    backlog_under(codebooks.get(&assignment.generations()[0]).map(AsRef::as_ref), corpus, dims)
+    capacity(codebooks.get(&assignment.generations()[0]).map(AsRef::as_ref), dims)
 }
 
-/// Whether a codebook is so small for its index that it will be replaced in haste.
-pub(super) fn is_outgrown(codebook: &Codebook, corpus: &dyn Corpus) -> bool {
-    backlog_under(Some(codebook), corpus, codebook.dims()) >= URGENT_BACKLOG
-}
-
-fn backlog_under(codebook: Option<&Codebook>, corpus: &dyn Corpus, dims: usize) -> f64 {
+fn capacity(codebook: Option<&Codebook>, dims: usize) -> Option<usize> {
     // Added cells do not count, since only the strays of their time were filed in them.
     let trained_cells =
         |codebook: &Codebook| codebook.rules().map_or(codebook.cells(), |it| it.trained_cells);
     let cells = codebook.map_or(1, trained_cells);
-    let wanted = cells_for(dims, corpus.documents() as usize);
-    (URGENT_BACKLOG * wanted as f64 / (OUTGROWN * cells) as f64).min(scan_backlog(corpus, dims))
+    let most_cells = cells_for(dims, usize::MAX);
+    let in_cells = (OUTGROWN * ROWS_A_CELL * cells).min(sampled_rows(dims, most_cells));
+    (cells < most_cells).then(|| in_cells.max(URGENT_BYTES / row_width(dims)).max(LEAST_ROWS))
+}
+
+/// How far an index has outgrown the oldest codebook that still has rows.
+pub(super) fn cell_backlog(corpus: &dyn Corpus, dims: usize) -> f64 {
+    let backlog = |capacity| URGENT_BACKLOG * corpus.documents() as f64 / capacity as f64;
+    oldest_capacity(corpus, dims).map_or(0.0, backlog)
+}
+
+/// Whether a codebook is so small for its index that it will be replaced in haste.
+pub(super) fn is_outgrown(codebook: &Codebook, corpus: &dyn Corpus) -> bool {
+    capacity(Some(codebook), codebook.dims()).is_some_and(|capacity| corpus.documents() as usize >= capacity)
 }
 
 /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only

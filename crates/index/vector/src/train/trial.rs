@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 
 use super::{Corpus, Sample, Stop, mean, quantile, sample::may_train};
 use crate::{
-    Codebook, Vectors,
+    Codebook, Crew, Vectors,
     cells::{Centroids, LEVELS, count_levels, stopping},
     dense::{Leaders, Place},
     quantize::narrowed,
@@ -149,11 +149,11 @@ impl Trial {
         (rows, slots): (&Sample, SlotRange),
         codebook: &Codebook,
         sources: &Sample,
-        threads: usize,
+        crew: Crew,
         random: &mut StdRng,
         stop: Stop<'_>,
     ) -> Option<Self> {
-        let places = rows.map_on(threads, |planes| codebook.places(planes).collect(), stop)?;
+        let places = rows.map_on(crew, |planes| codebook.places(planes).collect(), stop)?;
         let planes = Vec::from_iter(rows.plane.chunks(rows.width()));
         Self::new(slots, codebook, (sources, 0), random, |lists| {
             lists.add(&planes, |row| rows.scales[row] / COARSE_UNIT, |row| places[row], false);

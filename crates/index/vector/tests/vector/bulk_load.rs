@@ -104,10 +104,74 @@ fn the_strays_of_a_load_raise_no_tolerance_and_stay_out_of_an_outgrown_codebook(
     let topics = Topics::new(random, 64, 100);
     partition.add(&topics.vectors(random, 17_000, 0.7), true);
     apply_in_one_go(&mut partition, &mut trainer);
-    // A small index doubts every row, so these are all strays. They come too fast for another small codebook.
-    partition.add(&topics.vectors(random, 250_000, 0.7), true);
+    // A small index doubts every row, so these are all strays. They come too fast for another small codebook, until
+    // that is urgent.
+    partition.add(&topics.vectors(random, 150_000, 0.7), true);
     assert!(decide(&mut trainer, &partition).is_none());
+    partition.add(&topics.vectors(random, 100_000, 0.7), true);
     assert!(Settler::new(64, 1).step(&partition, &|| false).is_none());
+}
+
+/// The live rows that are strays or have no codebook, and the most rows for each trained cell of a codebook in use.
+fn without_good_cells(partition: &Partition) -> (usize, usize) {
+    let (assignment, codebooks) = partition.assignment();
+    let documents = partition.documents() as usize;
+    match codebooks.get(&assignment.generations()[0]) {
+        Some(oldest) => (partition.strays(0, &mut Sample::new(oldest.dims())), documents / oldest.cells()),
+        None => (documents, 0),
+    }
+}
+
+#[test]
+fn a_load_that_stops_only_for_the_brake_never_gets_far_past_its_cells_and_is_never_stuck() {
+    const BATCH: usize = 4000;
+    let random = &mut StdRng::seed_from_u64(7);
+    let topics = Topics::new(random, DIMS, 300);
+    let mut partition = Partition::new(DIMS);
+    partition.is_behind = true;
+    let mut trainer = Trainer::new(DIMS, 1).starting_from(&partition);
+    let brake = Settler::new(DIMS, 1).brake();
+    // The load is infinitely fast: no time passes, and the trainer gets a step only while puts wait.
+    while partition.documents() < 224_000 {
+        if brake.is_on(&partition, 0) {
+            let directive = decide(&mut trainer, &partition).expect("puts wait only for work that is due");
+            partition.apply(&directive);
+        } else {
+            partition.add(&topics.vectors(random, BATCH, 1.5), true);
+        }
+        let (unfiled, rows_a_cell) = without_good_cells(&partition);
+        let has_codebook = rows_a_cell > 0;
+        assert!(has_codebook || unfiled <= 33_792 + BATCH, "{unfiled} rows have no codebook");
+        assert!(rows_a_cell <= 200, "{rows_a_cell} rows a cell");
+    }
+    assert_eq!(partition.assignment().0.newest(), Generation(2));
+    assert!(brake.is_on(&partition, 400_000), "rows that wait to be applied count too");
+}
+
+#[test]
+fn strays_put_the_brake_on_until_they_have_settled_or_are_known_never_to() {
+    const NARROW: usize = 8;
+    for (length, settles) in [(0.9, true), (3.0, false)] {
+        let random = &mut StdRng::seed_from_u64(8);
+        let topics = Topics::new(random, NARROW, 20);
+        let mut partition = Partition::new(NARROW);
+        let usual = topics.vectors(random, 17_000, 0.7);
+        partition.add(&usual, true);
+        apply_in_one_go(&mut partition, &mut Trainer::new(NARROW, 1));
+        let mut settler = Settler::new(NARROW, 1);
+        let brake = settler.brake();
+        // A small index doubts every row.
+        let more = topics.vectors(random, 420_000, 0.7);
+        partition.add(&Vec::from_iter(more.iter().map(|value| value * length)), true);
+        assert!(brake.is_on(&partition, 0));
+        while brake.is_on(&partition, 0) {
+            match settler.step(&partition, &|| false) {
+                Some(directive) => drop(partition.apply(&directive)),
+                None => assert!(!brake.is_on(&partition, 0), "puts wait only for work that is due"),
+            }
+        }
+        assert_eq!(without_good_cells(&partition).0 < 400_000, settles);
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{cell::Cell, time::Duration};
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_vector::{
-    CodebookVersion, Corpus, Directive, Effect, Generation, Sample, Trainer, Vectors, train,
+    CodebookVersion, Corpus, Crew, Directive, Effect, Generation, Sample, Trainer, Vectors, train,
 };
 
 use crate::{
@@ -202,14 +202,14 @@ fn rows_that_are_put_during_a_move_do_not_move() {
 fn a_large_index_with_no_cells_gets_the_same_ones_on_any_threads_and_moves_in_long_steps() {
     const WIDE: usize = 1024;
     let mut partition = Partition::new(WIDE);
-    partition.add(&noise(&mut StdRng::seed_from_u64(15), 17_000 * WIDE, 1.0), true);
-    let mut trainers = [1, 3].map(|threads| Trainer::new(WIDE, 1).with_threads(threads));
+    partition.add(&noise(&mut StdRng::seed_from_u64(15), 25_000 * WIDE, 1.0), true);
+    let mut trainers = [0, 2].map(|helpers| Trainer::new(WIDE, 1).with_crew(Crew { helpers, ..Crew::ALONE }));
     let [alone, shared] =
         trainers.each_mut().map(|trainer| trainer.step(&partition, Duration::ZERO, &|| false).unwrap());
     assert!(alone == shared);
     partition.apply(&shared);
     let step = trainers[1].step(&partition, Duration::ZERO, &|| false);
-    assert!(matches!(step, Some(Directive::Move { below: 120.., .. })), "a usual step is 15 shares");
+    assert!(matches!(step, Some(Directive::Move { below: 80.., .. })), "a usual step is 10 shares");
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! The codebook trains itself through crashes, and every replica files each row under the same cell.
 
-use tidemark_api::SearchRequest;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_api::{ErrorCode, Op, SearchRequest};
 use tidemark_check::Gateway;
-use tidemark_core::Index;
-use tidemark_sim::{Shape, filings};
+use tidemark_core::{Index, Revision};
+use tidemark_sim::{Cluster, Shape, filings};
 use tidemark_vector::Generation;
 use tidemark_wire::shard::GetCodebook;
 use tokio::time::{Instant, sleep};
@@ -41,4 +44,46 @@ async fn replicas_give_the_same_bits_although_the_trainer_keeps_losing_power() {
             "nothing was trained"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_dense_puts_wait_for_cells_and_they_resume_although_the_trainer_dies() {
+    /// At this width, an index with no codebook may have 24,576 rows.
+    const DIMS: u16 = 768;
+    const BATCH: u64 = 1000;
+    let shape = Shape { voters: 1, partitions: 1, gateways: 1, dense_dims: DIMS, ..Shape::default() };
+    let cluster = Cluster::start(1, shape).await.unwrap();
+    let client = cluster.clients().remove(0);
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut put_batch = async |first: u64| {
+        let mut vector = || (0..DIMS).map(|_| random.random_range(-1.0..1.0)).collect();
+        let ops = (first..first + BATCH).map(|it| Op::put_vector(filings::id(it), Revision(1), vector()));
+        client.write(Index::Dense, Vec::from_iter(ops).into()).await
+    };
+    sleep(seconds(2)).await;
+    let shards = replicas(&cluster, 0).await;
+    shards.iter().for_each(|shard| cluster.delay_applying(shard, Index::Dense, seconds(4)));
+    sleep(seconds(15)).await;
+
+    let mut saved = 0;
+    let refusal = loop {
+        match put_batch(saved).await {
+            Ok(_) => saved += BATCH,
+            Err(refusal) => break refusal,
+        }
+        // The word takes about 100 ms to reach a gateway.
+        sleep(Duration::from_millis(20)).await;
+        assert!(saved < 35_000, "nothing bounds the rows that have no cell");
+    };
+    assert!(saved > 20_000 && refusal.to_string().contains("cells"), "after {saved}: {refusal}");
+    assert_eq!(refusal.code(), Some(ErrorCode::IndexLagging));
+    write(&client, Index::Dense, Op::delete(filings::id(0), Revision(1))).await.unwrap();
+    write(&client, Index::Keyword, filings::put(Index::Keyword, 1, 1)).await.unwrap();
+
+    cluster.kill(&shards[0]);
+    sleep(seconds(60)).await;
+    put_batch(saved).await.unwrap();
+    let request = GetCodebook { generation: Generation(1) };
+    let codebook = cluster.operator.call(&shards[1], &request, Instant::now() + seconds(1)).await;
+    assert!(codebook.unwrap().is_some());
 }
