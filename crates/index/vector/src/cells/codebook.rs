@@ -51,10 +51,12 @@ pub enum CodebookVersion {
     Lengths = 4,
     /// A partition searches for more rows than it puts forward.
     Deep = 5,
+    /// Rows compete by merit, and a search looks deeper only after later seals.
+    Merit = 6,
 }
 
 impl CodebookVersion {
-    pub const NEWEST: Self = Self::Deep;
+    pub const NEWEST: Self = Self::Merit;
 }
 
 pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
@@ -80,8 +82,7 @@ pub(crate) struct Rules {
     /// A row that is over this many times as long as its cell's centre is a stray however well it fits, and never settles.
     /// Version 3 has no such limit.
     pub most_stretch: Option<f32>,
-    /// From version 5 on.
-    pub is_deep: bool,
+    pub version: CodebookVersion,
     /// The rest were added.
     pub trained_cells: usize,
 }
@@ -95,14 +96,6 @@ struct StoredRules {
 }
 
 impl Rules {
-    fn version(&self) -> CodebookVersion {
-        match (self.is_deep, self.most_stretch) {
-            (true, _) => CodebookVersion::Deep,
-            (false, Some(_)) => CodebookVersion::Lengths,
-            (false, None) => CodebookVersion::Yield,
-        }
-    }
-
     fn read(sections: &Sections, version: u32) -> Result<Self, Damaged> {
         let stored =
             StoredRules::read_from_bytes(&sections.get(RULES)?).map_err(|_| Damaged::Malformed(RULES))?;
@@ -110,10 +103,16 @@ impl Rules {
             let read = |bytes: Bytes| F32::read_from_bytes(&bytes).map_err(|_| Damaged::Malformed(name));
             sections.get(name).ok().map(|bytes| read(bytes).map(F32::get)).transpose()
         };
+        let most_stretch = optional(MOST_STRETCH)?;
         Ok(Self {
             second_below: optional(SECOND_BELOW)?.unwrap_or(f32::NEG_INFINITY),
-            most_stretch: optional(MOST_STRETCH)?,
-            is_deep: version >= CodebookVersion::Deep as u32,
+            most_stretch,
+            version: match (version, most_stretch) {
+                (6, _) => CodebookVersion::Merit,
+                (5, _) => CodebookVersion::Deep,
+                (_, Some(_)) => CodebookVersion::Lengths,
+                (_, None) => CodebookVersion::Yield,
+            },
             tolerance: stored.tolerance.get(),
             least_fit: stored.least_fit.get(),
             trained_cells: stored.trained_cells.get() as usize,
@@ -144,7 +143,7 @@ impl Codebook {
         rules: Rules,
     ) -> Option<Self> {
         let header = Header {
-            version: (rules.version() as u32).into(),
+            version: (rules.version as u32).into(),
             generation: generation.0.into(),
             dims: (dims as u32).into(),
             fit: fit.into(),
@@ -234,7 +233,7 @@ impl Codebook {
 
     pub fn version(&self) -> CodebookVersion {
         match self.rules {
-            Some(rules) => rules.version(),
+            Some(rules) => rules.version,
             None if self.has_sketches() => CodebookVersion::Sketches,
             None => CodebookVersion::WholeCells,
         }

@@ -5,7 +5,7 @@ use tidemark_core::SlotRange;
 
 use super::{Sample, Stop, k_means, mean, quantile, trainer::MOST_CELLS, trial::Trial};
 use crate::{
-    Codebook, Directive, Generation, Reach,
+    Codebook, CodebookVersion, Directive, Generation, Reach,
     cells::{Centroids, Rules},
     kernel::BLOCK_CELLS,
 };
@@ -102,7 +102,7 @@ pub(super) fn install(
         least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
         second_below: quantile(&mut fits, SECOND_SHARE),
         most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
-        is_deep: true,
+        version: CodebookVersion::NEWEST,
         trained_cells: cells,
     };
     let tolerating = |tolerance| {
