@@ -14,7 +14,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU32, Ordering},
     },
 };
@@ -34,6 +34,7 @@ use crate::{
     formats::IndexFormat,
     retention::Retention,
     table::{Ordinal, Table},
+    view::BlankTokens,
 };
 
 /// Whose a row is and when it lived. Not stored: a restart works the deaths out from births and deletes.
@@ -87,6 +88,8 @@ pub struct Segment<F> {
     pub mapped: Option<Arc<GuardedFile>>,
     pub bytes: u64,
     pub gone: Gone,
+    /// Of a token segment, made when it is first needed.
+    pub blank_tokens: OnceLock<BlankTokens>,
     lives: Box<[Life]>,
     locator: Locator,
     deaths: Mutex<Deaths>,
@@ -124,6 +127,7 @@ impl<F: Format> Segment<F> {
             bytes: sections.size(),
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
             gone: Gone::default(),
+            blank_tokens: OnceLock::new(),
             deaths: Mutex::new(deaths),
             alive,
             late_deaths: Mutex::new(late_deaths),
@@ -325,7 +329,8 @@ pub struct Location {
     pub row: u32,
 }
 
-fn covering<F>(segments: &[Arc<Segment<F>>], born: Commit) -> Option<(usize, &Segment<F>)> {
+/// The segment that has the rows born at this commit, with its place.
+pub fn covering<F>(segments: &[Arc<Segment<F>>], born: Commit) -> Option<(usize, &Segment<F>)> {
     let place = segments.partition_point(|segment| segment.span().last < born);
     segments.get(place).map(|segment| (place, &**segment))
 }

@@ -21,9 +21,7 @@ fn sources<'a>(
     filters: Option<&'a SegmentFilters<'_>>,
     rows: Option<&'a [FixedBitSet]>,
 ) -> Vec<Source<'a>> {
-    // A replica may be well ahead of the view, and its newest segments then have nothing to offer.
-    let segments = reader.keyword.snapshot.segments.iter();
-    let begun = segments.take_while(|segment| segment.span().first <= reader.view.at.keyword);
+    let begun = reader.begun_keyword_segments().iter();
     let sources = begun.enumerate().map(|(place, segment)| Source {
         segment: &segment.format.text,
         filter: rows.map(|rows| &rows[place] as _).or(filters.map(|filters| filters.of_segment(place))),

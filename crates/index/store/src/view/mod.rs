@@ -4,6 +4,7 @@
 //! The document table can forget an expired commit while the request runs, so the commits are checked again
 //! at the end, and an answer that may have been affected is thrown away.
 
+mod blanks;
 mod eligibility;
 mod gone;
 mod lag;
@@ -14,6 +15,7 @@ mod selection;
 use std::sync::Arc;
 
 use arc_swap::Guard;
+pub use blanks::BlankTokens;
 pub use eligibility::{Eligibility, Pass, Taken, Verdict};
 pub use gone::Remaining;
 pub use lag::RecentViews;
@@ -103,6 +105,12 @@ pub struct Reader<'a> {
 impl Reader<'_> {
     pub fn stamps(&self) -> PerIndex<CommitStamp> {
         PerIndex::from_fn(|index| with_index!(self, index, |pinned| pinned.stamp))
+    }
+
+    /// The keyword segments that may have rows at the view. A replica may be well ahead of it.
+    pub fn begun_keyword_segments(&self) -> &[Arc<Segment<KeywordFormat>>] {
+        let segments = &self.keyword.snapshot.segments;
+        &segments[..segments.partition_point(|segment| segment.span().first <= self.view.at.keyword)]
     }
 
     /// The view as it was before any later seal.

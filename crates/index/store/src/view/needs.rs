@@ -3,16 +3,11 @@
 //! An index whose version will not do counts as lacking the document for that search. So the document is left out and
 //! counted, but it is not missing, and has no part in staleness.
 
-use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Index, PerIndex, View};
 use tidemark_requests::Gather;
-use tidemark_vector::TokenSegment;
 
-use super::{Pinned, Reader};
-use crate::{
-    segment::{self, Segment},
-    table::{Ordinal, Sighting, Version},
-};
+use super::Reader;
+use crate::table::{Ordinal, Sighting, Version};
 
 #[derive(Clone, Copy)]
 pub struct Needs {
@@ -63,29 +58,5 @@ impl Reader<'_> {
                 .flat_map(|(segment, rows)| rows.into_ones().map(|row| segment.ordinal(row as u32)))
         });
         blank.into_iter().flatten().chain(revised.into_iter().flatten())
-    }
-}
-
-impl Pinned<TokenSegment> {
-    fn is_blank(&self, ordinal: Ordinal, born: Commit) -> bool {
-        let segments = &self.snapshot.segments;
-        let location = segment::locate(segments, ordinal, born);
-        location.is_some_and(|found| segments[found.segment].format.blank_rows().contains(found.row as usize))
-    }
-
-    /// Each segment with the rows that the index holds there: the blank ones, or the others.
-    pub(super) fn held_rows(
-        &self,
-        are_blank: bool,
-    ) -> impl Iterator<Item = (&Segment<TokenSegment>, FixedBitSet)> {
-        self.snapshot.segments.iter().map(move |segment| {
-            let (mut rows, blank) = (segment.visible_set(self.stamp.commit), segment.format.blank_rows());
-            if are_blank {
-                rows.intersect_with(blank)
-            } else {
-                rows.difference_with(blank)
-            }
-            (&**segment, rows)
-        })
     }
 }

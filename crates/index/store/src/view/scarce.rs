@@ -62,12 +62,17 @@ fn sum_up_to(enough: usize, mut counts: impl Iterator<Item = usize>) -> usize {
 }
 
 impl<F> Pinned<F> {
+    /// The segments that end by the pinned commit. The index holds there every row of theirs that is still alive.
+    fn ended(&self) -> impl Iterator<Item = &Segment<F>> {
+        let segments = self.snapshot.segments.iter().map(|segment| &**segment);
+        segments.take_while(|segment| segment.span().last <= self.stamp.commit)
+    }
+
     /// The documents that the index holds, or `enough` if it holds more.
     fn count_up_to(&self, enough: usize) -> usize {
         let (segments, commit) = (&self.snapshot.segments, self.stamp.commit);
-        // Nearly always this settles it: a row that is still alive has been ever since its segment ended.
-        let earlier = segments.iter().take_while(|segment| segment.span().last <= commit);
-        if sum_up_to(enough, earlier.map(|segment| segment.live_rows())) == enough {
+        // Nearly always this settles it.
+        if sum_up_to(enough, self.ended().map(Segment::live_rows)) == enough {
             return enough;
         }
         let begun = segments.iter().take_while(|segment| segment.span().first <= commit);
@@ -100,7 +105,9 @@ impl Reader<'_> {
         let real_tokens = || self.token.held_rows(false);
         let counts = PerIndex::from_fn(|index| match index {
             Index::Token if needs.real_tokens => {
-                sum_up_to(enough, real_tokens().map(|(_, rows)| rows.count_ones(..)))
+                let surely = sum_up_to(enough, self.token.ended().map(Segment::least_live_real_rows));
+                let counts = real_tokens().map(|(_, rows)| rows.count_ones(..));
+                if surely == enough { enough } else { sum_up_to(enough, counts) }
             }
             _ => with_index!(self, index, |pinned| pinned.count_up_to(enough)),
         });

@@ -70,6 +70,24 @@ fn blank_token_vectors_are_left_out_of_a_search_with_tokens_until_real_ones_come
     }
 }
 
+/// A segment lists only so many blank rows, and finds the others one by one.
+#[test]
+fn blank_token_vectors_are_left_out_however_many_share_their_segment() {
+    let store = open(&MemoryDisk::new(0));
+    let mut history = History::new();
+    history.commit(Index::Keyword, (0..20).map(real));
+    history.commit(Index::Dense, (0..20).map(real));
+    let other = Filing { tokens: vec![0.0; TOKEN_DIMS], ..filing(0) };
+    let others = (20..70_000).map(|document| Op::Put(document, 1, other.clone()));
+    history.commit(Index::Token, (0..3).map(blank).chain((3..20).map(real)).chain(others));
+    history.feed(&store);
+    let found = best_five().run(&store, history.view());
+    for list in [&found.keyword, &found.dense] {
+        assert_eq!(keys(list), Vec::from_iter((3..8).map(key)));
+        assert_eq!(lacked_by(list, Index::Token), 3);
+    }
+}
+
 #[test]
 fn what_same_revision_drops_is_counted_while_another_index_is_nearly_empty() {
     let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
