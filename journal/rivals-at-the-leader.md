@@ -55,6 +55,20 @@ Old and new ran side by side, as optimised builds, on 32 cores with a load of 35
 That was the first form, whose leader put every hash into a table. The table's growth is the likely cause of the p99. The leader now keeps each batch's hashes as they came,
 and indexes a commit only when a doubt reaches it. So a batch among exact ones costs 8 bytes a put, and no work for each put at the leader. That form has not been timed, nor has either in a bulk load.
 
+## A correction that left no trace
+A second tester ran the script with elections, restarts and bulk loads, and had a third of the writers go back to a text that they had saved just before the draft. 1 of 5,738 corrections lost.
+
+That correction had lain unread since before the first text was saved, so its stamp was below that text's. Its look-up found only its own content, and it was acknowledged, though it lost to that copy.
+The leader then rightly turned the draft away. But the shards showed no put since the draft came, so it was sent again and won. The argument above assumed that a put which lands can be seen.
+
+| Option | Verdict |
+| --- | --- |
+| 503 for a put that would lose to its own copy | A plain retry would be refused |
+| Give the whole batch its upper bound | Its other puts could beat a stamped correction for good |
+| **Stamp that put one step above the copy** | Chosen. It beats only what the copy had beaten, and it gets a commit of its own that the draft's look-up finds |
+
+`a_correction_that_lay_unread_and_restores_the_text_before_its_draft_wins` failed without this.
+
 ## Limits
 **A stamped batch against one in doubt.** Take two runs. In both, a batch U without a stamp lies unread from time 0 to 3, and is saved. A batch S takes its stamp at time 2, and arrives at time 4.
 

@@ -1,11 +1,20 @@
 //! Asks the shards for a batch's rivals: puts of one of its revisions, with other content, that may have been sent either
 //! before it or after it. No stamp is safe for a batch that has a rival.
+//!
+//! The shards know only of puts that won. So a put that would lose to a copy of itself is stamped just above that copy. Say that a
+//! filing is saved, a draft is abandoned, and a correction goes back to the first text. The draft's look-up must find the correction.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, DocKey, Index, PutStamp, Veil, record::Put};
-use tidemark_wire::shard::{ExportPuts, GetStandings};
+use tidemark_wire::{
+    log::Arrival,
+    shard::{ExportPuts, GetStandings},
+};
 
 use super::queue::SUBMIT_TIMEOUT;
 use crate::{
@@ -16,6 +25,9 @@ use crate::{
 /// A look-up gives up once the shards have applied nothing for this long.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The stamps of the puts that the index has lately taken, and that have the revision and content of a batch's own.
+type Copies = BTreeMap<DocKey, PutStamp>;
+
 fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
     match index {
         Index::Dense => tidemark_vector::is_same_dense(one, other),
@@ -23,24 +35,35 @@ fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
     }
 }
 
-/// Looks through the commits after `clear_through`, up to one that covers every acknowledged write, and returns that one.
-/// Fails if one of these puts has a rival there.
+/// Makes a batch clear through a commit that covers every acknowledged write. Fails if one of its puts has a rival up to there.
 pub async fn look_for_rivals(
     views: &Views,
     index: Index,
-    puts: &[Put],
-    clear_through: Commit,
-) -> Result<Commit, ApiError> {
+    puts: &mut [Put],
+    arrival: &mut Arrival,
+) -> Result<(), ApiError> {
     let look = async {
         let newest = views.pass_within(SUBMIT_TIMEOUT).await?.newest[index].commit;
-        Ok((!has_rival_despite_lag(views, index, puts, clear_through, newest).await?).then_some(newest))
+        Ok((newest, look_despite_lag(views, index, puts, arrival.clear_through, newest).await?))
     };
-    let clear_through = look.await.map_err(|error: ApiError| {
+    let (newest, copies) = look.await.map_err(|error: ApiError| {
         let refusal = held_up(&format!("its ids could not be looked up ({})", error.message));
         // Clients wait out a lag or an overload where they are, and take any other failure to another gateway.
         if error.code.http_status() == 429 { ApiError::new(error.code, refusal.message) } else { refusal }
     })?;
-    clear_through.ok_or_else(|| held_up("other content was put at the same revision meanwhile"))
+    let copies = copies.ok_or_else(|| held_up("other content was put at the same revision meanwhile"))?;
+    arrival.clear_through = newest;
+    for put in puts.iter_mut().filter(|put| put.stamp != PutStamp::ZERO) {
+        // A copy that is no earlier than this batch beats its drafts anyway.
+        if let Some(copy) = copies.get(&put.key).filter(|&copy| (put.stamp..arrival.latest).contains(copy)) {
+            put.stamp = PutStamp(copy.0 + 1);
+            // A writer's own stamp may be that of the next commit.
+            if put.stamp.commit() != copy.commit() {
+                return Err(held_up("a copy of it came during a long outage"));
+            }
+        }
+    }
+    Ok(())
 }
 
 pub fn held_up(cause: &str) -> ApiError {
@@ -50,19 +73,19 @@ pub fn held_up(cause: &str) -> ApiError {
     ))
 }
 
-async fn has_rival_despite_lag(
+async fn look_despite_lag(
     views: &Views,
     index: Index,
     puts: &[Put],
     after: Commit,
     through: Commit,
-) -> Result<bool, ApiError> {
+) -> Result<Option<Copies>, ApiError> {
     let applied = || views.waves.latest().survey.watermark[index];
     loop {
         let before = applied();
         let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
         wanted.session[index] = through;
-        match has_rival(views, &wanted, index, puts, after).await {
+        match copies_unless_rivalled(views, &wanted, index, puts, after).await {
             Err(_) if before < through && before < applied() => {}
             Err(error) if applied() < through => {
                 return Err(ApiError::new(ErrorCode::IndexLagging, error.message));
@@ -72,30 +95,34 @@ async fn has_rival_despite_lag(
     }
 }
 
-async fn has_rival(
+async fn copies_unless_rivalled(
     views: &Views,
     wanted: &Wanted,
     index: Index,
     puts: &[Put],
     after: Commit,
-) -> Result<bool, ApiError> {
+) -> Result<Option<Copies>, ApiError> {
     let attempts = views.pinned(wanted, |pin| async move {
         let view = pin.view().await?;
         let standings =
             pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
         let mut put_meanwhile = Vec::new();
+        let mut copies = Copies::new();
         for (put, now) in puts.iter().zip(standings) {
             // A put that matches a seal may leave only a veil, which shows neither its content nor its commit.
             let is_rival =
                 |veil: &Veil| veil.version.revision == put.revision && veil.version.stamp < PutStamp::MAX;
             if index == Index::Keyword && now.veils.iter().any(is_rival) {
-                return Ok(true);
+                return Ok(None);
             }
             if now.held[index] == Some(put.revision) && now.born[index] > after {
                 put_meanwhile.push(put);
+                if put.stamp != PutStamp::ZERO {
+                    copies.insert(put.key, now.stamps[index]);
+                }
             }
         }
-        Ok(!with_other_content(&pin, index, put_meanwhile).await?.is_empty())
+        Ok(with_other_content(&pin, index, put_meanwhile).await?.is_empty().then_some(copies))
     });
     attempts.await
 }

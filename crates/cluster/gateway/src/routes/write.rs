@@ -1,6 +1,10 @@
 //! Writing a batch, and removing a writer.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
@@ -101,14 +105,14 @@ impl Gateway {
         apply_stamp(&mut submission.puts, put_stamp);
 
         let counts = (submission.puts.len(), submission.deletes.len());
-        let puts = (wait == Wait::Searchable).then(|| submission.puts.clone());
-        let outcome = save_unless_rivalled(services, index, submission, deletes).await;
+        let mut batch = Arc::new(submission);
+        let outcome = save_unless_rivalled(services, index, &mut batch, deletes).await;
         let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, counts);
-        let superseded = match puts {
+        let superseded = match (wait == Wait::Searchable).then_some(&batch.puts) {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            Some(puts) => Some(superseded(views, index, stamp, &puts, put_stamp).await.map_err(|error| {
+            Some(puts) => Some(superseded(views, index, stamp, puts, put_stamp).await.map_err(|error| {
                 unavailable(format!(
                     "the batch is saved in {index} commit {}, but {}",
                     views.numbering().outer(index, stamp.commit),
@@ -144,17 +148,16 @@ impl Gateway {
 async fn save_unless_rivalled(
     services: &Services,
     index: Index,
-    submission: Submission,
+    batch: &mut Arc<Submission>,
     deletes: DeleteList,
 ) -> Result<(CommitStamp, Vec<String>), ApiError> {
-    let mut batch = Arc::new(submission);
     for attempt in 1.. {
         let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
-            services.save_screened(&batch, &deletes).await
+            services.save_screened(batch, &deletes).await
         } else {
             services
                 .ingest
-                .save(index, Submission::clone(&batch), deletes.clone())
+                .save(index, Submission::clone(batch), deletes.clone())
                 .await
                 .map(|it| (it, Vec::new()))
         };
@@ -162,11 +165,10 @@ async fn save_unless_rivalled(
             Err(Unsaved::TurnedAway { is_suspect }) if attempt < MOST_ATTEMPTS => is_suspect,
             outcome => return Ok(outcome?),
         };
-        let Submission { puts, arrivals, goes_alone, .. } = Arc::make_mut(&mut batch);
+        let Submission { puts, arrivals, goes_alone, .. } = Arc::make_mut(batch);
         *goes_alone = is_suspect || attempt > 1;
         for arrival in arrivals.iter_mut().filter(|_| is_suspect) {
-            arrival.clear_through =
-                look_for_rivals(&services.views, index, puts, arrival.clear_through).await?;
+            look_for_rivals(&services.views, index, puts, arrival).await?;
         }
     }
     unreachable!("the last attempt returns")
@@ -195,12 +197,16 @@ async fn superseded(
     if puts.is_empty() {
         return Ok(Vec::new());
     }
+    // The look for rivals may have stamped a few above their batch.
+    let raised =
+        &BTreeMap::from_iter(puts.iter().filter(|it| it.stamp > put_stamp).map(|it| (it.key, it.stamp)));
     let lost = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
         let standings =
             pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
         let (mut lost, mut tied) = (BTreeSet::new(), Vec::new());
         for (put, now) in puts.iter().zip(standings) {
+            let put_stamp = raised.get(&put.key).copied().unwrap_or(put_stamp);
             if has_lost(index, PutVersion { revision: put.revision, stamp: put_stamp }, &now) {
                 lost.insert(put.key);
             } else if put.stamp != PutStamp::ZERO

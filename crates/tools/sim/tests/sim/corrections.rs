@@ -214,6 +214,24 @@ async fn a_correction_that_lay_unread_when_the_draft_came_wins() {
     }
 }
 
+/// The correction's stamp is below that of the text which it goes back to. The draft must find it all the same.
+#[tokio::test(start_paused = true)]
+async fn a_correction_that_lay_unread_and_restores_the_text_before_its_draft_wins() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let second = cluster.clients().remove(1);
+    let paused = Instant::now();
+    sleep(Duration::from_millis(100)).await;
+    first.write(INDEX, put("a", "original")).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    let correction = async {
+        sleep(Duration::from_millis(100)).await;
+        send_since(&second, paused, put("a", "original"), Duration::from_millis(100), Duration::ZERO).await
+    };
+    let draft = send_slowly(&first, put("a", "draft"), Duration::ZERO, Duration::from_millis(700));
+    assert!(tokio::join!(draft, correction).1);
+    assert_eq!(text_of(&first, "a").await.as_deref(), Some("original"));
+}
+
 /// The stamped batch may be an abandoned draft, or a correction, whose writer sends it again after a 503.
 #[tokio::test(start_paused = true)]
 async fn a_stamped_batch_that_came_while_another_lay_unread_wins_only_if_it_is_sent_again() {
