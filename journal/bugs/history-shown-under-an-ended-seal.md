@@ -43,6 +43,10 @@ All were weighed on paper.
 A cluster whose writers have stopped, or trail by over 5 s, now closes at each import of new ended seals. It was showing revisions that the other cluster had sealed.
 The runbook keeps such a cluster for its receipts, so those now open meanwhile, unless a hit's fate depends on the row that the index holds.
 
-History that no watermark announces [can't be told from a new filing](../seals-as-facts.md#what-no-design-can-do). A batch with no watermark of its own is judged by the gateway's last barrier, which is about 40 ms old at most.
+History that no watermark announces [can't be told from a new filing](../seals-as-facts.md#what-no-design-can-do).
+
+A batch with no watermark of its own was at first judged by the gateway's last barrier, about 40 ms old. On real processes, a writer that sent an old watermark and then such a batch had its sealed revision shown in 14 of 30 tries.
+That batch now passes a barrier, once the cluster has ever had an import, a restore or a recovery, and 0 of 30 were shown. Other clusters' batches pay nothing. So the first import, the watermark and the put could still all
+fall between two barriers of one gateway.
 
 While a hold from before an opening lasts, a sweep within the retention of that opening also veils matching revisions from the replay, which nobody could read. That errs towards hiding.

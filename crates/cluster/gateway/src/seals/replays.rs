@@ -67,15 +67,16 @@ impl Services {
         Ok(wave.survey.furthest(Index::Keyword).flatten().any(|report| report.documents.keyword > 0))
     }
 
-    /// Comes before a screened batch is saved. A writer that is current pays nothing for it.
+    /// Comes before a screened batch is saved. One with a current watermark pays nothing for it.
     pub(super) async fn close_for_replay(&self, batch: &Submission) -> Result<(), ApiError> {
         let watermark = watermark_of(batch);
-        let is_known = |watermark: Timestamp| {
-            let reached = self.views.barriers.seen().and_then(|seen| seen.keyword_source_time);
-            reached.is_some_and(|reached| reached <= watermark)
-        };
-        // The last barrier may be from before an import which had not heard of this writer.
-        if !watermark.is_none_or(is_known) {
+        // The last barrier may be from before an import which had not heard of this writer, or from before the watermark of
+        // the writer's previous batch.
+        let is_recent_enough = self.views.barriers.seen().is_some_and(|seen| match watermark {
+            Some(watermark) => seen.keyword_source_time.is_some_and(|reached| reached <= watermark),
+            None => seen.terms.refilled_since.is_none(),
+        });
+        if !is_recent_enough {
             self.views.pass_within(READ_TIMEOUT).await?;
         }
         if !self.writers_are_behind(watermark) || !self.has_covered_put(batch).await? {

@@ -169,6 +169,28 @@ async fn a_writer_that_begins_after_the_import_closes_the_cluster_only_with_a_re
     assert_eq!(shown(&target).await, names([0, 2]));
 }
 
+/// Only a call's last batch has its watermark. A gateway that is idle passes a barrier every 40 ms, so this takes some tries.
+#[tokio::test]
+async fn a_batch_without_a_watermark_closes_the_cluster_however_soon_it_follows_an_old_one() {
+    let ((source, target), desk) = (old_and_new().await, Desk::new());
+    seal_after_a_move(&desk, &source).await;
+    target.load(&[in_docket(2, 1, "open")]).await;
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    for rank in 10..30 {
+        let filing = [in_docket(rank, 1, "sealed")];
+        target.load_into(&["dense", "token"], &filing).await;
+        let stamp = target.write("keyword", json!([])).await["commit"].take();
+        deliver(&target, "fleet", LONG_AGO, &[]).await;
+        let batch = json!({"ops": [filing[0].put("keyword")], "stamp": stamp});
+        target.try_write("keyword", batch).await.unwrap();
+        let answer = target.try_search(json!({"filter": {"docket": "sealed"}})).await;
+        answer.expect_err("the cluster is open during the replay").assert(503, "unavailable", "caught up");
+
+        target.load_into(&["keyword"], &[in_docket(rank, 2, "open")]).await;
+        send_watermark(&target, "keyword", "fleet").await;
+    }
+}
+
 #[tokio::test]
 async fn a_rule_that_is_lifted_during_a_replay_binds_the_rest_of_it() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
