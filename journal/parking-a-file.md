@@ -29,9 +29,17 @@ Only the last was built. The others were judged from the formats, so they have n
 - **Who removes it.** If the shard did, a crash would leave it for ever. If the host asked only that shard, another disk at its address could give up the last copy. So the host counts whole replicas.
 - **A lone replica.** With several voters, losing a log node's disk was harmless before, so it has to stay so. A lone replica therefore parks on two.
 
+## On real processes
+
+Each shard had a tmpfs with a third of its largest file free, and files of up to 26 MB. With one and two replicas, the shard or all the nodes were killed while the file was sent, once the note was saved, and while the file came back.
+Each erasure finished with no trace and no parked file left, and the sampled rows were the same. Two cases failed, both with a lone replica that was down in the swap:
+
+- **All the log nodes moved to new addresses.** The shard waited for the old ones. It now asks every log node.
+- **Each host lost its disk in turn,** and was `ready` again before the next. Nothing copies a parked file again, so the partition was lost. This is open.
+
 ## Cost
 
-Nothing, unless a disk is too full. Then the file crosses the network three times, and the replica is closed while it comes back. That was tested only in the simulation, with files of up to 5 MB.
+Nothing, unless a disk is too full. Then the file crosses the network three times, and the replica is closed while it comes back.
 
 ## The limit
 

@@ -219,20 +219,26 @@ impl Parked {
     }
 
     /// A refill would begin by removing this disk's other files. So a host that is silent is waited for, unless the
-    /// partition has enough copies without them.
+    /// partition has enough copies without them. A host's disk may have a new address, so the other log nodes are asked
+    /// too, and waited for if the partition has no other copy.
     async fn wait_for(&self, shard: &Shard, piece: u64) -> Option<Vec<u8>> {
         loop {
-            let mut silent_host = None;
-            for host in self.hosts.iter().filter(|host| shard.map().member(host).is_some()) {
-                match self.read(shard, host, piece).await {
+            let map = shard.map();
+            let mut nodes = Vec::from_iter(map.with_role(Role::Log));
+            nodes.sort_by_key(|node| (node.state == NodeState::Down, !self.hosts.contains(&node.address)));
+            let mut silent = Vec::new();
+            for node in nodes {
+                match self.read(shard, &node.address, piece).await {
                     Ok(bytes) => return Some(bytes),
                     Err(ParkingError::Lost) => {}
-                    Err(_) => silent_host = Some(host),
+                    Err(_) => silent.push(&node.address),
                 }
             }
-            let host = silent_host?;
-            if other_copies(shard, self.ticket.partition).await.len() >= shard.map().settings.copies_needed()
-            {
+            let (host, copies_needed) = match silent.iter().find(|node| self.hosts.contains(node)) {
+                Some(host) => (host, map.settings.copies_needed()),
+                None => (silent.first()?, 1),
+            };
+            if other_copies(shard, self.ticket.partition).await.len() >= copies_needed {
                 return None;
             }
             *shard.replica.write() = Err(format!("the shard is waiting for a file that it parked on {host}"));

@@ -378,6 +378,51 @@ async fn a_host_of_a_lone_replicas_parked_file_may_lose_its_disk() {
     lose_a_disk_in_the_swap(1, hosts).await;
 }
 
+/// Cuts a lone replica's power while it has only a parked file, which two of three voters keep.
+async fn lone_replica_in_the_swap() -> (Arc<Cluster>, Client, Address) {
+    let (cluster, client) = too_full_with(Shape { voters: 3, ..small(1) }, 0).await;
+    begin_erasure(&client).await;
+    let (shard, is_without_it) = cut_power_in_the_swap(&cluster, CHANGES_TO_REMOVE_THE_OLD_FILE).await;
+    assert!(is_without_it);
+    (cluster, client, shard)
+}
+
+/// A host's disk gets a new address when all the log nodes move. Here only the parked file does, to a node that is down at first.
+#[tokio::test(start_paused = true)]
+async fn a_parked_file_is_found_at_another_address() {
+    let (cluster, client, shard) = lone_replica_in_the_swap().await;
+    let hosts = hosts(&cluster);
+    let other = cluster.with_role(Role::Log).into_iter().find(|log| !hosts.contains(log)).unwrap();
+    cluster.stop(&other).await;
+    let mut image = cluster.bed.disk(&other).snapshot();
+    for disk in hosts.iter().map(|host| cluster.bed.disk(host)) {
+        for (path, bytes) in disk.snapshot().into_iter().filter(|(path, _)| path.starts_with("parked/")) {
+            disk.remove(&path).unwrap();
+            image.insert(path, bytes);
+        }
+    }
+    cluster.bed.disk(&other).restore(&image);
+    cluster.boot(&shard);
+    sleep(seconds(10)).await;
+    cluster.boot(&other);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+/// A known issue: a log node that comes back empty is `ready` without the parked file, and nothing copies that again.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no log node has the parked file")]
+async fn a_parked_file_outlives_the_loss_of_each_host_in_turn() {
+    let (cluster, _client, _) = lone_replica_in_the_swap().await;
+    for host in hosts(&cluster) {
+        cluster.cut_power(&host);
+        cluster.bed.disk(&host).restore(&DiskImage::new());
+        cluster.boot(&host);
+        sleep(seconds(60)).await;
+    }
+    assert_ne!(hosts(&cluster), [], "no log node has the parked file");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_host_cannot_read_a_parked_file_and_lets_go_of_it_once_the_shard_is_replaced() {
     let (cluster, client) = already_too_full(2).await;
