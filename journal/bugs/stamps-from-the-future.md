@@ -30,3 +30,9 @@ The cost is one pass over the document table in each recovery, a call for each i
 If the two histories used the very same numbers, a lost stamp that comes again in a veil is lifted too. The random steps make that about as likely as the time from the resumption to the shard's return is short against 43 years.
 
 `lost_recoveries` in the simulation has five stories.
+
+## Exported veils
+
+An import at first dropped the stamp of a veil that lay in the cluster's future. That was wrong in both directions. Without a stamp the veil no longer hid its revision's earlier puts. And once restarts had
+stepped the numbers past it, the stamp was kept, and could hide a correction from after the recovery. Now a stamp that is in the future, or that a step other than a recovery's went over, is put back to just before the last recovery below it.
+A lost stamp that a later recovery's own step went over is still kept, since that recovery's lost commits may have had it.

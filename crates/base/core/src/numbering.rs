@@ -45,6 +45,12 @@ impl Numbering {
         Commits::from_fn(|index| self.inner(index, outer[index]))
     }
 
+    /// Whether a step that is still remembered went over this number.
+    pub fn is_stepped_over(&self, index: Index, outer: Commit) -> bool {
+        let inner = self.inner(index, outer);
+        self.outer(index, inner) < outer && self.steps[index].next_after(inner) == Some(inner.next())
+    }
+
     /// Lifts the stamps from the inner commit `first` on, by the first later step that is `least` long, if there is one.
     pub fn lift(&self, index: Index, first: Commit, least: u64) -> Option<Lift> {
         let (stretches, step) = self.steps[index].until_step(first, least)?;

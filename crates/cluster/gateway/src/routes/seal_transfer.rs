@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
-use tidemark_core::{Commits, DocKey, Index, PerIndex, Veil, limits::MAX_BATCH_OPS, record::Delete};
+use tidemark_core::{
+    Commit, Commits, DocKey, Index, PerIndex, PutStamp, Veil, limits::MAX_BATCH_OPS, record::Delete,
+};
 use tidemark_log::Submission;
 use tidemark_seals::{EndedOrder, ExportedFact, Fact, Kinship, OrderId, StandingOrder};
 use tidemark_wire::shard::{Inventory, Stocked};
@@ -193,6 +195,26 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
     }))
 }
 
+/// A veil from a history that no forced recovery had heard of can have a stamp above the corrections that came since. It is put back
+/// to just before the recovery, so that it still hides the filing's earlier puts.
+fn in_own_history(seen: &Seen, stamp: PutStamp) -> PutStamp {
+    let numbering = &seen.terms.numbering;
+    let commit = numbering.inner(Index::Keyword, stamp.commit());
+    let mut resumptions = seen.terms.lost.iter().filter(|it| it.0 == Index::Keyword).map(|it| it.1.end);
+    let is_in_future = commit > seen.newest.keyword.commit;
+    // A recovery's own step goes over the numbers that it has lost, and those are in order.
+    let is_passed = numbering.is_stepped_over(Index::Keyword, stamp.commit())
+        && resumptions.clone().all(|resumed| resumed != commit.next());
+    if stamp == PutStamp::MAX || !(is_in_future || is_passed) {
+        return stamp;
+    }
+    match resumptions.rfind(|&resumed| resumed <= commit) {
+        Some(resumed) => PutStamp::at(numbering.outer(Index::Keyword, Commit(resumed.0 - 1))),
+        None if is_in_future => PutStamp::ZERO,
+        None => stamp,
+    }
+}
+
 async fn unite(
     services: &Services,
     deletes: PerIndex<(Vec<Delete>, DeleteList)>,
@@ -200,17 +222,17 @@ async fn unite(
 ) -> Result<(), ApiError> {
     let lineage = if facts.is_empty() { BTreeSet::new() } else { lineage(services).await? };
     let seen = services.views.pass_within(READ_TIMEOUT).await?;
-    let newest = seen.terms.numbering.outer(Index::Keyword, seen.newest.keyword.commit);
     let mut veils = Vec::new();
     let mut of_kin = OrderList::default();
     let mut of_strangers = OrderList::default();
     for exported in facts.iter().cloned() {
         let is_kin = exported.cluster.is_none_or(|cluster| lineage.contains(&cluster));
         let orders = if is_kin { &mut of_kin } else { &mut of_strangers };
-        // A stamp in this cluster's future is from a history that it has lost, and would hide the corrections to come.
-        let is_lost = matches!(&exported.fact, Fact::Veil(veil) if veil.version.stamp.commit() > newest);
-        match exported.imported(services.cluster, is_kin && !is_lost) {
-            Fact::Veil(veil) => veils.push(veil),
+        match exported.imported(services.cluster, is_kin) {
+            Fact::Veil(mut veil) => {
+                veil.version.stamp = in_own_history(&seen, veil.version.stamp);
+                veils.push(veil);
+            }
             Fact::Standing(order) => orders.standing.push(order),
             Fact::Ended(order) => orders.ended.push(order),
         }

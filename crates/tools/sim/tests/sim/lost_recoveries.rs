@@ -86,6 +86,24 @@ impl Story {
         self.client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
     }
 
+    async fn export_seals(&self) -> SealImport {
+        let (mut past_seals, mut cursor) = (Vec::new(), None);
+        loop {
+            let query = SealQuery { cursor };
+            let page =
+                self.client.call(|gateway| async move { gateway.export_seals(query).await }).await.unwrap();
+            past_seals.extend(page.past_seals);
+            cursor = page.cursor;
+            if cursor.is_none() {
+                return SealImport { seals: Vec::new(), past_seals };
+            }
+        }
+    }
+
+    async fn import_seals(&self, seals: SealImport) {
+        self.client.call(|gateway| async move { gateway.import_seals(seals).await }).await.unwrap();
+    }
+
     async fn boot(&self, shards: &[Address]) {
         shards.iter().for_each(|shard| self.cluster.boot(shard));
         for shard in shards {
@@ -225,21 +243,58 @@ async fn a_veil_that_was_exported_from_a_lost_history_spares_the_correction() {
     story.add_rule().await;
     story.save("a", "sealed").await;
     sleep(seconds(15)).await;
-    let (mut past_seals, mut cursor) = (Vec::new(), None);
-    loop {
-        let query = SealQuery { cursor };
-        let page =
-            story.client.call(|gateway| async move { gateway.export_seals(query).await }).await.unwrap();
-        past_seals.extend(page.past_seals);
-        cursor = page.cursor;
-        if cursor.is_none() {
-            break;
-        }
-    }
+    let seals = story.export_seals().await;
     story.second_recovery(lost).await;
     story.boot(peer).await;
     story.save("a", "corrected").await;
-    let import = SealImport { seals: Vec::new(), past_seals };
-    story.client.call(|gateway| async move { gateway.import_seals(import).await }).await.unwrap();
+    story.import_seals(seals).await;
     story.assert_text("a", "corrected").await;
+}
+
+/// The lost history's stamps are above the log's numbers at the first import, and among those that it has stepped over at the second.
+#[tokio::test(start_paused = true)]
+async fn a_lost_historys_exported_veil_hides_earlier_puts_and_no_correction_whenever_it_is_imported() {
+    for restarts in [0, 24] {
+        let story = Story::begin(1, 2).await;
+        let (lost, peer) = story.shards.split_at(1);
+        story.save("hidden", "earlier").await;
+        sleep(seconds(15)).await;
+        story.cluster.kill(&peer[0]);
+        story.first_recovery().await;
+        story.add_rule().await;
+        story.save("hidden", "sealed").await;
+        story.save("a", "sealed").await;
+        sleep(seconds(15)).await;
+        let seals = story.export_seals().await;
+        let lost_commit = story.newest().await;
+        story.second_recovery(lost).await;
+        story.boot(peer).await;
+        story.save("a", "corrected").await;
+        story.restart(1, restarts).await;
+        assert_eq!(story.newest().await > lost_commit, restarts > 0);
+        story.import_seals(seals).await;
+        let texts = [story.text_of("a").await, story.text_of("hidden").await];
+        assert_eq!(texts, [Some("corrected".into()), None], "after {restarts} restarts");
+    }
+}
+
+/// A known issue: each recovery skips a million of the log's own numbers, so the shard waits in silence for the log to reach it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the shard neither serves nor closes the cluster")]
+async fn a_shard_that_followed_two_lost_recoveries_serves_or_closes_the_cluster() {
+    let story = Story::begin(1, 1).await;
+    for survivor in [0, 2] {
+        story.recover_on(survivor).await;
+        story.save("a", "draft").await;
+        sleep(seconds(15)).await;
+    }
+    story.cluster.kill(&story.shards[0]);
+    story.cluster.cut_power(&story.client.address);
+    story.cluster.bed.disk(&story.client.address).restore(&Default::default());
+    story.recover_on(1).await;
+    story.cluster.boot(&story.shards[0]);
+    sleep(seconds(60)).await;
+    let status = story.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    let is_ready = story.cluster.is_ready(&story.shards[0]);
+    assert!(is_ready || status.closed.is_some(), "the shard neither serves nor closes the cluster");
 }
