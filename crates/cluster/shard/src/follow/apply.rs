@@ -91,7 +91,10 @@ impl Applier<'_> {
                 let bytes: u64 = step.iter().map(|(record, _)| record.batch_bytes()).sum();
                 self.run(self.lane_for(&step).await, move |store| store.apply(index, &step)).await;
                 if index == Index::Dense {
-                    self.replica.update(|state| state.waiting_dense_bytes -= bytes);
+                    // A replica that rejoins applies steps which it has not counted. It is opened anew before it follows.
+                    self.replica.update(|state| {
+                        state.waiting_dense_bytes = state.waiting_dense_bytes.saturating_sub(bytes)
+                    });
                 }
                 self.note_applied();
             }
