@@ -36,6 +36,9 @@ pub struct StoreConfig {
     /// An index of up to this many documents is scarce, and searches look each of them up: a few milliseconds.
     /// Every replica must have the same value, as it can change how many are reported left out.
     pub scarce_documents: usize,
+    /// One key in this many is in the sample that tells whether a search's matches are few enough to score them all.
+    /// It changes answers, so every replica and every later release must have the same value.
+    pub sampled_one_in: usize,
     /// Opening may use this many threads, and a long step of a dense move half as many. With 1, the store starts none.
     pub most_threads: usize,
 }
@@ -56,6 +59,7 @@ impl StoreConfig {
             min_stack_documents: 4 << 20,
             min_projected_rows: 4096,
             scarce_documents: 16_384,
+            sampled_one_in: 2048,
             most_threads: 1,
         }
     }

@@ -18,7 +18,7 @@ use crate::{
     index::{self, IndexStore, Reopened, Shared},
     projection::Projector,
     read::LongTexts,
-    stages::Links,
+    stages::{Cards, Links},
     view::RecentViews,
 };
 
@@ -79,6 +79,7 @@ pub struct Store {
     pub(crate) long_texts: LongTexts,
     pub(crate) projector: Projector,
     pub(crate) links: Links,
+    pub(crate) cards: Cards,
     /// The path of the file last scrubbed.
     scrubbed: Mutex<String>,
     /// How many of the writes by other programs have been looked into.
@@ -113,6 +114,7 @@ impl Store {
             recent_views: RecentViews::default(),
             long_texts: LongTexts::default(),
             links: Links::default(),
+            cards: Cards::default(),
             scrubbed: Mutex::default(),
             verified_writes: AtomicU64::new(0),
             verifying_writes: Mutex::default(),
@@ -120,9 +122,15 @@ impl Store {
         store.remove_unnamed_tombstone_files().map(|()| store)
     }
 
-    /// Makes what the first searches would otherwise have to do without: the copies of fields.
+    /// Makes what the first searches would otherwise have to do without: cards, samples and the copies of fields.
     pub fn warm_up(&self) -> Result<(), StoreError> {
-        self.checked(|| self.refresh_projections(None))
+        self.checked(|| {
+            self.catch_up_cards();
+            for segment in self.keyword.snapshot().segments.iter() {
+                segment.sample(&self.config);
+            }
+            self.refresh_projections(None);
+        })
     }
 
     /// Removes a store's files. No store may be open on the disk.
@@ -256,6 +264,7 @@ impl Store {
                     let segments = self.keyword.snapshot().segments.clone();
                     let in_use = Vec::from_iter(segments.iter().map(|segment| &segment.format.fields));
                     merged.format.fields.warm_like(&in_use);
+                    merged.sample(&self.config);
                 });
                 Ok(merged? | self.maintain_tally())
             }

@@ -19,8 +19,8 @@ pub use cells::{
 };
 pub use crew::Crew;
 pub use dense::{
-    DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Shortcuts, Standing,
-    Subset, encode_dense, is_same_dense,
+    Card, CardQuery, DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Shortcuts,
+    Standing, Subset, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};

@@ -33,6 +33,7 @@ pub use write::{Blanks, Merge, NewRow, NewSeals, build};
 use crate::{
     formats::IndexFormat,
     retention::Retention,
+    stages::Sample,
     table::{Ordinal, Table},
     view::BlankTokens,
 };
@@ -88,7 +89,9 @@ pub struct Segment<F> {
     pub mapped: Option<Arc<GuardedFile>>,
     pub bytes: u64,
     pub gone: Gone,
-    /// Of a token segment, made when it is first needed.
+    /// Of a keyword segment, made when it is first needed.
+    pub sample: OnceLock<Sample>,
+    /// Of a token segment, likewise.
     pub blank_tokens: OnceLock<BlankTokens>,
     lives: Box<[Life]>,
     locator: Locator,
@@ -127,6 +130,7 @@ impl<F: Format> Segment<F> {
             bytes: sections.size(),
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
             gone: Gone::default(),
+            sample: OnceLock::new(),
             blank_tokens: OnceLock::new(),
             deaths: Mutex::new(deaths),
             alive,

@@ -20,6 +20,7 @@ use crate::{
 pub struct SegmentFilters<'a> {
     matchers: Vec<Matcher<'a>>,
     rows: Vec<OnceCell<FixedBitSet>>,
+    listed: Vec<OnceCell<Vec<u32>>>,
 }
 
 impl<'a> SegmentFilters<'a> {
@@ -28,7 +29,8 @@ impl<'a> SegmentFilters<'a> {
         let (segments, sought) = (keyword.snapshot.segments.iter(), Sought::new(filter));
         (!filter.0.is_empty()).then(|| Self {
             matchers: segments.clone().map(|segment| segment.format.fields.matcher_of(&sought)).collect(),
-            rows: segments.map(|_| OnceCell::new()).collect(),
+            rows: segments.clone().map(|_| OnceCell::new()).collect(),
+            listed: segments.map(|_| OnceCell::new()).collect(),
         })
     }
 
@@ -82,14 +84,22 @@ impl<'a> Conditions<'a> {
     /// Tests the keyword rows of up to 64 versions together, and returns a bit for each that fails.
     pub fn failing(&mut self, versions: &[(Ordinal, Commit)]) -> Result<u64, Stopped> {
         let locations = Location::of_held(&self.reader.keyword.snapshot.segments, versions);
-        let rows = locations.iter().flatten().map(|&Location { segment, row }| (segment, row));
+        self.failing_rows(locations.into_iter())
+    }
+
+    /// The same for keyword rows. One that is missing fails.
+    pub fn failing_rows(
+        &mut self,
+        locations: impl Iterator<Item = Option<Location>> + Clone,
+    ) -> Result<u64, Stopped> {
+        let rows = locations.clone().flatten().map(|Location { segment, row }| (segment, row));
         let stop = &mut || check(self.stop);
         match &mut self.test {
             Test::Filter(filters) => rows.for_each(|(segment, row)| filters.matchers[segment].prefetch(row)),
             Test::Words(matches) => matches.expect(rows, stop)?,
         }
         let mut failed = 0;
-        for (place, location) in locations.into_iter().enumerate() {
+        for (place, location) in locations.enumerate() {
             let passes = match (location, &mut self.test) {
                 (None, _) => false,
                 (Some(location), Test::Filter(filters)) => filters.matches(location),
@@ -108,6 +118,17 @@ impl<'a> Conditions<'a> {
         }
     }
 
+    /// About how many [`Self::candidates`] there are, if a filter's conditions have nothing to do with one another.
+    pub fn likely_candidates(&self) -> usize {
+        match &self.test {
+            Test::Filter(filters) => {
+                let segments = filters.matchers.iter().zip(self.reader.keyword.snapshot.segments.iter());
+                segments.map(|(matcher, segment)| (matcher.share() * segment.rows() as f32) as usize).sum()
+            }
+            Test::Words(matches) => matches.candidate_count(),
+        }
+    }
+
     /// If there are required words, about how many rows pass. Few that have a phrase's words have the phrase.
     pub fn estimate_with_words(&self) -> Option<usize> {
         match &self.test {
@@ -116,27 +137,32 @@ impl<'a> Conditions<'a> {
         }
     }
 
+    /// A keyword segment's rows that pass the filter, dead ones too. With required words, those that may have the words.
+    pub fn candidates(&mut self, segment: usize) -> &[u32] {
+        match &mut self.test {
+            Test::Filter(filters) => filters.listed[segment].get_or_init(|| {
+                let mut listed = Vec::new();
+                let rows = self.reader.keyword.snapshot.segments[segment].rows();
+                filters.of_segment(segment).list(0..rows, &mut listed);
+                listed
+            }),
+            Test::Words(matches) => matches.candidates(segment),
+        }
+    }
+
     /// For each dense segment, the rows of the documents whose keyword rows were born after `after` and pass the filter.
     /// With required words, they include those that have the words.
     pub fn dense_rows(&mut self, after: Commit) -> Result<Vec<Vec<LooseRow>>, Stopped> {
-        let (reader, mut listed) = (self.reader, Vec::new());
+        let Self { reader, stop, .. } = *self;
         let mut follower = reader.store.links.follower(reader, reader.store.config.min_projected_rows);
-        let segments = reader.keyword.snapshot.segments.iter().enumerate();
-        let begun = segments.take_while(|(_, segment)| segment.span().first <= reader.view.at.keyword);
+        let begun = reader.begun_keyword_segments().iter().enumerate();
         for (place, keyword) in begun.filter(|(_, segment)| segment.span().last > after) {
-            let rows = match &mut self.test {
-                Test::Filter(filters) => {
-                    listed.clear();
-                    filters.of_segment(place).list(0..keyword.rows(), &mut listed);
-                    &listed
-                }
-                Test::Words(matches) => matches.candidates(place),
-            };
+            let rows = self.candidates(place);
             if keyword.span().first <= after {
                 let later = Vec::from_iter(rows.iter().copied().filter(|&row| keyword.born(row) > after));
-                follower.follow(place, &later, self.stop)?;
+                follower.follow(place, &later, stop)?;
             } else {
-                follower.follow(place, rows, self.stop)?;
+                follower.follow(place, rows, stop)?;
             }
         }
         Ok(follower.finish())

@@ -1,4 +1,4 @@
-//! The dense stage, and the two ways from a filter to the dense rows that pass it.
+//! The dense stage, and the ways from a search's conditions to the dense rows that meet them.
 
 use std::{ops::Range, sync::Arc};
 
@@ -8,10 +8,11 @@ use tidemark_fields::Sought;
 use tidemark_requests::{DenseStage, Gather};
 use tidemark_segment::{Scored, Stopped};
 use tidemark_vector::{
-    DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Shortcuts, Standing,
+    CardQuery, CodebookVersion, DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching,
+    Shortcuts, Standing,
 };
 
-use super::{best::Best, conditions::Conditions};
+use super::{best::Best, conditions::Conditions, few, listed::Listed};
 use crate::{
     projection::Projected,
     view::{Pass, Verdict, check},
@@ -19,6 +20,8 @@ use crate::{
 
 /// Costs are counted in the time that scanning one row takes. This is that of finding one keyword row's dense row.
 const LOOK_UP_COST: usize = 10;
+/// The same where cards serve most searches, and so leave few links.
+const COLD_LOOK_UP_COST: usize = 3 * LOOK_UP_COST;
 /// The cost of testing a row that scores well by its keyword row.
 const TEST_COST: usize = 120;
 /// About how many rows pass that test in a scan.
@@ -31,7 +34,7 @@ const KEYS_AT_ONCE: usize = 8192;
 pub(super) fn search<'a>(
     stage: &DenseStage,
     request: &Gather,
-    conditions: Option<&mut Conditions<'a>>,
+    mut conditions: Option<&mut Conditions<'a>>,
     pass: &mut Pass<'a, DenseSegment>,
     best: &mut Best,
     stop: &'a dyn Fn() -> bool,
@@ -40,14 +43,32 @@ pub(super) fn search<'a>(
     let dense = &pass.reader.dense;
     let at = pass.reader.view.at;
     let segments: Vec<_> = dense.snapshot.segments.iter().map(|segment| &segment.format).collect();
+    let assignment = dense.snapshot.assignments.at(dense.stamp.commit);
+    let codebooks = &dense.snapshot.assignments.codebooks;
+    // Without a codebook every search is exact. Under an earlier version, holds must answer as they did.
+    let may_score_all = stage.exact
+        || codebooks.get(&assignment.newest()).is_none_or(|it| it.version() >= CodebookVersion::Merit);
+    let are_few = match &mut conditions {
+        Some(conditions) if may_score_all => few::are_few(pass.reader, request, conditions)?,
+        _ => false,
+    };
+    let deck = store.cards.at(at.dense);
+    if are_few
+        && pass.rows().is_none()
+        && !stage.vector.is_zero()
+        && let Some(deck) = &deck
+        && let Some(conditions) = conditions
+    {
+        return Listed { query: CardQuery::new(&stage.vector), deck, pass, stop }.search(conditions, best);
+    }
     let search = DenseSearch {
         query: &stage.vector,
         probes: &stage.probes,
-        exact: stage.exact,
+        exact: stage.exact || are_few,
         candidates: request.candidates,
         slots: store.config.shape.slots,
-        assignment: &dense.snapshot.assignments.at(dense.stamp.commit),
-        codebooks: &dense.snapshot.assignments.codebooks,
+        assignment: &assignment,
+        codebooks,
     };
     let before = best.clone();
     let mut collector = Dense {
@@ -74,9 +95,11 @@ pub(super) fn search<'a>(
     let (matches, rows) =
         (conditions.at_most(), segments.iter().map(|segment| segment.rows() as usize).sum::<usize>());
     // The copies know nothing of words, and a scan for a rare phrase would test nearly every row.
+    let look_up_cost = if may_score_all && deck.is_some() { COLD_LOOK_UP_COST } else { LOOK_UP_COST };
     let is_scan_dearer =
-        |passes: usize| matches * LOOK_UP_COST < rows * USUAL_PASSES / passes.max(USUAL_PASSES) * TEST_COST;
-    if matches <= store.config.min_projected_rows as usize
+        |passes: usize| matches * look_up_cost < rows * USUAL_PASSES / passes.max(USUAL_PASSES) * TEST_COST;
+    if are_few
+        || matches <= store.config.min_projected_rows as usize
         || conditions.estimate_with_words().is_some_and(is_scan_dearer)
     {
         collector.listing = Some(Listing::LookUp { cost: 0 });

@@ -4,12 +4,17 @@
 //! keeps what that takes in a [`Best`].
 
 mod best;
+mod cards;
 mod conditions;
 mod dense;
+mod few;
 mod keyword;
 mod links;
+mod listed;
 mod token;
 
+pub use cards::Cards;
+pub use few::Sample;
 pub use links::Links;
 use tidemark_core::Index;
 use tidemark_requests::{Candidate, Gather, Gathered, ReadError, StageList};

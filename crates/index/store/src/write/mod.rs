@@ -88,6 +88,7 @@ impl Store {
         });
         let steps: Vec<_> = steps.collect();
         self.dense.apply(&steps, Some(assignments));
+        self.catch_up_cards();
     }
 
     /// The threads that train codebooks and move rows to them.

@@ -210,6 +210,7 @@ pub fn eager_config() -> StoreConfig {
         min_stack_documents: 8,
         min_projected_rows: 1,
         scarce_documents: 3,
+        sampled_one_in: 1,
         most_threads: 2,
         ..StoreConfig::new(SlotRange::ALL, DENSE_DIMS, TOKEN_DIMS)
     }

@@ -6,6 +6,7 @@ mod crashes;
 mod crowds;
 mod erasure;
 mod exhaustive;
+mod few_matches;
 mod filtered;
 mod history;
 mod later_seals;

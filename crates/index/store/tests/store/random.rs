@@ -84,10 +84,12 @@ impl World {
     fn new(seed: u64, extras: Extras) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let documents = *[3, 12, 40, 150].choose(&mut random).unwrap();
+        // Few, some or all of the searches with conditions read cards.
+        let shared = StoreConfig { sampled_one_in: [1, 4, usize::MAX][seed as usize % 3], ..eager_config() };
         let config = StoreConfig {
             min_file_cap_bytes: random.random_range(4_000..100_000),
             max_garbage_percent: random.random_range(0..20),
-            ..eager_config()
+            ..shared
         };
         let disk = MemoryDisk::new(seed);
         Self {
@@ -97,7 +99,7 @@ impl World {
             revisions: vec![0; documents as usize],
             extras,
             store: Store::open(Arc::new(disk.clone()), config).unwrap(),
-            reference: open(&MemoryDisk::new(seed)),
+            reference: Store::open(Arc::new(MemoryDisk::new(seed)), shared).unwrap(),
             disk,
             config,
             marks: BTreeMap::new(),

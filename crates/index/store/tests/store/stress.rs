@@ -56,7 +56,10 @@ fn searches_racing_all_upkeep_are_right_or_refused() {
     }
 
     let disk = MemoryDisk::new(5);
-    let (store, is_done, answered) = (open(&disk), AtomicBool::new(false), AtomicU32::new(0));
+    // With an empty sample, filtered searches read cards while those are replaced. The reference goes by links.
+    let config = StoreConfig { sampled_one_in: usize::MAX, ..eager_config() };
+    let store = Store::open(Arc::new(disk.clone()), config).unwrap();
+    let (is_done, answered) = (AtomicBool::new(false), AtomicU32::new(0));
     let search_once = |random: &mut StdRng| {
         let at = store
             .applied()

@@ -1,6 +1,7 @@
 //! The dense index: one vector a document, filed by cell, and its search.
 
 mod by_level;
+mod card;
 mod collector;
 mod directory;
 mod entries;
@@ -17,6 +18,7 @@ mod segment;
 mod sketch;
 mod substitutes;
 
+pub use card::{Card, CardQuery};
 pub use collector::{DenseCollector, Shortcuts, Standing};
 pub(crate) use leaders::Leaders;
 pub use loose::LooseRow;

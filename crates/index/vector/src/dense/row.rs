@@ -27,6 +27,14 @@ pub(crate) fn row_width(dims: usize) -> usize {
     dims.next_multiple_of(ROW_STEP)
 }
 
+/// A row's score, from the query's dot products with its coarse and fine planes.
+#[inline]
+pub(super) fn score([coarse, fine]: [i32; 2], row_scale: f32, query_scale: f32) -> f32 {
+    let dot = 256 * i64::from(coarse) + i64::from(fine);
+    // Adding zero turns -0 into 0, so that equal scores have equal bits.
+    dot as f32 * row_scale * query_scale + 0.0
+}
+
 /// Where a row is filed. The default is the one cell of generation 0.
 #[derive(
     Clone,

@@ -13,6 +13,7 @@ use super::{
     DenseCollector, DenseSegment, Standing,
     by_level::ByLevel,
     leaders::{Leaders, Noted},
+    row::score,
     segment::MOST_COPIED_SKETCH_BYTES,
     sketch::{Screen, sign_bytes},
     sketch_bytes,
@@ -431,9 +432,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     fn score(&self, &Hopeful { coarse_dot, segment, row, .. }: &Hopeful) -> f32 {
         let (segment, mut fine_dot) = (self.segments[segment as usize], [0]);
         self.kernel.row_dots(&self.query, segment.plane_row(&segment.fine, row), &[0], &mut fine_dot);
-        let dot = 256 * i64::from(coarse_dot) + i64::from(fine_dot[0]);
-        // Adding zero turns -0 into 0, so that equal scores have equal bits.
-        dot as f32 * segment.scales()[row as usize].get() * self.query_scale + 0.0
+        score([coarse_dot, fine_dot[0]], segment.scale(row), self.query_scale)
     }
 }
 
