@@ -35,7 +35,8 @@ Each shard had a tmpfs with a third of its largest file free, and files of up to
 Each erasure finished with no trace and no parked file left, and the sampled rows were the same. Two cases failed, both with a lone replica that was down in the swap:
 
 - **All the log nodes moved to new addresses.** The shard waited for the old ones. It now asks every log node.
-- **Each host lost its disk in turn,** and was `ready` again before the next. Nothing copies a parked file again, so the partition was lost. This is open.
+- **Each host lost its disk in turn,** and was `ready` again before the next. Nothing copied a parked file again, so the partition was lost. Now, while its shard is away, every log node with room
+  copies it from another. An emptied node does not wait for that copy before it is `ready`, so losing every log node's disk within the time of one copy would still lose it.
 
 ## Cost
 

@@ -57,6 +57,15 @@ impl Call for ReadParked {
     }
 }
 
+/// Asks a log node for its parked files, each with its size so far.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListParked;
+
+impl Call for ListParked {
+    const METHOD: u16 = 373;
+    type Reply = Vec<(Ticket, u64)>;
+}
+
 /// Asks a replica of the ticket's partition whether it can do without the parked file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetReliance(pub Ticket);

@@ -409,18 +409,19 @@ async fn a_parked_file_is_found_at_another_address() {
     assert_erased_and_whole(&cluster, &client).await;
 }
 
-/// A known issue: a log node that comes back empty is `ready` without the parked file, and nothing copies that again.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no log node has the parked file")]
 async fn a_parked_file_outlives_the_loss_of_each_host_in_turn() {
-    let (cluster, _client, _) = lone_replica_in_the_swap().await;
-    for host in hosts(&cluster) {
+    let (cluster, client, shard) = lone_replica_in_the_swap().await;
+    for host in [hosts(&cluster), cluster.with_role(Role::Log)].concat() {
         cluster.cut_power(&host);
         cluster.bed.disk(&host).restore(&DiskImage::new());
         cluster.boot(&host);
-        sleep(seconds(60)).await;
+        sleep(seconds(10)).await;
     }
     assert_ne!(hosts(&cluster), [], "no log node has the parked file");
+    cluster.boot(&shard);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
 }
 
 #[tokio::test(start_paused = true)]
