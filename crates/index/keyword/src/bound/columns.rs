@@ -8,7 +8,6 @@ pub(super) type Line = [u8; 64];
 /// Which instructions to use. Both give the same bytes.
 #[derive(Clone, Copy)]
 pub(super) struct Columns {
-    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
     has_avx512: bool,
 }
 
@@ -29,6 +28,11 @@ impl Columns {
             return Self { has_avx512: is_x86_feature_detected!("popcnt") };
         }
         Self { has_avx512: false }
+    }
+
+    /// With more than one row in this many wanted, going through a column is quicker than looking each up.
+    pub fn crowded_one_in(self) -> usize {
+        if self.has_avx512 { 64 } else { 4 }
     }
 
     /// Adds a dense list's tfs, which run on for a line past its last. Returns how many it took.

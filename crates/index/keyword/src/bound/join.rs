@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Source,
-    encoding::{ones, prefetch},
+    encoding::prefetch,
     postings::{BLOCK, Bitmap, Blocks},
 };
 
@@ -20,8 +20,6 @@ use crate::{
 pub(super) const STRAYS: u32 = u32::MAX;
 /// How many rows ahead a line is asked for.
 pub(super) const AHEAD: usize = 48;
-/// With more than one row in this many, it is quicker to combine a bitmap with the rows' bits than to probe it.
-const COMBINED_ONE_IN: usize = 32;
 /// A thread keeps buffers for so many postings, and the bits of a segment of some eight million rows.
 const MOST_SPARE: usize = 1 << 17;
 
@@ -88,6 +86,13 @@ impl Joiner {
         &mut self.row_bits.bits
     }
 
+    /// The rows as bits, which may run on past their segment's.
+    #[inline(always)]
+    pub fn bits_of(&mut self, rows: &[u32]) -> &[Block] {
+        self.row_bits.set(rows);
+        &self.row_bits.bits
+    }
+
     /// Must follow the joins of some rows, before any of other rows.
     #[inline(always)]
     pub fn end_rows(&mut self, rows: &[u32]) {
@@ -146,29 +151,19 @@ impl Joiner {
     #[inline(always)]
     pub fn join_dense(&mut self, list: usize, bitmap: &Bitmap<'_>, rows: &[u32]) {
         let Found { places, postings, .. } = &mut self.found;
-        if rows.len() * COMBINED_ONE_IN > 64 * bitmap.words.len() {
-            self.row_bits.set(rows);
-            for (first, (&own, word)) in (0..).step_by(64).zip(self.row_bits.bits.iter().zip(bitmap.words)) {
-                for row in ones(own as u64 & word.get()).map(|bit| first + bit) {
-                    places.push(self.row_bits.place_of(row));
-                    postings.push(bitmap.rank(row) as u32);
-                }
-            }
-        } else {
-            let (first, mut end) = (places.len(), places.len());
-            places.resize(first + rows.len(), 0);
-            probe(bitmap, rows, |place, is_there| {
-                places[end] = place as u32;
-                end += usize::from(is_there);
-            });
-            places.truncate(end);
-            let fetch = |&place: &u32| prefetch(bitmap.ranks, rows[place as usize] as usize / 128);
-            places[first..].iter().take(AHEAD).for_each(fetch);
-            postings.resize(end, 0);
-            for at in first..end {
-                fetch(&places[(at + AHEAD).min(end - 1)]);
-                postings[at] = bitmap.rank(rows[places[at] as usize]) as u32;
-            }
+        let (first, mut end) = (places.len(), places.len());
+        places.resize(first + rows.len(), 0);
+        probe(bitmap, rows, |place, is_there| {
+            places[end] = place as u32;
+            end += usize::from(is_there);
+        });
+        places.truncate(end);
+        let fetch = |&place: &u32| prefetch(bitmap.ranks, rows[place as usize] as usize / 128);
+        places[first..].iter().take(AHEAD).for_each(fetch);
+        postings.resize(end, 0);
+        for at in first..end {
+            fetch(&places[(at + AHEAD).min(end - 1)]);
+            postings[at] = bitmap.rank(rows[places[at] as usize]) as u32;
         }
         self.found.end_list(list as u32);
     }

@@ -59,9 +59,6 @@ use crate::{
 
 /// With fewer matches than this, the stages would test most candidates, and that is quicker in their own order.
 const FEW_MATCHES: usize = 800;
-/// Testing a long text takes as long in any order, so among those it pays only if the stages would test all.
-const FEW_LONG_MATCHES: usize = 200;
-const LONG_TEXT_WORDS: u64 = 512;
 /// The matches are estimated from this many candidates, or from more until [`LEAST_SAMPLED_MATCHES`] pass.
 const FIRST_SAMPLE: usize = 32;
 const LEAST_SAMPLED_MATCHES: usize = 5;
@@ -125,10 +122,8 @@ impl<'a> Matches<'a> {
         let has_roots = query.terms().iter().any(|term| term.root);
         let at_once = has_roots.then_some(&mut scorer);
         matches.find_candidates(sources, Need::of(query), &mut joiner, at_once, stop)?;
-        let are_long = statistics.total_length > LONG_TEXT_WORDS * statistics.documents;
-        let few = if are_long { FEW_LONG_MATCHES } else { FEW_MATCHES };
-        matches.estimate = matches.sample(few, stop)?;
-        if matches.estimate < few {
+        matches.estimate = matches.sample(stop)?;
+        if matches.estimate < FEW_MATCHES {
             matches.test_all(stop)?;
         }
         if !has_roots {
@@ -215,11 +210,11 @@ impl<'a> Matches<'a> {
         Ok(())
     }
 
-    /// About how many candidates match. It looks no closer than is needed to tell that they are under `few`.
-    fn sample(&mut self, few: usize, stop: Stop<'_>) -> Result<usize, Stopped> {
+    /// About how many candidates match. It looks no closer than is needed to tell that they are few.
+    fn sample(&mut self, stop: Stop<'_>) -> Result<usize, Stopped> {
         let count = self.candidate_count();
-        let Some(tester) = self.tester.as_mut().filter(|_| count >= few) else { return Ok(count) };
-        let (mut stride, finest) = (count / FIRST_SAMPLE, few / LEAST_SAMPLED_MATCHES);
+        let Some(tester) = self.tester.as_mut().filter(|_| count >= FEW_MATCHES) else { return Ok(count) };
+        let (mut stride, finest) = (count / FIRST_SAMPLE, FEW_MATCHES / LEAST_SAMPLED_MATCHES);
         loop {
             let mut passed = 0;
             tester.decide(&self.parts, &every_nth(&self.parts, stride), stop, |_, verdict| {

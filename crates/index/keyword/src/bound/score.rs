@@ -1,8 +1,11 @@
 //! Gives every candidate of a segment its exact score, one term at a time.
 
+use fixedbitset::Block;
 use tidemark_segment::Stopped;
 
 use super::{
+    bits,
+    columns::Columns,
     hits::Hits,
     join::{self, AHEAD, Joiner, STRAYS},
     lists::{HitsOf, Lists, Stray},
@@ -15,6 +18,9 @@ use crate::{
     encoding::prefetch,
     wide::wide,
 };
+
+/// A column of this many lines stays in the first-level cache.
+const STRIPE_LINES: usize = 32;
 
 /// What is done with the lists of one term.
 #[derive(Clone, Copy)]
@@ -71,6 +77,7 @@ impl Scorer {
             *hits = Hits::new(segment, rows.len());
         }
         let mut kept_strays = Vec::new();
+        let are_crowded = rows.len() * Columns::best().crowded_one_in() > segment.rows() as usize;
         for &Step { term, weight, needs_hits } in &self.steps {
             stop()?;
             wide(
@@ -81,8 +88,12 @@ impl Scorer {
                         add_hits(hits, term, lists, &joiner.found, rows, &mut kept_strays);
                     }
                     let Some(weight) = weight else { return };
-                    for (list, bitmap) in lists.bitmaps(term) {
-                        joiner.join_dense(list, bitmap, rows);
+                    if are_crowded {
+                        add_crowded_tfs(&mut self.tfs, lists, term, rows, joiner.bits_of(rows));
+                    } else {
+                        for (list, bitmap) in lists.bitmaps(term) {
+                            joiner.join_dense(list, bitmap, rows);
+                        }
                     }
                     add_tfs(&mut self.tfs, lists, &joiner.found);
                     // A term that a row lacks adds zero, which changes no bit.
@@ -119,6 +130,40 @@ fn add_hits(
             }
             hits.add(rows[place as usize], term, list, posting);
         }
+    }
+}
+
+/// Adds the tfs of a term's dense lists by way of a [column](super::columns), a stripe of rows at a time.
+#[inline(always)]
+fn add_crowded_tfs(tfs: &mut [u32], lists: &Lists<'_>, term: usize, rows: &[u32], row_bits: &[Block]) {
+    let Some(last) = rows.last().filter(|_| !lists.terms[term].dense.is_empty()) else { return };
+    let kernels = Columns::best();
+    let mut column = [[0; 64]; STRIPE_LINES];
+    let mut taken = [0; 64 * (STRIPE_LINES + 1)];
+    let mut place = 0;
+    for (number, own) in row_bits[..=*last as usize / 64].chunks(STRIPE_LINES).enumerate() {
+        let count = bits::count(own);
+        if count == 0 {
+            continue;
+        }
+        let first = number * STRIPE_LINES;
+        let column = &mut column[..own.len()];
+        for (list, bitmap) in lists.bitmaps(term) {
+            let small_tfs = &lists.all[list].small_tfs[bitmap.rank(64 * first as u32)..];
+            kernels.add(column, &bitmap.words[first..], small_tfs);
+        }
+        kernels.take(column, own, &mut taken);
+        let (own_tfs, taken) = (&mut tfs[place..][..count], &taken[..count]);
+        own_tfs.iter_mut().zip(taken).for_each(|(tf, &small)| *tf += u32::from(small));
+        let saturated =
+            if taken.iter().fold(0, |most, &small| small.max(most)) == u8::MAX { count } else { 0 };
+        for at in (0..saturated).filter(|&at| taken[at] == u8::MAX) {
+            let row = rows[place + at];
+            let with_row = lists.bitmaps(term).filter(|(_, bitmap)| bitmap.contains(row));
+            let exact = with_row.map(|(list, bitmap)| lists.all[list].tf(bitmap.rank(row))).sum::<u32>();
+            own_tfs[at] += exact - u32::from(u8::MAX);
+        }
+        place += count;
     }
 }
 

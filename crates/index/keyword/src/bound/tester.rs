@@ -13,7 +13,7 @@ use super::{
 use crate::Stop;
 
 /// A batch ends at this many words of text, which bounds its memory and the time between checks for a stop.
-const BATCH_WORDS: u32 = 1 << 18;
+const BATCH_WORDS: u32 = 1 << 20;
 /// About how many rows lie between the ends of a block, in the usual list of a short root.
 const BLOCK_ROWS: usize = 1 << 17;
 
