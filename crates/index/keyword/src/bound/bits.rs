@@ -4,6 +4,7 @@
 
 use fixedbitset::Block;
 
+use super::scope::Scope;
 use crate::{
     encoding::prefetch,
     postings::{BLOCK, Bitmap, Blocks},
@@ -12,6 +13,7 @@ use crate::{
 
 /// Bitmaps are combined this many words at a time, in registers.
 const STRIDE: usize = 32;
+const STRIDES_AHEAD: usize = 16;
 /// How many blocks ahead a sparse list is asked for.
 pub(super) const BLOCKS_AHEAD: usize = 8;
 
@@ -25,12 +27,25 @@ pub(super) fn insert(bits: &mut [Block], row: u32) {
     bits[row as usize / 64] |= 1 << (row % 64);
 }
 
-/// Sets the bits of a sparse list's rows.
 #[inline(always)]
-pub(super) fn scatter(blocks: &Blocks<'_>, bits: &mut [Block]) {
+fn blocks_within(blocks: &Blocks<'_>, scope: Scope<'_>) -> impl Iterator<Item = usize> {
+    let first_row = |block: usize| block.checked_sub(1).map_or(0, |before| blocks.last_row(before));
+    (0..blocks.blocks()).filter(move |&block| scope.touches(first_row(block), blocks.last_row(block)))
+}
+
+/// Starts loading what [`scatter`] reads first.
+#[inline(always)]
+pub(super) fn prefetch_start(blocks: &Blocks<'_>, scope: Scope<'_>) {
+    blocks_within(blocks, scope).take(BLOCKS_AHEAD).for_each(|block| blocks.prefetch_block(block));
+}
+
+/// Sets the bits of a sparse list's rows, at least within the scope.
+#[inline(always)]
+pub(super) fn scatter(blocks: &Blocks<'_>, scope: Scope<'_>, bits: &mut [Block]) {
     let mut rows = [0; BLOCK];
-    for block in 0..blocks.blocks() {
-        blocks.prefetch_block(block + BLOCKS_AHEAD);
+    let mut ahead = blocks_within(blocks, scope).skip(BLOCKS_AHEAD);
+    for block in blocks_within(blocks, scope) {
+        ahead.next().inspect(|&block| blocks.prefetch_block(block));
         if !blocks.deal(block, &mut rows) {
             let count = blocks.unpack(block, &mut rows);
             if count < BLOCK {
@@ -48,19 +63,31 @@ pub(super) fn scatter(blocks: &Blocks<'_>, bits: &mut [Block]) {
 }
 
 /// Has `step` change `bits`, a few words at a time. It also gets the place of the first, and the bitmaps' union there.
-/// Returns how many bits are then set.
+/// Outside the scope, that may be left empty. Returns how many bits are then set.
 #[inline(always)]
 fn combine(
     bits: &mut [Block],
     bitmaps: &[&Bitmap<'_>],
+    scope: Scope<'_>,
     mut step: impl FnMut(usize, &mut [Block], &[Block]),
 ) -> usize {
     let (strides, rest) = bits.as_chunks_mut::<STRIDE>();
     let mut counts = [0; STRIDE];
+    let is_wanted = |first: usize| scope.touches(64 * first as u32, 64 * (first + STRIDE) as u32 - 1);
+    let fetch = |first: usize| {
+        for bitmap in bitmaps {
+            (0..STRIDE / 8).for_each(|line| prefetch(bitmap.words, first + 8 * line));
+        }
+    };
+    let mut ahead = (0..strides.len() * STRIDE).step_by(STRIDE).filter(|&first| is_wanted(first));
+    ahead.by_ref().take(STRIDES_AHEAD).for_each(fetch);
     for (number, own) in strides.iter_mut().enumerate() {
         let (first, mut union) = (number * STRIDE, [0; STRIDE]);
+        let bitmaps = if is_wanted(first) { bitmaps } else { &[] };
+        if !bitmaps.is_empty() {
+            ahead.next().inspect(|&first| fetch(first));
+        }
         for bitmap in bitmaps {
-            (0..STRIDE / 8).for_each(|line| prefetch(bitmap.words, first + 16 * STRIDE + 8 * line));
             let words: &[_; STRIDE] = bitmap.words[first..].first_chunk().expect("it has a bit for each row");
             (0..STRIDE).for_each(|at| union[at] |= words[at].get() as Block);
         }
@@ -76,13 +103,14 @@ fn combine(
 }
 
 /// Returns how many bits are then set.
-pub(super) fn add_bitmaps(bits: &mut [Block], bitmaps: &[&Bitmap<'_>]) -> usize {
+pub(super) fn add_bitmaps(bits: &mut [Block], bitmaps: &[&Bitmap<'_>], scope: Scope<'_>) -> usize {
     wide(
         #[inline(always)]
         || {
             combine(
                 bits,
                 bitmaps,
+                scope,
                 #[inline(always)]
                 |_, own, union| own.iter_mut().zip(union).for_each(|(own, union)| *own |= union),
             )
@@ -91,12 +119,13 @@ pub(super) fn add_bitmaps(bits: &mut [Block], bitmaps: &[&Bitmap<'_>]) -> usize 
 }
 
 /// Keeps the bits that are in `marks` or in a bitmap, or if not `wanted`, the others, and counts them.
-/// It clears `marks`.
+/// It clears `marks`. No bit may be set outside the scope.
 pub(super) fn keep_union(
     bits: &mut [Block],
     wanted: bool,
     marks: &mut [Block],
     bitmaps: &[&Bitmap<'_>],
+    scope: Scope<'_>,
 ) -> usize {
     let flip = if wanted { 0 } else { Block::MAX };
     wide(
@@ -105,6 +134,7 @@ pub(super) fn keep_union(
             combine(
                 bits,
                 bitmaps,
+                scope,
                 #[inline(always)]
                 |first, own, union| {
                     let marks = &mut marks[first..][..own.len()];
@@ -125,6 +155,7 @@ pub(super) fn count_union(bits: &mut [Block], bitmaps: &[&Bitmap<'_>], within: &
             combine(
                 bits,
                 bitmaps,
+                Scope::default(),
                 #[inline(always)]
                 |first, own, union| {
                     let within = &within[first..][..own.len()];

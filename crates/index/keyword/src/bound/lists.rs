@@ -6,7 +6,7 @@ use fixedbitset::Block;
 use tidemark_segment::Stopped;
 use tidemark_text::TermId;
 
-use super::bits;
+use super::{bits, scope::Scope};
 use crate::{
     KeywordSegment, Stop,
     postings::{BLOCK, Bitmap, Blocks, Postings, Rows},
@@ -121,18 +121,24 @@ impl<'a> Lists<'a> {
         });
     }
 
-    /// Sets the bits of the rows in a term's sparse lists and strays.
-    pub fn add_sparse_rows(&self, term: TermId, bits: &mut [Block], stop: Stop<'_>) -> Result<(), Stopped> {
+    /// Sets the bits of the rows in a term's sparse lists and strays, at least within the scope.
+    pub fn add_sparse_rows(
+        &self,
+        term: TermId,
+        scope: Scope<'_>,
+        bits: &mut [Block],
+        stop: Stop<'_>,
+    ) -> Result<(), Stopped> {
         stop()?;
         wide(
             #[inline(always)]
             || {
                 for (_, blocks) in self.blocks(term).take(WORDS_BETWEEN_CHECKS) {
-                    (0..bits::BLOCKS_AHEAD).for_each(|block| blocks.prefetch_block(block));
+                    bits::prefetch_start(blocks, scope);
                 }
                 self.strays_of(term).iter().for_each(|stray| bits::insert(bits, stray.row));
                 for (_, blocks) in self.blocks(term) {
-                    bits::scatter(blocks, bits);
+                    bits::scatter(blocks, scope, bits);
                 }
             },
         );

@@ -29,6 +29,7 @@ mod rank;
 mod roots;
 mod route;
 mod row_set;
+mod scope;
 mod score;
 mod seek;
 mod sieve;
@@ -47,6 +48,7 @@ use open::Opener;
 use part::Part;
 pub(crate) use roots::{MOST_KEPT_APART, count_root};
 use row_set::RowSet;
+use scope::Scope;
 use score::{Scorer, Step};
 use sweep::Sweep;
 use tester::Tester;
@@ -185,7 +187,7 @@ impl<'a> Matches<'a> {
             let (mut candidates, scores) = match swept.transpose()?.flatten() {
                 Some((candidates, scores)) => (candidates, Some(scores)),
                 None => (
-                    Narrowing { lists: &lists, rows: segment.rows(), joiner, stop }
+                    Narrowing { lists: &lists, rows: segment.rows(), scope: Scope::of(filter), joiner, stop }
                         .candidates(&need, filter)?,
                     None,
                 ),

@@ -13,6 +13,7 @@ use super::{
     lists::{Lists, TermLists},
     need::Need,
     row_set::RowSet,
+    scope::Scope,
 };
 use crate::{Stop, wide::wide};
 
@@ -32,6 +33,8 @@ pub(super) const SORTED_ONE_IN: usize = 1024;
 pub(super) struct Narrowing<'s, 'a> {
     pub lists: &'s Lists<'a>,
     pub rows: u32,
+    /// No set that it makes has a row outside this.
+    pub scope: Scope<'s>,
     pub joiner: &'s mut Joiner,
     pub stop: Stop<'s>,
 }
@@ -42,6 +45,7 @@ impl Narrowing<'_, '_> {
         let Some(filter) = filter else { return self.all_with(need) };
         let (clauses, rows) = (need.clauses(), self.rows as f32);
         let (share, listing_cost) = (filter.share(), filter.listing_cost() * rows);
+        let share_of_set = (share / self.scope.share().max(share)).min(1.0);
         if FILTERED_ROW_COST * share * rows + listing_cost < self.cost(need).min(self.at_most(need)) as f32 {
             let mut passing = Vec::new();
             filter.list(0..self.rows, &mut passing);
@@ -52,7 +56,7 @@ impl Narrowing<'_, '_> {
         while let Some(clause) = clauses.get(next) {
             let tests = TESTED_ROW_COST * set.count() as f32;
             let cost = if set.listed().is_some() { tests } else { tests.min(listing_cost) };
-            if 2.0 * cost < (1.0 - share) * (self.cost(clause) as f32).min(4.0 * tests) {
+            if 2.0 * cost < (1.0 - share_of_set) * (self.cost(clause) as f32).min(4.0 * tests) {
                 break;
             }
             (set, next) = (self.narrow(clause, set)?, next + 1);
@@ -67,9 +71,12 @@ impl Narrowing<'_, '_> {
 
     /// The cost of combining all of a need's lists with bits.
     fn cost(&self, need: &Need) -> usize {
+        let share = self.scope.share();
         need.sum(&|term| {
             let own = &self.lists.terms[term];
-            own.sparse_postings + own.dense.len() * self.rows as usize / ROWS_A_STEP
+            // A block that reaches into the scope is read whole.
+            (own.sparse_postings as f32 * share.sqrt()) as usize
+                + own.dense.len() * (share * self.rows as f32) as usize / ROWS_A_STEP
         })
     }
 
@@ -104,12 +111,19 @@ impl Narrowing<'_, '_> {
                 if own().all(|own| own.dense.is_empty())
                     && (is_one_list || self.at_most(need) * SORTED_ONE_IN <= self.rows as usize)
                 {
-                    return Ok(RowSet::of_list(self.lists.sparse_rows(terms)));
+                    let mut rows = self.lists.sparse_rows(terms);
+                    self.scope.retain(&mut rows);
+                    return Ok(RowSet::of_list(rows));
                 }
                 let mut bits = no_rows(self.rows as usize);
                 self.add_sparse_rows(terms, bits.as_mut_slice())?;
-                let count = bits::add_bitmaps(bits.as_mut_slice(), &self.lists.all_bitmaps(terms));
-                Ok(RowSet::of_counted_bits(bits, count))
+                let count =
+                    bits::add_bitmaps(bits.as_mut_slice(), &self.lists.all_bitmaps(terms), self.scope);
+                if self.scope.is_whole() {
+                    return Ok(RowSet::of_counted_bits(bits, count));
+                }
+                self.scope.clear_others(bits.as_mut_slice());
+                Ok(RowSet::of_bits(bits))
             }
             Need::Any(parts) => {
                 let mut bits = no_rows(self.rows as usize);
@@ -121,13 +135,14 @@ impl Narrowing<'_, '_> {
             Need::All(_) | Need::Not(_) => {
                 let mut bits = no_rows(self.rows as usize);
                 bits.insert_range(..);
+                self.scope.clear_others(bits.as_mut_slice());
                 self.narrow(need, RowSet::of_bits(bits))
             }
         }
     }
 
     fn add_sparse_rows(&mut self, terms: &[TermId], bits: &mut [usize]) -> Result<(), Stopped> {
-        terms.iter().try_for_each(|&term| self.lists.add_sparse_rows(term, bits, self.stop))
+        terms.iter().try_for_each(|&term| self.lists.add_sparse_rows(term, self.scope, bits, self.stop))
     }
 
     fn narrow(&mut self, need: &Need, set: RowSet) -> Result<RowSet, Stopped> {
@@ -164,8 +179,9 @@ impl Narrowing<'_, '_> {
     /// Keeps the rows that have one of the terms, or if not `wanted`, those that have none.
     fn combine(&mut self, terms: &[TermId], wanted: bool, mut bits: FixedBitSet) -> Result<RowSet, Stopped> {
         let marks = &mut self.joiner.spare_bits()[..bits.as_slice().len()];
-        terms.iter().try_for_each(|&term| self.lists.add_sparse_rows(term, marks, self.stop))?;
-        let count = bits::keep_union(bits.as_mut_slice(), wanted, marks, &self.lists.all_bitmaps(terms));
+        terms.iter().try_for_each(|&term| self.lists.add_sparse_rows(term, self.scope, marks, self.stop))?;
+        let count =
+            bits::keep_union(bits.as_mut_slice(), wanted, marks, &self.lists.all_bitmaps(terms), self.scope);
         Ok(RowSet::of_counted_bits(bits, count))
     }
 

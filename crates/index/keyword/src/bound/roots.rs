@@ -3,7 +3,7 @@
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
 
-use super::{bits, lists::Lists, narrow::SORTED_ONE_IN};
+use super::{bits, lists::Lists, narrow::SORTED_ONE_IN, scope::Scope};
 use crate::{KeywordSegment, Stop, postings::Sketch};
 
 /// The plain search keeps up to so many of a root's common words apart. With more, too many rows have several, and the
@@ -25,7 +25,7 @@ pub(crate) fn count_root(
         );
     }
     let mut bits = vec![0; visible.as_slice().len()];
-    lists.add_sparse_rows(0, &mut bits, stop)?;
+    lists.add_sparse_rows(0, Scope::default(), &mut bits, stop)?;
     Ok(bits::count_union(&mut bits, &lists.all_bitmaps(&[0]), visible.as_slice()) as u64)
 }
 

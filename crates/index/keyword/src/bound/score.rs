@@ -70,7 +70,11 @@ impl Scorer {
         for step in self.steps.iter().filter(|step| step.weight.is_some()) {
             lists.bitmaps(step.term).for_each(|(_, bitmap)| join::prefetch_probe(bitmap, rows));
         }
-        let dampings = Vec::from_iter(rows.iter().map(|&row| self.damping.of(segment.lengths.of(row))));
+        let damping = |(place, &row): (usize, &u32)| {
+            rows.get(place + AHEAD).inspect(|&&ahead| segment.lengths.prefetch(ahead));
+            self.damping.of(segment.lengths.of(row))
+        };
+        let dampings = Vec::from_iter(rows.iter().enumerate().map(damping));
         self.tfs.resize(rows.len(), 0);
         *scores = vec![0.0; rows.len()];
         if self.steps.iter().any(|step| step.needs_hits) {
