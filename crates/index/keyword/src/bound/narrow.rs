@@ -56,7 +56,7 @@ impl Narrowing<'_, '_> {
         while let Some(clause) = clauses.get(next) {
             let tests = TESTED_ROW_COST * set.count() as f32;
             let cost = if set.listed().is_some() { tests } else { tests.min(listing_cost) };
-            if 2.0 * cost < (1.0 - share_of_set) * (self.cost(clause) as f32).min(4.0 * tests) {
+            if 5.0 * cost < (1.0 - share_of_set) * (self.cost(clause) as f32).min(4.0 * tests) {
                 break;
             }
             (set, next) = (self.narrow(clause, set)?, next + 1);

@@ -36,7 +36,7 @@ pub(super) struct Layout<'b> {
 /// Each has a bit for each lane.
 #[derive(Clone, Copy)]
 pub(super) struct Partnered {
-    /// A partner is within reach by the positions alone.
+    /// A partner is within reach by the positions alone, and neither is the whole of a broken word.
     pub plainly: u16,
     /// Those, and the lanes where the marks may bring one within reach.
     pub possibly: u16,
@@ -80,7 +80,11 @@ impl Sought {
             Reach::Words(words) => layout.within_words(own, &gaps, words.min(FAR)),
             Reach::Same(_) => layout.within_unit(own, count, &gaps),
         };
-        Partnered { plainly: found.plainly & meant, possibly: found.possibly & meant }
+        let mut plainly = found.plainly & meant;
+        if plainly != 0 && layout.rejoined.len() + layout.resumed.len() > 0 {
+            plainly &= !layout.with_a_whole(own, &gaps);
+        }
+        Partnered { plainly, possibly: found.possibly & meant }
     }
 
     #[inline(always)]
@@ -117,6 +121,27 @@ impl Layout<'_> {
             let earlier = self.footnotes.partition_point(|&start| start < end);
             Some((*self.footnotes[..earlier].last()?, end))
         })
+    }
+
+    /// The lanes that are the whole of a broken word, or whose nearest partners may be. A whole overlaps its halves, so
+    /// it is no partner of theirs.
+    #[inline(always)]
+    fn with_a_whole(&self, own: &Lanes, gaps: &Gaps) -> u16 {
+        let mut found = [0; LANES];
+        for (marks, offset) in [(self.rejoined, 0), (self.resumed, 1)] {
+            for mark in one_by_one(marks) {
+                found = lanes(|lane| {
+                    let ahead = (mark + offset).wrapping_sub(own[lane]);
+                    found[lane]
+                        | u32::from(
+                            (ahead == 0)
+                                | (ahead == gaps.after[lane])
+                                | (ahead.wrapping_neg() == gaps.before[lane]),
+                        )
+                });
+            }
+        }
+        bits(|lane| found[lane] != 0)
     }
 
     #[inline(always)]

@@ -234,8 +234,6 @@ impl Route {
                 left.positions.extend_from_slice(&own[..count]);
             }
         }
-        // A broken word's whole overlaps its halves, and so is no partner of theirs.
-        sifted.sure &= !(layouts.with_rejoined | layouts.with_footnotes);
         left.positions.extend([0; LANES]);
         spare.extend(sides.extract_if(.., |earlier| earlier.side == step.kept));
         sides.push(left);

@@ -53,10 +53,10 @@ impl Sweep<'_, '_> {
             + candidates * (20.0 + 4.0 * terms.len() as f32 + 2.0 * bitmaps);
         // It leaves no hits, so reading positions costs more.
         let tests =
-            if self.scorer.steps.iter().any(|step| step.needs_hits) { (0.006 * lists).min(0.8) } else { 0.0 };
+            if self.scorer.steps.iter().any(|step| step.needs_hits) { (0.015 * lists).min(2.0) } else { 0.0 };
         terms.len() <= MOST_TERMS
             && self.segment.lengths.total() <= MOST_MEAN_LENGTH * rows as u64
-            && 1.4 * postings + rows * ((bitmaps + terms.len() as f32) / 40.0 + tests) < by_rows
+            && 3.5 * postings + rows * ((bitmaps + terms.len() as f32) / 16.0 + tests) < by_rows
     }
 
     /// The candidates and their scores. Nothing, if some tf does not fit a byte.
