@@ -96,7 +96,12 @@ fn the_best_matches_are_those_of_reading_every_text() {
 fn a_short_root_scores_exactly_however_often_a_text_has_it() {
     let random = &mut StdRng::seed_from_u64(2);
     let usual = Vec::from_iter((0..1500).map(|_| text(random)));
-    for often in ["wb ".repeat(254), "wb wbb ".repeat(127) + "wbc", "wbcdefg ".repeat(300)] {
+    for often in [
+        "wb ".repeat(254),
+        "wb wbb ".repeat(127) + "wbc",
+        "wbcdefg ".repeat(300),
+        "wb ".repeat(300) + &"wbb ".repeat(90),
+    ] {
         let texts = [&usual[..], &[often + " wc"]].concat();
         let (visible, exact, parts) = (vec![true; texts.len()], Exact::new(&texts), one_segment(&texts));
         for source in ["wb! wc!", "wb! /2 wc!"] {
