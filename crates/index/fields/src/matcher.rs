@@ -12,7 +12,7 @@ use tidemark_segment::{GROUP_ROWS, RowFilter, prefetch};
 use crate::{
     FieldsSegment, Sought,
     column_index::Recipe,
-    extents::{Extents, GROUP_BLOCKS, Groups},
+    extents::{GROUP_BLOCKS, Grouped},
     segment::Field,
     sweep::{Codes, Column},
 };
@@ -32,8 +32,6 @@ const PASSES_SPARED: f32 = 0.7;
 /// A condition that takes more passes than this is widened to the index's cuts for sifting.
 const MOST_EXACT_PASSES: f32 = 4.0;
 
-/// A condition with more ranges of codes than this leaves few groups without a row.
-const MOST_GROUPED_RANGES: usize = 16;
 /// If one row in this many meets a condition in the groups that it leaves, testing a search's finalists is quicker than sifting.
 const UNSIFTED_ONE_IN: usize = 5;
 
@@ -67,14 +65,7 @@ struct ColumnTest<'a> {
     recipe: OnceCell<Option<Recipe>>,
     sieve: OnceCell<Option<Sieve>>,
     groups: OnceCell<Option<Grouped<'a>>>,
-}
-
-/// What a column's [`Extents`] say of a condition.
-struct Grouped<'a> {
-    extents: &'a Extents,
-    groups: Groups,
-    /// Enough rows meet it in the groups that it leaves.
-    needs_no_sieve: bool,
+    needs_no_sieve: OnceCell<bool>,
 }
 
 /// Has every row that meets a condition.
@@ -118,7 +109,7 @@ impl FieldsSegment {
             };
             let at_most: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
             let test = |column| {
-                let (codes, terms, (recipe, sieve, groups)) =
+                let (codes, terms, (recipe, sieve, groups, needs_no_sieve)) =
                     (Codes::new(&terms), terms.clone(), Default::default());
                 (
                     at_most,
@@ -131,6 +122,7 @@ impl FieldsSegment {
                         recipe,
                         sieve,
                         groups,
+                        needs_no_sieve,
                     }),
                 )
             };
@@ -189,10 +181,10 @@ impl Matcher<'_> {
         for place in self.asked_through.replace(end).max(group / 64)..end {
             for test in &self.tests {
                 let Test::Column(test) = test else { continue };
-                let Some(own) = test.groups().filter(|own| own.extents.has_blocks()) else { continue };
-                let mut unsettled = wanted.as_slice()[place] & !own.groups.all.as_slice()[place];
+                let Some(own) = test.groups().filter(|own| own.has_blocks()) else { continue };
+                let mut unsettled = wanted.as_slice()[place] & !own.all.as_slice()[place];
                 while unsettled != 0 {
-                    own.extents.prefetch_blocks(64 * place + unsettled.trailing_zeros() as usize);
+                    own.prefetch_blocks(64 * place + unsettled.trailing_zeros() as usize);
                     unsettled &= unsettled - 1;
                 }
             }
@@ -238,7 +230,7 @@ impl RowFilter for Matcher<'_> {
     fn groups(&self) -> Option<&FixedBitSet> {
         let find = || {
             let mut each = self.tests.iter().filter_map(|test| match test {
-                Test::Column(test) => Some(&test.groups()?.groups),
+                Test::Column(test) => test.groups(),
                 Test::Rows(_) => None,
             });
             let mut some = each.next()?.some.clone();
@@ -324,15 +316,16 @@ impl Test<'_> {
 
 impl<'a> ColumnTest<'a> {
     fn groups(&self) -> Option<&Grouped<'a>> {
-        let rows = self.field.rows();
-        let is_worthwhile = rows > FEW_ROWS && self.terms.len() <= MOST_GROUPED_RANGES;
-        let find = || {
-            let extents = is_worthwhile.then(|| self.field.extents())??;
-            let groups = extents.groups(&self.terms);
-            let left = groups.some.count_ones(..) * GROUP_BLOCKS * Block::BITS as usize;
-            Some(Grouped { extents, groups, needs_no_sieve: self.passing * UNSIFTED_ONE_IN >= left })
-        };
+        let find =
+            || Some((self.field.rows() > FEW_ROWS).then(|| self.field.extents())??.grouped(&self.terms));
         self.groups.get_or_init(find).as_ref()
+    }
+
+    /// Whether enough rows meet it in the groups that it leaves.
+    fn needs_no_sieve(&self, own: &Grouped<'_>) -> bool {
+        *self
+            .needs_no_sieve
+            .get_or_init(|| self.passing * UNSIFTED_ONE_IN >= own.some.count_ones(..) * GROUP_ROWS as usize)
     }
 
     /// As [`RowFilter::sift`]. No row passes outside the `wanted` groups.
@@ -340,10 +333,12 @@ impl<'a> ColumnTest<'a> {
         let by_rows = |first_row, blocks: &mut [Block]| {
             self.sieve().is_some_and(|it| it.sift(&self.field, first_row, blocks))
         };
-        let Some(wanted) = wanted else { return by_rows(first_row, blocks) };
+        let Some(wanted) = wanted.or(self.groups().map(|own| &own.some)) else {
+            return by_rows(first_row, blocks);
+        };
         let outcome = |group: usize| match self.groups() {
             _ if !wanted.contains(group) => Some(false),
-            Some(own) if own.groups.all.contains(group) => Some(true),
+            Some(own) if own.all.contains(group) => Some(true),
             _ => None,
         };
         let mut first = (first_row / Block::BITS) as usize;
@@ -358,29 +353,16 @@ impl<'a> ColumnTest<'a> {
             match (passes, self.groups()) {
                 (Some(true), _) => {}
                 (Some(false), _) => run.fill(0),
-                (None, Some(own)) if own.extents.has_blocks() => {
-                    self.sift_blocks(own.extents, first, run);
+                (None, Some(own)) if own.has_blocks() => {
+                    own.sift_blocks(first, run);
                     is_sifted = false;
                 }
-                (None, Some(own)) if own.needs_no_sieve => is_sifted = false,
+                (None, Some(own)) if self.needs_no_sieve(own) => is_sifted = false,
                 (None, _) => is_sifted &= by_rows(first as u32 * Block::BITS, run),
             }
             first = next;
         }
         is_sifted
-    }
-
-    /// Clears the blocks that have no row with a code in range. The first is the segment's block `first`.
-    fn sift_blocks(&self, extents: &Extents, mut first: usize, mut blocks: &mut [Block]) {
-        while !blocks.is_empty() {
-            let group = first / GROUP_BLOCKS;
-            let kept = extents.blocks(group, &self.terms) >> (first % GROUP_BLOCKS);
-            let count = blocks.len().min(GROUP_BLOCKS - first % GROUP_BLOCKS);
-            for (place, block) in blocks.split_off_mut(..count).into_iter().flatten().enumerate() {
-                *block &= Block::from(kept >> place & 1).wrapping_neg();
-            }
-            first += count;
-        }
     }
 
     /// Nothing, if reading the column is quicker.
@@ -438,8 +420,20 @@ impl<'a> ColumnTest<'a> {
 
 impl Sieve {
     fn sift(&self, field: &Field<'_>, first_row: u32, blocks: &mut [Block]) -> bool {
-        /// The blocks that are put together at a time, in the nearest cache.
-        const PART: usize = 128;
+        // The room for a part has to be cleared, so a short run of groups takes less.
+        match blocks.len() {
+            ..=64 => self.sift_in_parts::<64>(field, first_row, blocks),
+            _ => self.sift_in_parts::<512>(field, first_row, blocks),
+        }
+    }
+
+    /// It puts together `PART` blocks at a time, in the nearest cache.
+    fn sift_in_parts<const PART: usize>(
+        &self,
+        field: &Field<'_>,
+        first_row: u32,
+        blocks: &mut [Block],
+    ) -> bool {
         const LINE: usize = 8;
         const AHEAD: usize = 96 * LINE;
         for (first, blocks) in
@@ -466,19 +460,8 @@ impl Sieve {
                 while let Some(row) = run.get(place)
                     && let Some(block) = own.get_mut((row.wrapping_sub(first_row) / Block::BITS) as usize)
                 {
-                    // In a sorted column the rows are neighbours, and each would wait for the last to be stored.
-                    let rest = (Block::BITS - row % Block::BITS) as usize;
-                    let are_neighbours =
-                        |count: usize| run.get(place + count - 1) == Some(&(row + count as u32 - 1));
-                    let count = match are_neighbours(4) {
-                        true => [rest, rest.min(16)]
-                            .into_iter()
-                            .find(|&it| are_neighbours(it))
-                            .unwrap_or(rest.min(4)),
-                        false => 1,
-                    };
-                    *block ^= Block::MAX >> (Block::BITS as usize - count) << (row % Block::BITS);
-                    place += count;
+                    *block ^= 1 << (row % Block::BITS);
+                    place += 1;
                 }
                 prefetch(run.as_ptr().wrapping_add(place + 32));
                 cursor.set(place);

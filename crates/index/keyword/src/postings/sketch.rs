@@ -268,9 +268,13 @@ impl<'a> Sketch<'a> {
         };
         let [start, end] = [start, end].map(|at| at.get() as usize);
         // The last strip is read as a whole line, wherever it ends.
-        [start, start + LINE, end.wrapping_sub(LINE / 2), end + LINE / 2]
-            .into_iter()
-            .for_each(|at| prefetch(self.quads, at));
+        let last = end + LINE - 1;
+        for line in 0..3 {
+            prefetch(self.quads, last.min(start + line * LINE));
+        }
+        if last >= start + 2 * LINE {
+            (3..5).for_each(|line| prefetch(self.quads, last.min(start + line * LINE)));
+        }
     }
 
     /// The first of two steps that let the cache misses of many strips overlap.

@@ -19,7 +19,7 @@ const LISTED_ONE_IN: f32 = 1024.0;
 const MOST_LISTING_COST: f32 = 0.02;
 /// Masks are used if under this share of the swept rows pass, or if without them over one strip in so many stays alive.
 const MASKED_SHARE: f32 = 0.004;
-const ALIVE_ONE_IN: usize = 12;
+const ALIVE_ONE_IN: usize = 6;
 /// They stay on once the filter has turned away a finalist for every so many strips of a window.
 const FAILING_ONE_IN: usize = 4;
 /// Smaller windows come first, when there is no threshold and every row is a finalist.

@@ -6,7 +6,7 @@ use super::plan::Plan;
 use crate::postings::Sketch;
 
 /// About this many quads of all the swept sketches together are on their way from memory.
-const QUADS_IN_FLIGHT: usize = 48;
+const QUADS_IN_FLIGHT: usize = 32;
 const NEAREST: usize = 3;
 const FURTHEST: usize = 12;
 

@@ -21,7 +21,7 @@ use crate::postings::{QUAD, STRETCH};
 
 /// What sweeping a strip costs besides its bytes, and what probing one costs, as the bytes that are swept in that time.
 const SWEEP_COST: usize = 16;
-const PROBE_COST: usize = 200;
+const PROBE_COST: usize = 320;
 /// With one sketch fewer swept, about this many times more strips stay alive.
 const ALIVE_GROWTH: usize = 4;
 /// Up to this many probes are prefetched early, though most will turn out needless, to wait for memory less often.

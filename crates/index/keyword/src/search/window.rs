@@ -23,6 +23,9 @@ const _: () = assert!(MAX_ZONE_ROWS == STRETCH * QUAD_ROWS as usize && GROUP_ROW
 /// With no threshold yet, any posting reaches 255 at this scale, and none overflows.
 const MAX_SCALE: f32 = 1e30;
 
+/// What a need is lowered by for the error of its own sum. Each of 1,024 steps may be off by 2^-17.
+const SPARE_UNITS: f32 = 0.02;
+
 /// Windows may grow while they yield fewer finalists than this, and shrink at four times as many.
 const FINALISTS: usize = 16;
 /// The same, if those did not raise the threshold: they tie, or lack a phrase, and a smaller window won't help.
@@ -201,17 +204,17 @@ impl Window {
             *shares = array::from_fn(|class| bm25::score(1.0, CLASS_TFS[class], damping) * self.scale);
         }
         self.needs[sketches * run..][..run].fill(u8::MAX);
+        // Needs are rounded only once, since the roundings of a paragraph's weak words would add up to a twentieth.
+        let mut left = [[255.0 - SPARE_UNITS; STRETCH]; ZONES];
         for (place, (sketch, weight)) in plan.sketches.iter().enumerate().rev() {
-            let (own, later) = self.needs[place * run..][..2 * run].split_at_mut(run);
+            let own = &mut self.needs[place * run..][..run];
             let tables = &mut self.tables[place];
-            for (zone, shares) in self.zones.iter().zip(&shares) {
+            for ((zone, shares), left) in self.zones.iter().zip(&shares).zip(&mut left) {
                 let first = zone.quads.start;
-                let table = &mut tables[zone.place % ZONES];
-                *table = kernels.table(shares, *weight);
-                let later = later[first..].first_chunk().expect("it is padded");
+                tables[zone.place % ZONES] = kernels.table(shares, *weight);
                 // A zone of fewer quads writes past them, where the next zone then writes.
                 *own[first..].first_chunk_mut().expect("it is padded") =
-                    kernels.lessen(later, sketch.peaks(base + first), table);
+                    kernels.lessen(left, sketch.peaks(base + first), shares, *weight);
             }
         }
     }

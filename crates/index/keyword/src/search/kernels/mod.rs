@@ -79,10 +79,22 @@ pub(super) trait Kernels: Copy {
         })
     }
 
-    /// What each quad needs before a sketch, from what it needs after it.
+    /// Takes a sketch's peaks from what is `left` for each quad to gain, and returns the least whole sums that make up the rest.
     #[inline(always)]
-    fn lessen(self, needs: &[u8; STRETCH], peaks: &[u8; STRETCH], table: &Table) -> [u8; STRETCH] {
-        array::from_fn(|quad| needs[quad].saturating_sub(table[usize::from(peaks[quad] % 16)]))
+    fn lessen(
+        self,
+        left: &mut [f32; STRETCH],
+        peaks: &[u8; STRETCH],
+        shares: &[f32; 16],
+        weight: f32,
+    ) -> [u8; STRETCH] {
+        let bounds = peaks.map(|peak| shares[usize::from(peak % 16)]);
+        *left = array::from_fn(|quad| {
+            let rest = left[quad] - weight * bounds[quad];
+            if rest > 0.0 { rest } else { 0.0 }
+        });
+        // Adding 2^23 rounds to the nearest whole number, and leaves it in the low bits.
+        left.map(|left| (left + 0.499 + 8_388_608.0).to_bits() as u8)
     }
 
     /// A bit for each strip whose quad needs nothing.

@@ -71,12 +71,32 @@ impl Kernels for Avx2 {
     }
 
     #[inline(always)]
-    fn lessen(self, needs: &[u8; STRETCH], peaks: &[u8; STRETCH], table: &Table) -> [u8; STRETCH] {
-        // SAFETY: the features are present.
-        unsafe {
-            let bounds = _mm_shuffle_epi8(transmute!(*table), transmute!(*peaks));
-            transmute!(_mm_subs_epu8(transmute!(*needs), bounds))
+    fn lessen(
+        self,
+        left: &mut [f32; STRETCH],
+        peaks: &[u8; STRETCH],
+        shares: &[f32; 16],
+        weight: f32,
+    ) -> [u8; STRETCH] {
+        let [low, high]: [__m256; 2] = transmute!(*shares);
+        let mut needs = [0_u64; 2];
+        let halves = left.as_chunks_mut::<8>().0.iter_mut().zip(peaks.as_chunks::<8>().0);
+        for ((left, peaks), needs) in halves.zip(&mut needs) {
+            // SAFETY: the features are present.
+            unsafe {
+                let peaks = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(transmute!(*peaks)));
+                let is_high = _mm256_castsi256_ps(_mm256_slli_epi32::<28>(peaks));
+                let [low, high] =
+                    [_mm256_permutevar8x32_ps(low, peaks), _mm256_permutevar8x32_ps(high, peaks)];
+                let bounds = _mm256_mul_ps(_mm256_blendv_ps(low, high, is_high), _mm256_set1_ps(weight));
+                let rest = _mm256_max_ps(_mm256_sub_ps(transmute!(*left), bounds), _mm256_setzero_ps());
+                *left = transmute!(rest);
+                let [low, high]: [__m128i; 2] = transmute!(_mm256_cvtps_epi32(_mm256_ceil_ps(rest)));
+                let words = _mm_packs_epi32(low, high);
+                *needs = _mm_cvtsi128_si64(_mm_packus_epi16(words, words)) as u64;
+            }
         }
+        transmute!(needs)
     }
 
     #[inline(always)]
@@ -225,8 +245,23 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn lessen(self, needs: &[u8; STRETCH], peaks: &[u8; STRETCH], table: &Table) -> [u8; STRETCH] {
-        Avx2.lessen(needs, peaks, table)
+    fn lessen(
+        self,
+        left: &mut [f32; STRETCH],
+        peaks: &[u8; STRETCH],
+        shares: &[f32; 16],
+        weight: f32,
+    ) -> [u8; STRETCH] {
+        // SAFETY: the features are present.
+        unsafe {
+            let bounds = _mm512_permutexvar_ps(_mm512_cvtepu8_epi32(transmute!(*peaks)), transmute!(*shares));
+            let rest = _mm512_fnmadd_ps(bounds, _mm512_set1_ps(weight), transmute!(*left));
+            let rest = _mm512_max_ps(rest, _mm512_setzero_ps());
+            *left = transmute!(rest);
+            transmute!(_mm512_cvtepi32_epi8(_mm512_cvt_roundps_epi32::<
+                { _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC },
+            >(rest)))
+        }
     }
 
     #[inline(always)]
