@@ -1,5 +1,6 @@
 //! The `tidemark` command. [`cluster`] runs and administers nodes; [`client`] uses the HTTP API.
 
+mod allocator;
 mod client;
 mod cluster;
 mod demo;
@@ -11,7 +12,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A search cluster whose answers come from pinned commits and say how stale they are
 #[derive(Parser)]
@@ -88,20 +89,9 @@ fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
     arguments
 }
 
-/// The allocator gives memory back only in whole huge pages, and so keeps a few hundred megabytes that are free. On a
-/// small machine that is half of what a shard cannot page out, so there it gives back small pieces too. That splits
-/// some huge pages, which a large shard would feel: see journal/memory.md.
-fn keep_little_free_memory_if_small() {
-    const MOST_CORES: usize = 4;
-    const PIECE_KIB: std::ffi::c_long = 64;
-    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= MOST_CORES) {
-        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PIECE_KIB);
-    }
-}
-
 #[tokio::main]
 async fn main() -> ExitCode {
-    keep_little_free_memory_if_small();
+    allocator::keep_little_free_memory_if_small();
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
     // A shard whose files do not fit in memory gains by locking parts of them.
     for resource in [Resource::Nofile, Resource::Memlock] {

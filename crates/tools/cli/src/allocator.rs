@@ -1,0 +1,194 @@
+//! The program's allocator: mimalloc, behind a stack of each thread's small blocks that were freed last.
+//!
+//! Mimalloc goes through all of a page's free blocks before it reuses one that has just been freed. A node does other
+//! work meanwhile, so nearly every block that it hands out has left the processor's caches. The block that was freed
+//! last is still there. The measurements are in journal/the-rest-of-a-search.md.
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    cell::Cell,
+    ptr,
+};
+
+use mimalloc::MiMalloc;
+
+/// Small blocks are aligned to this, and their sizes are its multiples.
+const GRAIN: usize = 16;
+const CLASSES: usize = 32;
+/// A thread keeps at most this many blocks of each size, which is 270 kB in all.
+const DEPTH: usize = 32;
+
+pub struct Allocator;
+
+/// The allocator gives memory back only in whole huge pages, and so keeps a few hundred megabytes that are free. On a
+/// small machine that is half of what a shard cannot page out, so there it gives back small pieces too. That splits
+/// some huge pages, which a large shard would feel: see journal/memory.md.
+pub fn keep_little_free_memory_if_small() {
+    const MOST_CORES: usize = 4;
+    const PIECE_KIB: std::ffi::c_long = 64;
+    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= MOST_CORES) {
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PIECE_KIB);
+    }
+}
+
+/// The blocks of one size. Mimalloc is always asked for the whole size, so any of them serves any layout of the class.
+#[derive(Clone, Copy, PartialEq)]
+struct Class(usize);
+
+impl Class {
+    fn of(layout: Layout) -> Option<Self> {
+        let number = layout.size().wrapping_sub(1) / GRAIN;
+        (number < CLASSES && layout.align() <= GRAIN).then_some(Self(number))
+    }
+
+    fn layout(self) -> Layout {
+        Layout::from_size_align((self.0 + 1) * GRAIN, GRAIN).expect("the size is small")
+    }
+}
+
+/// One thread's free blocks: in each class, the first `heights[class]` of `blocks[class]`.
+struct Stacks {
+    heights: [Cell<u8>; CLASSES],
+    blocks: [[Cell<*mut u8>; DEPTH]; CLASSES],
+}
+
+thread_local!(static STACKS: Stacks = const {
+    Stacks {
+        heights: [const { Cell::new(0) }; CLASSES],
+        blocks: [const { [const { Cell::new(ptr::null_mut()) }; DEPTH] }; CLASSES],
+    }
+});
+
+impl Stacks {
+    fn pop(&self, class: Class) -> Option<*mut u8> {
+        let top = self.heights[class.0].get().checked_sub(1)?;
+        self.heights[class.0].set(top);
+        Some(self.blocks[class.0][usize::from(top)].get())
+    }
+
+    /// False if the stack is full.
+    fn push(&self, class: Class, block: *mut u8) -> bool {
+        let height = self.heights[class.0].get();
+        let Some(place) = self.blocks[class.0].get(usize::from(height)) else { return false };
+        place.set(block);
+        self.heights[class.0].set(height + 1);
+        true
+    }
+}
+
+impl Drop for Stacks {
+    fn drop(&mut self) {
+        for class in (0..CLASSES).map(Class) {
+            while let Some(block) = self.pop(class) {
+                // SAFETY: mimalloc made the block with this layout, and only the stack had it.
+                unsafe { MiMalloc.dealloc(block, class.layout()) }
+            }
+        }
+    }
+}
+
+// SAFETY: every block comes from mimalloc, with its class's layout if it has a class and with its own otherwise. It goes
+// back with the same. A block on a stack is on no other and in nobody's use. Once a thread's stacks are gone, as the
+// thread ends, it uses mimalloc alone.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let class = Class::of(layout);
+        let kept = class.and_then(|class| STACKS.try_with(|stacks| stacks.pop(class)).ok()?);
+        // SAFETY: neither layout is empty.
+        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let class = Class::of(layout);
+        if !class.is_some_and(|class| STACKS.try_with(|stacks| stacks.push(class, block)) == Ok(true)) {
+            // SAFETY: mimalloc made the block with this layout.
+            unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the layout is not empty, and a block that was made has its size.
+        unsafe {
+            if Class::of(layout).is_none() {
+                return MiMalloc.alloc_zeroed(layout);
+            }
+            let block = self.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller vouches for the block and for the new size. Two blocks in use never overlap.
+        unsafe {
+            let wanted = Layout::from_size_align_unchecked(size, layout.align());
+            match (Class::of(layout), Class::of(wanted)) {
+                (None, None) => MiMalloc.realloc(block, layout, size),
+                (old, new) if old == new => block,
+                _ => {
+                    let moved = self.alloc(wanted);
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, size.min(layout.size()));
+                        self.dealloc(block, layout);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    /// The tests' own program uses the allocator too.
+    #[test]
+    fn the_block_that_was_freed_last_is_used_next_and_comes_zeroed_if_asked() {
+        let used = vec![7u8; 100];
+        let address = used.as_ptr().addr();
+        drop(used);
+        let zeroed = std::hint::black_box(vec![0u8; 110]);
+        assert_eq!(zeroed.as_ptr().addr(), address);
+        assert!(zeroed.iter().all(|&byte| byte == 0));
+    }
+
+    #[test]
+    fn blocks_keep_their_content_and_alignment_across_sizes_and_threads() {
+        fn churn<T: Clone + PartialEq>(
+            mut lists: Vec<Vec<T>>,
+            item: fn(usize) -> T,
+            round: usize,
+        ) -> Vec<Vec<T>> {
+            for (number, list) in lists.iter_mut().enumerate() {
+                assert!(list.iter().all(|it| *it == item(number)) && list.as_ptr().is_aligned());
+                let length = (number * 37 + round * round * 101) % (2 * CLASSES * GRAIN / size_of::<T>());
+                list.resize(length, item(number));
+                list.shrink_to_fit();
+            }
+            lists
+        }
+        fn check<T: Clone + PartialEq + Send + 'static>(item: fn(usize) -> T) {
+            let mut lists = vec![Vec::new(); 4 * CLASSES * DEPTH];
+            for round in 0..10 {
+                lists = thread::spawn(move || churn(lists, item, 2 * round)).join().unwrap();
+                lists = churn(lists, item, 2 * round + 1);
+            }
+        }
+        #[derive(Clone, PartialEq)]
+        #[repr(align(64))]
+        struct Line(usize);
+
+        check(|number| number as u8);
+        check(|number| number as u128);
+        check(Line);
+    }
+}
