@@ -11,6 +11,7 @@ mod lanes;
 pub mod network;
 mod pools;
 mod reload;
+mod runtimes;
 mod scheduler;
 mod share;
 mod slow;
@@ -32,6 +33,7 @@ pub use lanes::{Lane, LaneLoad, lower_priority};
 pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
 use pools::Lanes;
 pub use reload::reload_forever;
+pub use runtimes::Runtimes;
 pub use scheduler::{
     batch::{Batch, Unserved},
     queue::Kind,
@@ -52,6 +54,8 @@ struct Parts {
     random: Mutex<StdRng>,
     /// Without lanes, jobs run inline.
     lanes: Option<Lanes>,
+    /// Without these, tasks run on the runtime that starts them.
+    runtimes: Option<Runtimes>,
     /// Only in a simulation.
     speed: Option<Arc<Speed>>,
     stopped: CancellationToken,
@@ -66,12 +70,14 @@ impl Env {
 
     /// The real clock and network with any disk, and lanes sized for `cores`.
     pub fn real_with(disk: Arc<dyn Disk>, cores: usize) -> Self {
+        let runtimes = Runtimes::current();
         Self(Arc::new(Parts {
             clock: Arc::new(SystemClock),
             disk,
-            network: Arc::new(TcpNetwork),
+            network: Arc::new(TcpNetwork { runtimes: runtimes.clone() }),
             random: Mutex::new(StdRng::from_os_rng()),
             lanes: Some(Lanes::new(cores.max(1))),
+            runtimes,
             speed: None,
             stopped: CancellationToken::new(),
         }))
@@ -101,6 +107,7 @@ impl Env {
             network,
             random,
             lanes: None,
+            runtimes: None,
             speed,
             stopped: CancellationToken::new(),
         }))
@@ -224,16 +231,21 @@ impl Env {
     }
 
     /// Spawns a task that ends at [`Env::stop`], if not before. A node's long-lived tasks start here, so
-    /// that a test can stop one node among several on the same runtime.
+    /// that they follow its load between the [`Runtimes`], and so that a test can stop one node among several.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
-        let (stopped, task) = (self.0.stopped.clone(), self.pausable(task));
-        tokio::spawn(async move {
+        let stopped = self.0.stopped.clone();
+        let task = self.pausable(task);
+        let until_stopped = async move {
             tokio::select! {
                 biased;
                 () = stopped.cancelled() => {}
                 () = task => {}
             }
-        })
+        };
+        match &self.0.runtimes {
+            Some(runtimes) => runtimes.spawn(Box::pin(until_stopped)),
+            None => tokio::spawn(until_stopped),
+        }
     }
 
     /// Ends every task started with [`Env::spawn`].

@@ -6,10 +6,13 @@ mod cluster;
 mod demo;
 mod models;
 
-use std::{env, ffi::OsString, process::ExitCode};
+use std::{env, ffi::OsString, num::NonZero, process::ExitCode, thread::available_parallelism};
 
+use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidemark_env::Runtimes;
+use tokio::runtime::Runtime;
 
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
@@ -89,8 +92,7 @@ fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
     arguments
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     allocator::keep_little_free_memory_if_small();
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
     // A shard whose files do not fit in memory gains by locking parts of them.
@@ -99,6 +101,22 @@ async fn main() -> ExitCode {
         let _ = setrlimit(resource, Rlimit { current: limit.maximum, ..limit });
     }
     let outcome = match Cli::parse_from(command_first(env::args_os().collect())).command {
+        command @ Command::Node(_) => {
+            Runtimes::block_on(available_parallelism().unwrap_or(NonZero::<usize>::MIN), run(command))
+        }
+        command => Runtime::new().map(|runtime| runtime.block_on(run(command))),
+    };
+    match outcome.context("cannot start threads").flatten() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            client::output::note(format_args!("tidemark: {error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn run(command: Command) -> Result<()> {
+    match command {
         Command::Demo => demo::run().await,
         Command::Up(args) => cluster::up::run(args).await,
         Command::Node(args) => cluster::node::run(args).await,
@@ -124,13 +142,6 @@ async fn main() -> ExitCode {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "tidemark", &mut script);
             client::output::print(String::from_utf8_lossy(&script))
-        }
-    };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            client::output::note(format_args!("tidemark: {error:#}"));
-            ExitCode::FAILURE
         }
     }
 }

@@ -168,7 +168,7 @@ impl Server {
                         router.clone(),
                         stopping.child_token(),
                     );
-                    tokio::spawn(async move {
+                    gateway.env().spawn(async move {
                         connection.await;
                         drop(permit);
                     });

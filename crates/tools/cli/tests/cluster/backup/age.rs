@@ -139,7 +139,12 @@ impl Clock for HourBehind {
 #[tokio::test]
 async fn a_backup_is_not_dated_in_the_future() {
     let (source, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
-    let env = Env::simulated(Arc::new(HourBehind), Arc::new(MemoryDisk::new(0)), Arc::new(TcpNetwork), 1);
+    let env = Env::simulated(
+        Arc::new(HourBehind),
+        Arc::new(MemoryDisk::new(0)),
+        Arc::new(TcpNetwork::default()),
+        1,
+    );
     let seeds = source.local.layout.seeds().split(',').map(Into::into).collect();
     let cluster =
         tidemark_backup::Cluster::connect(env.clone(), Rpc::new(env), seeds, PATIENCE).await.unwrap();
