@@ -12,6 +12,6 @@ pub use collector::{Collector, Scored, Stopped};
 pub use format::{Format, Origin};
 pub use guard::{Guard, GuardedFile, checked, checked_apart, checked_in_order, undecodable, verify_reads};
 pub use paged::Paged;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_all};
 pub use row_filter::{GROUP_ROWS, RowFilter};
 pub use sections::{Damaged, SectionWriter, Sections};

@@ -17,3 +17,20 @@ pub fn prefetch<T>(address: *const T) {
     }
     let _ = address;
 }
+
+/// Starts loading lines that lie far apart.
+///
+/// A prefetch holds up the instructions behind it while the processor looks its page up. So the addresses are worked out
+/// first, and the prefetches go in bursts, in which those look-ups overlap. In small pages that is twice as quick.
+#[inline(always)]
+pub fn prefetch_all<T>(mut addresses: impl Iterator<Item = *const T>) {
+    const BURST: usize = 128;
+    let mut burst = [std::ptr::null(); BURST];
+    loop {
+        let count = burst.iter_mut().zip(&mut addresses).map(|(own, address)| *own = address).count();
+        burst[..count].iter().for_each(|&address| prefetch(address));
+        if count < BURST {
+            return;
+        }
+    }
+}

@@ -16,6 +16,7 @@
 //! - `read` answers the other requests.
 
 mod assignments;
+mod cell_table;
 mod config;
 mod corpus;
 mod documents;

@@ -13,6 +13,7 @@ use tidemark_vector::{DenseSegment, Generation, TokenSegment};
 
 use crate::{
     StoreConfig, StoreError,
+    cell_table::Tabler,
     documents::Documents,
     formats::KeywordFormat,
     index::{self, IndexStore, Reopened, Shared},
@@ -78,6 +79,7 @@ pub struct Store {
     pub(crate) recent_views: RecentViews,
     pub(crate) long_texts: LongTexts,
     pub(crate) projector: Projector,
+    pub(crate) tabler: Tabler,
     pub(crate) links: Links,
     pub(crate) cards: Cards,
     /// The path of the file last scrubbed.
@@ -111,6 +113,7 @@ impl Store {
             tally,
             tally_upkeep: Mutex::default(),
             projector: Projector::new(has_rows),
+            tabler: Tabler::new(has_rows),
             recent_views: RecentViews::default(),
             long_texts: LongTexts::default(),
             links: Links::default(),
@@ -129,6 +132,7 @@ impl Store {
             for segment in self.keyword.snapshot().segments.iter() {
                 segment.sample(&self.config);
             }
+            self.refresh_table();
             self.refresh_projections(None);
         })
     }
@@ -255,6 +259,7 @@ impl Store {
             }
             (Index::Token, Tier::Memory) => Ok(self.token.merge_in_memory()),
             (Index::Dense, Tier::Disk | Tier::NewFiles) => {
+                self.refresh_table();
                 self.refresh_projections(None);
                 // Without its copy of the fields, a large segment makes filtered searches several times dearer.
                 self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))

@@ -19,8 +19,9 @@ pub use cells::{
 };
 pub use crew::Crew;
 pub use dense::{
-    Card, CardQuery, DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Shortcuts,
-    Standing, Subset, encode_dense, is_same_dense,
+    ANY_TAG, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow,
+    Matching, Part, RowId, RowLocator, Shortcuts, Standing, Subset, TableView, TableWriter, TagFilter, Tags,
+    encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};

@@ -321,6 +321,13 @@ impl<F> Segment<F> {
         self.deaths.lock().rows.len()
     }
 
+    /// The rows that died after one commit and by another.
+    pub fn deaths_between(&self, after: Commit, through: Commit) -> Vec<u32> {
+        let deaths = self.deaths.lock();
+        let later = deaths.rows.iter().rev().copied().take_while(|&row| self.died(row) > after);
+        later.filter(|&row| self.died(row) <= through).collect()
+    }
+
     fn deaths_after(&self, count: usize) -> Vec<u32> {
         self.deaths.lock().rows[count..].to_vec()
     }

@@ -19,7 +19,7 @@ use std::sync::{
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use tidemark_core::Commit;
-use tidemark_segment::{prefetch, verify_reads};
+use tidemark_segment::{prefetch, prefetch_all, verify_reads};
 use tidemark_vector::{Card, DenseSegment};
 
 use crate::{Store, segment::Segment, table::Ordinal};
@@ -99,6 +99,10 @@ impl Deck {
         if let Some(line) = self.line(ordinal) {
             prefetch(line);
         }
+    }
+
+    pub fn prefetch_all(&self, ordinals: impl Iterator<Item = Ordinal>) {
+        prefetch_all(ordinals.filter_map(|ordinal| self.line(ordinal)).map(std::ptr::from_ref));
     }
 
     /// A document's card, and the commit from which on it is right. One that has no dense row may have any card.

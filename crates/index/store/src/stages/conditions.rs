@@ -110,6 +110,18 @@ impl<'a> Conditions<'a> {
         Ok(failed)
     }
 
+    /// About the share of the keyword rows that pass.
+    pub fn share(&self) -> f32 {
+        let rows = self.reader.keyword.snapshot.segments.iter().map(|segment| segment.rows() as f32);
+        let passing = match &self.test {
+            Test::Filter(filters) => {
+                rows.clone().zip(&filters.matchers).map(|(rows, own)| rows * own.share()).sum()
+            }
+            Test::Words(matches) => matches.estimate() as f32,
+        };
+        passing / rows.sum::<f32>().max(1.0)
+    }
+
     /// No more keyword rows than this pass.
     pub fn at_most(&self) -> usize {
         match &self.test {

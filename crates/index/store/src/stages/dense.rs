@@ -9,10 +9,10 @@ use tidemark_requests::{DenseStage, Gather};
 use tidemark_segment::{Scored, Stopped};
 use tidemark_vector::{
     CardQuery, CodebookVersion, DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching,
-    Shortcuts, Standing,
+    Shortcuts, Standing, TableView,
 };
 
-use super::{best::Best, conditions::Conditions, few, listed::Listed};
+use super::{best::Best, conditions::Conditions, few, listed::Listed, locator::Locator};
 use crate::{
     projection::Projected,
     view::{Pass, Verdict, check},
@@ -65,6 +65,7 @@ pub(super) fn search<'a>(
         query: &stage.vector,
         probes: &stage.probes,
         exact: stage.exact || are_few,
+        has_conditions: conditions.is_some(),
         candidates: request.candidates,
         slots: store.config.shape.slots,
         assignment: &assignment,
@@ -81,12 +82,28 @@ pub(super) fn search<'a>(
         conditions,
         copies: &[],
         listing: None,
+        has_table: false,
     };
     if let Some(rare) = collector.pass.rows() {
         let rows = rare.iter().map(|rows| Vec::from_iter(rows.ones().map(|row| row as u32)));
         let rare = rows.zip(&segments).map(|(rows, segment)| Matching::only(segment.loose_rows(&rows)));
         collector.listing = Some(Listing::Known(rare.collect()));
         return collector.run(&search, &segments);
+    }
+    let published = search.is_by_merit().then(|| store.tabler.newest()).flatten();
+    let reader = collector.pass.reader;
+    let locator = Locator::new(reader, &stage.vector);
+    let conditions = collector.conditions.as_deref();
+    if let Some(table) = published
+        .as_ref()
+        .and_then(|it| it.view(reader, &request.filter, conditions.map(Conditions::share), &locator))
+    {
+        store.tabler.count_served();
+        // Only a crowd's cell is read from the segments.
+        collector.listing =
+            conditions.map(|conditions| Listing::LookUp { cost: conditions.at_most() * LOOK_UP_COST });
+        collector.has_table = true;
+        return collector.run_on(&search, &segments, Some(table));
     }
     let Some(conditions) = &collector.conditions else {
         return collector.run(&search, &segments);
@@ -154,6 +171,8 @@ struct Dense<'c, 'a> {
     /// By dense segment, if they were consulted.
     copies: &'c [Option<Projected<'c>>],
     listing: Option<Listing>,
+    /// Rows come from the table of cells too, and not only from a listing.
+    has_table: bool,
 }
 
 impl Dense<'_, '_> {
@@ -166,10 +185,19 @@ impl Dense<'_, '_> {
         })
     }
 
-    fn run(mut self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
+    fn run(self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
+        self.run_on(search, segments, None)
+    }
+
+    fn run_on(
+        mut self,
+        search: &DenseSearch<'_>,
+        segments: &[&DenseSegment],
+        table: Option<TableView<'_>>,
+    ) -> Result<(), Stopped> {
         match search.query.is_zero() {
             true => self.offer_lowest_keys(segments)?,
-            false => search.run(segments, &mut self)?,
+            false => search.run(segments, table, &mut self)?,
         }
         if self.is_stopped { Err(Stopped) } else { Ok(()) }
     }
@@ -303,7 +331,7 @@ impl Shortcuts for Dense<'_, '_> {
             Listing::LookUp { .. } => {
                 let found = self.look_up(Commit::ZERO);
                 // No other rows are scanned from here on.
-                self.conditions.take_if(|conditions| !conditions.has_words());
+                self.conditions.take_if(|conditions| !conditions.has_words() && !self.has_table);
                 found.into_iter().map(Matching::only).collect()
             }
             Listing::Copied { through } => {

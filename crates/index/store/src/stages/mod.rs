@@ -11,6 +11,7 @@ mod few;
 mod keyword;
 mod links;
 mod listed;
+mod locator;
 mod token;
 
 pub use cards::Cards;

@@ -119,6 +119,7 @@ impl Store {
                 }
             });
             self.documents.gaps.prune();
+            self.feed_table();
         })
     }
 }

@@ -46,7 +46,10 @@ impl Store {
             Index::Token => self.checked(|| self.token.apply(&steps(commits), None)),
             // A directive may move rows, and moves read them from published segments.
             Index::Dense => self.checked(|| {
-                commits.chunk_by(|_, next| next.1.directives.is_empty()).for_each(|run| self.apply_dense(run))
+                commits
+                    .chunk_by(|_, next| next.1.directives.is_empty())
+                    .for_each(|run| self.apply_dense(run));
+                self.feed_table();
             }),
         };
         self.documents.gaps.prune();

@@ -1,6 +1,7 @@
 //! The store, through its public calls alone.
 
 mod audits;
+mod cell_table;
 mod cold;
 mod crashes;
 mod crowds;

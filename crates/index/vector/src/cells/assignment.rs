@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::DocKey;
 use tidemark_segment::Damaged;
 
-use super::{Centroids, Codebook, Codebooks, Directive, Generation, Reach};
+use super::{Centroids, Codebook, CodebookVersion, Codebooks, Directive, Generation, Reach};
 use crate::{
     DenseSegment,
     dense::{Place, Row, Sketcher},
@@ -111,6 +111,13 @@ impl Assignment {
 
     pub fn newest(&self) -> Generation {
         self.newest
+    }
+
+    /// Whether searches follow the rule of version 6. During a move from an earlier version, they follow that of 5.
+    pub fn is_by_merit(&self, codebooks: &Codebooks) -> bool {
+        self.in_use().all(|used| {
+            codebooks.get(&used.generation).is_some_and(|it| it.version() >= CodebookVersion::Merit)
+        })
     }
 
     /// How many shares have moved, if a move is under way.

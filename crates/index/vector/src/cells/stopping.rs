@@ -22,6 +22,8 @@ const EARLY_CELLS: usize = 8;
 /// An early round multiplies the cells scanned by this, and a later one adds two fifths. Each round waits for memory
 /// about ten times over, and shorter ones save few rows.
 const EARLY_GROWTH: usize = 3;
+/// Under version 6, the tolerance is twice as high once this many cells have been scanned.
+const DOUBLING_CELLS: f32 = 4096.0;
 
 /// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
 /// will then have been scanned.
@@ -65,4 +67,9 @@ pub(crate) fn late_yield(
     let expected = part * followed as f32 * (1.0 - strayed).max(LEAST_IN_CELLS);
     let trust = 1.0 - (DOUBT_CELLS + STRAYED_DOUBT_CELLS * strayed * strayed) * inverse;
     if trust > 0.0 { (late / expected).max(f32::MIN_POSITIVE) / trust } else { f32::INFINITY }
+}
+
+/// Under version 6, the tolerance is multiplied by this. The fewer cells are left, the less they can hold.
+pub(crate) fn growth(scanned: usize) -> f32 {
+    1.0 + scanned as f32 / DOUBLING_CELLS
 }

@@ -19,8 +19,8 @@ const RANKED_CELLS: usize = 8;
 enum Rule {
     /// Versions 1 and 2, and generation 0.
     Reach(Reach),
-    /// Version 3, with the part of the documents that are in this generation.
-    Yield { tolerance: f32, part: f32 },
+    /// Version 3, with the part of the documents that are in this generation. Under version 6 the tolerance grows.
+    Yield { tolerance: f32, part: f32, grows: bool },
 }
 
 pub(super) struct Layer<'a> {
@@ -69,9 +69,14 @@ impl<'a> Layer<'a> {
             }
         };
         let rules = codebook.and_then(Codebook::rules);
+        let grows = search.is_by_merit();
         Self {
             generation: generation.trained(),
-            rule: rules.map_or(Rule::Reach(reach), |rules| Rule::Yield { tolerance: rules.tolerance, part }),
+            rule: rules.map_or(Rule::Reach(reach), |rules| Rule::Yield {
+                tolerance: rules.tolerance,
+                part,
+                grows,
+            }),
             codebook,
             search,
             scanned: u16::from(probes.top) + 1,
@@ -99,9 +104,10 @@ impl<'a> Layer<'a> {
                 let floor = scores.map_or(0, |scores| reach.floor(level(scores)));
                 self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())
             }
-            Rule::Yield { tolerance, part } => {
+            Rule::Yield { tolerance, part, grows } => {
                 let (scanned, lacks_rows) = (self.scanned_cells.end, leaders.lacking() > 0);
-                let late_yield = || leaders.late_yield(self.generation, part, scanned);
+                let growth = if grows { stopping::growth(scanned) } else { 1.0 };
+                let late_yield = || leaders.late_yield(self.generation, part, scanned) / growth;
                 if !lacks_rows && scanned > 0 && late_yield() <= tolerance {
                     return None;
                 }

@@ -55,7 +55,7 @@ pub(super) struct Lister {
     /// Each piece's first place, and a bit for each of its places that is wanted.
     firsts: Vec<u32>,
     masks: Vec<u32>,
-    pub blocks: Blocks,
+    blocks: Blocks,
 }
 
 impl Default for Lister {

@@ -10,18 +10,18 @@ use fixedbitset::FixedBitSet;
 use tidemark_segment::{Paged, Scored, Stopped};
 
 use super::{
-    DenseCollector, DenseSegment, Standing,
+    DenseCollector, DenseSegment, Hopeful, Standing,
     by_level::ByLevel,
+    finder::Sink,
     leaders::{Leaders, Noted},
-    row::score,
+    scorer::Scorer,
     segment::MOST_COPIED_SKETCH_BYTES,
     sketch::{Screen, sign_bytes},
     sketch_bytes,
 };
 use crate::{
-    Vectors,
     cells::LEVELS,
-    kernel::{Blocks, Kernel, Passed},
+    kernel::{Blocks, Kernel, Passed, SketchQuery},
 };
 
 /// Coarse planes are scored this many rows at a time.
@@ -32,9 +32,9 @@ const MOST_PASSED: usize = 512;
 /// The same for the hopeful rows of all segments.
 const MOST_HOPEFUL: usize = 2048;
 /// Hopeful rows are tested this many at a time.
-const SETTLE_ROWS: usize = 48;
+pub(super) const SETTLE_ROWS: usize = 48;
 /// Hopeful rows are weeded once this many tests have found ineligible rows, if those are most of the tests.
-const MANY_INELIGIBLE: usize = 128;
+pub(super) const MANY_INELIGIBLE: usize = 128;
 /// The bytes of rows scored between two checks for a stop: about 100 µs.
 const CHECK_BYTES: usize = 1 << 20;
 /// Finding a batch of rows, however few, may have taken as long as scoring this many bytes.
@@ -51,14 +51,35 @@ pub(super) const ALL_SCORES: Range<f32> = f32::NEG_INFINITY..f32::INFINITY;
 /// The band of a pass that only finds the leaders.
 pub(super) const NO_SCORES: Range<f32> = f32::INFINITY..f32::INFINITY;
 
-/// A row that could matter, going by its coarse plane.
-#[derive(Clone, Copy)]
-pub struct Hopeful {
-    /// Its score is no higher.
-    pub at_most: f32,
-    coarse_dot: i32,
-    pub segment: u32,
-    pub row: u32,
+/// Each segment's sketches or signs.
+pub(super) struct Sketches<'a> {
+    paged: Vec<&'a Paged>,
+    unnoted: Vec<&'a [u8]>,
+}
+
+impl<'a> Sketches<'a> {
+    pub fn new(segments: &[&'a DenseSegment], are_signs: bool) -> Self {
+        let paged =
+            Vec::from_iter(segments.iter().map(|own| if are_signs { &own.signs } else { &own.sketches }));
+        Self { unnoted: paged.iter().map(|own| own.unnoted()).collect(), paged }
+    }
+
+    /// Adds each entry whose estimate is over its bar by `least` or more.
+    pub fn screen(&self, query: &SketchQuery, least: f32, blocks: &Blocks, passed: &mut Vec<Passed>) {
+        Kernel::best().screen(query, least, (&self.unnoted, blocks), passed);
+        let width = query.sketch_bytes();
+        if width <= MOST_COPIED_SKETCH_BYTES {
+            return;
+        }
+        for run in blocks.runs.chunk_by(|a, b| a.segment == b.segment && a.first + a.count == b.first) {
+            let (first, last) = (run[0], run[run.len() - 1]);
+            self.paged[first.segment as usize]
+                .read(first.first as usize * width..(last.first + last.count) as usize * width);
+        }
+        for &list in &blocks.lists {
+            self.paged[list.segment as usize].with_rows(blocks.listed(list), width);
+        }
+    }
 }
 
 /// Which of a round's rows are scored.
@@ -81,23 +102,19 @@ pub(super) struct Scan<'a, C> {
     /// Only rows with these scores are offered.
     pub band: Range<f32>,
     /// How many rows the collector has been given to test.
-    pub tested: usize,
+    tested: usize,
     /// Whether the coming rounds' sketches get the margin of strays.
     pub has_wide_margin: bool,
     /// The rows that have been tested. A row may have two entries, and a filter may list it twice.
     seen: HashSet<(u32, u32), foldhash::fast::FixedState>,
     segments: &'a [&'a DenseSegment],
-    /// Each segment's sketches or signs, as the screen wants them. Their reads must be noted.
-    sketches: Vec<&'a [u8]>,
+    /// As the screen wants them.
+    sketches: Sketches<'a>,
     /// By segment: rows that need no test.
     gone: Vec<Option<Arc<FixedBitSet>>>,
     /// How many tests have found eligible rows, and others.
     outcomes: (usize, usize),
-    kernel: Kernel,
-    query: Vec<i16>,
-    query_scale: f32,
-    /// The most that a fine plane can add to a coarse dot product, in the coarse plane's units.
-    slack: i32,
+    scorer: Scorer,
     is_of_signs: bool,
     /// Made when it is first needed.
     screen: Option<Screen>,
@@ -112,13 +129,7 @@ pub(super) struct Scan<'a, C> {
 }
 
 impl<'a, C: DenseCollector> Scan<'a, C> {
-    pub fn new(
-        query: &Vectors,
-        width: usize,
-        segments: &'a [&'a DenseSegment],
-        collector: &'a mut C,
-    ) -> Self {
-        let (query, query_scale) = query.first(width);
+    pub fn new(scorer: Scorer, segments: &'a [&'a DenseSegment], collector: &'a mut C) -> Self {
         Self {
             gone: (0..segments.len()).map(|segment| collector.rows_to_skip(segment)).collect(),
             outcomes: (0, 0),
@@ -129,16 +140,13 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             has_wide_margin: false,
             seen: HashSet::with_capacity_and_hasher(MOST_PASSED, Default::default()),
             segments,
-            sketches: Vec::new(),
+            sketches: Sketches::new(&[], false),
             is_of_signs: false,
-            kernel: Kernel::best(),
-            slack: query.iter().map(|&value| i32::from(value).abs()).sum::<i32>() / 2 + 1,
-            query,
-            query_scale,
+            rows_asked_for: ASKED_BYTES / scorer.query.len(),
+            scorer,
             screen: None,
             taking: Taking::All,
             unchecked_bytes: 0,
-            rows_asked_for: ASKED_BYTES / width,
             screened: Vec::with_capacity(4 * MOST_PASSED),
             passed: segments
                 .iter()
@@ -156,7 +164,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     /// Says whether the coming rounds may be screened by signs, which only a version 3 codebook allows.
     pub fn allow_signs(&mut self, is_allowed: bool) {
-        self.is_of_signs = is_allowed && sign_bytes(self.query.len()) > 0;
+        self.is_of_signs = is_allowed && sign_bytes(self.scorer.query.len()) > 0;
         self.screen.take_if(|screen| screen.query.is_of_signs != self.is_of_signs);
     }
 
@@ -171,23 +179,17 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         };
     }
 
-    pub fn is_ranking(&self) -> bool {
+    fn is_ranking(&self) -> bool {
         matches!(self.taking, Taking::Ranked { .. })
     }
 
     fn screen(&mut self) -> &Screen {
         if self.screen.is_none() {
-            self.sketches =
-                (0..self.segments.len() as u32).map(|segment| self.sketches_of(segment).unnoted()).collect();
+            self.sketches = Sketches::new(self.segments, self.is_of_signs);
         }
         self.screen
-            .get_or_insert_with(|| Screen::new(&self.query, self.query_scale, self.is_of_signs))
+            .get_or_insert_with(|| Screen::new(&self.scorer.query, self.scorer.scale, self.is_of_signs))
             .with_wide_margin(self.has_wide_margin)
-    }
-
-    fn sketches_of(&self, segment: u32) -> &'a Paged {
-        let segment = self.segments[segment as usize];
-        if self.is_of_signs { &segment.signs } else { &segment.sketches }
     }
 
     /// The bar for rows whose cells' centres score this much at most. Rows pass it if they may be among the leaders.
@@ -200,26 +202,6 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         score.zip(centres).map_or(f32::NEG_INFINITY, |(score, centres)| self.screen().bar(score - centres))
     }
 
-    /// Takes some rows. They may wait until [`Self::finish`].
-    pub fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
-        if let (Some(screen), Taking::Screened | Taking::Ranked { .. }) = (&self.screen, self.taking) {
-            self.kernel.screen(&screen.query, (&self.sketches, blocks), &mut self.screened);
-            self.note_sketches(blocks, screen.query.sketch_bytes());
-            if !self.is_ranking() {
-                let mut screened = std::mem::take(&mut self.screened);
-                screened.drain(..).for_each(|passed| self.admit(passed));
-                self.screened = screened;
-            }
-        } else {
-            blocks.deal(&mut self.passed);
-        }
-        self.unchecked_bytes += blocks.size() * sketch_bytes(self.query.len()) + BATCH_BYTES;
-        if self.passed.iter().any(|passed| passed.len() >= MOST_PASSED) {
-            self.sift_passed()?;
-        }
-        self.check()
-    }
-
     #[inline]
     fn admit(&mut self, Passed { segment, entry, .. }: Passed) {
         let passed = &mut self.passed[segment as usize];
@@ -227,20 +209,6 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             self.segments[segment as usize].prefetch_entry(entry);
         }
         passed.push(entry);
-    }
-
-    fn note_sketches(&self, blocks: &Blocks, width: usize) {
-        if width <= MOST_COPIED_SKETCH_BYTES {
-            return;
-        }
-        for run in blocks.runs.chunk_by(|a, b| a.segment == b.segment && a.first + a.count == b.first) {
-            let (first, last) = (run[0], run[run.len() - 1]);
-            self.sketches_of(first.segment)
-                .read(first.first as usize * width..(last.first + last.count) as usize * width);
-        }
-        for &list in &blocks.lists {
-            self.sketches_of(list.segment).with_rows(blocks.listed(list), width);
-        }
     }
 
     /// Deals with all the rows that wait.
@@ -311,7 +279,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     /// Notes the rows that could reach the gate, whatever their fine planes hold.
     fn sift(&mut self, place: usize, rows: &[u32]) -> Result<(), Stopped> {
-        let width = self.query.len();
+        let width = self.scorer.query.len();
         for start in (0..rows.len()).step_by(BLOCK_ROWS) {
             let count = BLOCK_ROWS.min(rows.len() - start);
             self.sift_block(place, &rows[start..], count);
@@ -334,10 +302,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             tidemark_segment::prefetch(scales.as_ptr().wrapping_add(row as usize));
         }
         let coarse = segment.coarse.with_rows(&rows[..count], segment.width());
-        self.kernel.row_dots(&self.query, coarse, rows, dots);
-        let (slack, query_scale, gate) = (self.slack, self.query_scale, self.gate());
-        // The score's own steps, on a larger number, so rounding cannot put this below the score.
-        let at_most = |dot: i32, scale: f32| (dot + slack) as f32 * 256.0 * scale * query_scale;
+        self.scorer.kernel.row_dots(&self.scorer.query, coarse, rows, dots);
+        let gate = self.gate();
+        let at_most = |dot: i32, scale: f32| self.scorer.at_most(dot, scale);
         for (rows, dots) in rows.chunks(SIFT_ROWS).zip(dots.chunks(SIFT_ROWS)) {
             // Most groups are consecutive rows with no hope among them, which SIMD tells in a few steps.
             if let Ok(dots) = <&[i32; SIFT_ROWS]>::try_from(dots)
@@ -350,7 +317,13 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             for (&row, &coarse_dot) in rows.iter().zip(dots) {
                 let at_most = at_most(coarse_dot, scales[row as usize].get());
                 if at_most >= gate {
-                    self.hopeful.push(Hopeful { at_most, coarse_dot, segment: place as u32, row });
+                    self.hopeful.push(Hopeful {
+                        at_most,
+                        promise: f32::INFINITY,
+                        coarse_dot,
+                        segment: place as u32,
+                        row,
+                    });
                 }
             }
         }
@@ -407,8 +380,11 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             if hopeful.at_most < self.gate() {
                 break;
             }
-            let score =
-                if hopeful.at_most < self.score_gate() { hopeful.at_most } else { self.score(hopeful) };
+            let score = if hopeful.at_most < self.score_gate() {
+                hopeful.at_most
+            } else {
+                self.scorer.score(self.segments[place], hopeful)
+            };
             let is_offered = score >= self.collector.threshold() && self.band.contains(&score);
             let is_surely_eligible = is_offered && self.collector.offer(place, Scored { row, score });
             if !self.leaders.wants(score) {
@@ -428,11 +404,39 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         self.unchecked_bytes += batch.len() * HOPEFUL_BYTES;
         self.check()
     }
+}
 
-    fn score(&self, &Hopeful { coarse_dot, segment, row, .. }: &Hopeful) -> f32 {
-        let (segment, mut fine_dot) = (self.segments[segment as usize], [0]);
-        self.kernel.row_dots(&self.query, segment.plane_row(&segment.fine, row), &[0], &mut fine_dot);
-        score([coarse_dot, fine_dot[0]], segment.scale(row), self.query_scale)
+impl<'a, C: DenseCollector> Sink<'a> for Scan<'a, C> {
+    fn collector(&mut self) -> &mut (impl DenseCollector + 'a) {
+        self.collector
+    }
+
+    /// Takes some rows. They may wait until [`Self::finish`].
+    fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
+        if let (Some(screen), Taking::Screened | Taking::Ranked { .. }) = (&self.screen, self.taking) {
+            let least = if self.is_ranking() { f32::NEG_INFINITY } else { 0.0 };
+            self.sketches.screen(&screen.query, least, blocks, &mut self.screened);
+            if !self.is_ranking() {
+                let mut screened = std::mem::take(&mut self.screened);
+                screened.drain(..).for_each(|passed| self.admit(passed));
+                self.screened = screened;
+            }
+        } else {
+            blocks.deal(&mut self.passed);
+        }
+        self.unchecked_bytes += blocks.size() * sketch_bytes(self.scorer.query.len()) + BATCH_BYTES;
+        if self.passed.iter().any(|passed| passed.len() >= MOST_PASSED) {
+            self.sift_passed()?;
+        }
+        self.check()
+    }
+
+    fn lacks_rows(&self) -> bool {
+        self.leaders.lacking() > 0
+    }
+
+    fn count_tests(&mut self) -> usize {
+        std::mem::take(&mut self.tested)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The dense stage on one partition.
+//! The dense stage on one partition. [`super::merit`] has the rule of version 6, and this has the earlier ones.
 //!
 //! **What** a search returns is the best eligible rows of a set, which grows by rounds of cells. Each round's
 //! choices rest on two facts: the best scores among the eligible rows of the set so far, and whether those rows
@@ -20,11 +20,15 @@ use tidemark_segment::{Scored, Stopped};
 
 use super::{
     DenseCollector, DenseSegment,
+    finder::Finder,
     layer::Layer,
     leaders::{Leaders, Noted, PROMISED_CANDIDATES, best_to_find, share_of, trusted_rows},
+    merit::MeritSearch,
     rounds::Rounds,
     scan::{ALL_SCORES, NO_SCORES, Scan},
+    scorer::Scorer,
     substitutes::Places,
+    table::TableView,
 };
 use crate::{Assignment, CodebookVersion, Codebooks, Probes, Vectors};
 
@@ -32,15 +36,17 @@ use crate::{Assignment, CodebookVersion, Codebooks, Probes, Vectors};
 const USUAL_SCAN: usize = 24;
 
 /// Each band's search is for this many times as many rows as the last.
-const BAND_GROWTH: usize = 4;
+pub(super) const BAND_GROWTH: usize = 4;
 /// Past this many, following the best scores takes longer than scoring every row, so the last band is exact.
-const MOST_BANDED: usize = 10_000;
+pub(super) const MOST_BANDED: usize = 10_000;
 
 pub struct DenseSearch<'a> {
     pub query: &'a Vectors,
     /// The gateway's hints. They save work and change nothing.
     pub probes: &'a [Probes],
     pub exact: bool,
+    /// Whether the search has a filter or required words, whatever they pass.
+    pub has_conditions: bool,
     /// How many the whole cluster wants.
     pub candidates: u32,
     /// This partition's slots, which give its share of the candidates.
@@ -51,9 +57,11 @@ pub struct DenseSearch<'a> {
 }
 
 impl DenseSearch<'_> {
+    /// Reads the `table` in place of the segments' sketches, if [`Self::is_by_merit`].
     pub fn run(
         &self,
         segments: &[&DenseSegment],
+        table: Option<TableView<'_>>,
         collector: &mut impl DenseCollector,
     ) -> Result<(), Stopped> {
         let Some(width) = segments.iter().find(|segment| segment.rows() > 0).map(|first| first.width())
@@ -64,11 +72,14 @@ impl DenseSearch<'_> {
         let listing_cost = collector.listing_cost();
         let lists_at_once = listing_cost
             .is_some_and(|cost| if self.exact { cost < rows / 2 } else { cost * USUAL_SCAN < rows });
-        let scan = Scan::new(self.query, width, segments, collector);
-        let mut rounds = Rounds::new(scan, segments, listing_cost.filter(|_| !self.exact));
-        if lists_at_once {
-            rounds.list_matches();
+        let mut finder = Finder::new(segments, listing_cost.filter(|_| !self.exact));
+        if lists_at_once && table.is_none() {
+            finder.list_matches(collector);
         }
+        if self.is_by_merit() {
+            return MeritSearch::new(self, (segments, width), finder, table, collector).run();
+        }
+        let mut rounds = Rounds::new(Scan::new(Scorer::new(self.query, width), segments, collector), finder);
         if self.exact { rounds.scan_all(ALL_SCORES) } else { self.approximate(&mut rounds) }
     }
 
@@ -125,6 +136,11 @@ impl DenseSearch<'_> {
             return rounds.scan_all(ALL_SCORES);
         }
         Ok(())
+    }
+
+    /// Whether the search is approximate, and under the rule of version 6.
+    pub fn is_by_merit(&self) -> bool {
+        !self.exact && self.assignment.is_by_merit(self.codebooks)
     }
 
     fn stops_by_yield(&self) -> bool {

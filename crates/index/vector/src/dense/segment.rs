@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections, prefetch_all};
 use zerocopy::{
     FromBytes, IntoBytes,
     little_endian::{F32, U16, U32},
@@ -21,7 +21,7 @@ use super::{
     entries::Entries,
     row::Header,
     row_width,
-    sketch::{add_signs, sign_bytes},
+    sketch::{add_signs, screened_bytes, sign_bytes},
     sketch_bytes,
 };
 use crate::{Generation, Vectors, entries};
@@ -135,6 +135,40 @@ impl DenseSegment {
         [self.directory.place_of(row), second.unwrap_or_default()]
     }
 
+    /// A row's entries, each with its place. A row that has no codebook has none.
+    pub(super) fn filed_entries(&self, row: u32) -> impl Iterator<Item = (Place, u32)> {
+        let entries = [Some(row), self.second_entry(row)].into_iter().flatten();
+        let placed = entries.map(|entry| (self.directory.place_of(entry), entry));
+        placed
+            .map(|(place, entry)| (Place::new(place.generation(), place.cell()), entry))
+            .filter(|&(place, _)| place != Place::default())
+    }
+
+    /// Asks for these rows' places and sketches.
+    pub fn prefetch_entries<'a>(rows: impl Iterator<Item = (&'a Self, u32)> + Clone) {
+        rows.clone().for_each(|(segment, row)| segment.prefetch_loose(row));
+        for (segment, row) in rows {
+            for entry in [Some(row), segment.second_entry(row)].into_iter().flatten() {
+                segment.directory.prefetch_cell_of(entry);
+                let width = screened_bytes(segment.dims.into());
+                tidemark_segment::prefetch(
+                    segment.screened_plane().unnoted().as_ptr().wrapping_add(entry as usize * width),
+                );
+            }
+        }
+    }
+
+    fn screened_plane(&self) -> &Paged {
+        if self.signs.is_empty() { &self.sketches } else { &self.signs }
+    }
+
+    /// An entry's signs, or its sketch if it has no signs.
+    pub(super) fn screened(&self, entry: u32) -> Option<&[u8]> {
+        let width = screened_bytes(self.dims.into());
+        let plane = Some(self.screened_plane()).filter(|plane| !plane.is_empty())?;
+        Some(plane.read(entry as usize * width..(entry as usize + 1) * width))
+    }
+
     pub(crate) fn coarse_row(&self, row: u32) -> &[u8] {
         self.plane_row(&self.coarse, row)
     }
@@ -169,18 +203,34 @@ impl DenseSegment {
     /// Asks for what scoring an entry by its coarse plane reads first.
     #[inline(always)]
     pub(super) fn prefetch_entry(&self, entry: u32) {
-        match entry.checked_sub(self.rows()) {
-            None => self.prefetch_coarse(entry),
-            Some(second) => tidemark_segment::prefetch(
-                self.owners.unnoted().as_ptr().wrapping_add(second as usize * size_of::<U32>()),
-            ),
-        }
+        if entry < self.rows() { self.prefetch_coarse(entry) } else { self.prefetch_owner(entry) }
+    }
+
+    /// Asks for what [`Self::row_of`] reads.
+    #[inline(always)]
+    pub(super) fn prefetch_owner(&self, entry: u32) {
+        let second = entry.saturating_sub(self.rows()) as usize;
+        tidemark_segment::prefetch(self.owners.unnoted().as_ptr().wrapping_add(second * size_of::<U32>()));
     }
 
     #[inline(always)]
     pub(super) fn prefetch_coarse(&self, row: u32) {
         self.prefetch_row(&self.coarse, row);
         tidemark_segment::prefetch(self.scales.as_ptr().wrapping_add(row as usize * size_of::<F32>()));
+    }
+
+    /// Asks for these rows in one of the planes.
+    #[inline(always)]
+    pub(super) fn prefetch_rows<'a>(
+        rows: impl Iterator<Item = (&'a Self, u32)> + Clone,
+        plane: fn(&Self) -> &Paged,
+    ) {
+        let start = |(segment, row): (&Self, u32)| {
+            plane(segment).unnoted().as_ptr().wrapping_add(row as usize * segment.width())
+        };
+        prefetch_all(rows.clone().map(start));
+        // Their pages are now known.
+        rows.for_each(|(segment, row)| segment.prefetch_row(plane(segment), row));
     }
 
     #[inline]

@@ -21,13 +21,13 @@ use crate::{
 /// Mixing once would turn a spike into equal values, and twice leaves wide vectors' blocks uneven.
 const MIXING_PASSES: u64 = 3;
 /// The spread of an estimate's error, over the query's length and the sketch's factor.
-const ERROR_SPREAD: f32 = 0.324;
+pub(super) const ERROR_SPREAD: f32 = 0.324;
 /// A row passes if its estimate is within this many spreads of the bar. Its cell's score counts as the highest
 /// of its tier, which adds about 0.7 more under version 2, and 0.3 under version 3.
 const MARGIN: f32 = 1.5;
 /// A stray's sketch has no centre, so it errs so much that most of the best strays lie within a spread of the bar. Version 4
 /// gives them this many times the margin.
-const STRAY_MARGIN_TIMES: f32 = 2.0;
+pub(super) const STRAY_MARGIN_TIMES: f32 = 2.0;
 
 /// A sketch is its codes, then the top 16 bits of its `f32` factor.
 pub(crate) fn sketch_bytes(dims: usize) -> usize {
@@ -37,14 +37,19 @@ pub(crate) fn sketch_bytes(dims: usize) -> usize {
 /// From this many dimensions on, signs err no more than whole sketches do at 64.
 const LEAST_SIGNED_DIMS: usize = 256;
 /// Signs stand for -0.5 and 0.5. For normal values, their factor is this many times the sketch's.
-const SIGNS_FACTOR: f64 = 2.213;
+pub(super) const SIGNS_FACTOR: f64 = 2.213;
 /// As [`ERROR_SPREAD`] and [`MARGIN`]. The best rows lie fewer of these wider spreads above the bar.
-const SIGNS_ERROR_SPREAD: f32 = 0.301;
+pub(super) const SIGNS_ERROR_SPREAD: f32 = 0.301;
 const SIGNS_MARGIN: f32 = 1.7;
 
 /// Zero, for rows that are too narrow to have any. They end with the sketch's factor.
 pub(super) fn sign_bytes(dims: usize) -> usize {
     if row_width(dims) < LEAST_SIGNED_DIMS { 0 } else { dims.next_multiple_of(2 * SKETCH_DIMS) / 8 + 2 }
+}
+
+/// What a search reads of each entry under version 3 and later.
+pub(super) fn screened_bytes(dims: usize) -> usize {
+    if sign_bytes(dims) > 0 { sign_bytes(dims) } else { sketch_bytes(dims) }
 }
 
 /// Appends a sketch's signs. Each of their steps has those of two of its own: the first's in the lower bit of each pair.
@@ -147,6 +152,13 @@ fn mixed(block: &Block, signs: u64) -> Block {
     values
 }
 
+/// A query, rotated as sketches are.
+pub(super) fn turned(values: &[i16]) -> Vec<f32> {
+    let mut sketcher = Sketcher::default();
+    sketcher.rotate(values.iter().map(|&value| value.into()), values.len());
+    sketcher.blocks.into_flattened()
+}
+
 /// A query, made ready to test sketches against.
 pub(super) struct Screen {
     pub query: SketchQuery,
@@ -158,9 +170,8 @@ pub(super) struct Screen {
 
 impl Screen {
     pub fn new(values: &[i16], scale: f32, is_of_signs: bool) -> Self {
-        let mut sketcher = Sketcher::default();
-        sketcher.rotate(values.iter().map(|&value| value.into()), values.len());
-        let (narrow, narrow_scale) = narrowed(sketcher.blocks.as_flattened());
+        let turned = turned(values);
+        let (narrow, narrow_scale) = narrowed(&turned);
         let mut values: Vec<i8> = narrow.collect();
         let sum = |term: fn(i32) -> i32| values.iter().map(|&value| term(value.into())).sum::<i32>() as f32;
         let (margin, middle, factor) = match is_of_signs {
@@ -222,7 +233,7 @@ mod tests {
                 blocks.set_bar(screen.bar(query.iter().zip(&vector).map(|(a, b)| f64::from(a * b)).sum()));
             }
             blocks.end_list(0);
-            Kernel::best().screen(&screen.query, (&[&plane], &blocks), &mut passed);
+            Kernel::best().screen(&screen.query, 0.0, (&[&plane], &blocks), &mut passed);
             let share = passed.len() as f32 / ROWS as f32;
             assert!((share - expected).abs() < 0.025, "{share} at {dims} dimensions, signs {is_of_signs}");
         }

@@ -1,5 +1,7 @@
 //! The inner loops, each in plain Rust and in SIMD chosen at run time. All give the same bits.
 
+mod byte_set;
+mod columns;
 mod nearest;
 mod portable;
 mod screen;
@@ -13,7 +15,12 @@ mod x86_screen;
 
 use std::ops::Range;
 
-pub(crate) use screen::{BLOCK_ROWS, Blocks, Passed, SketchQuery};
+pub(crate) use byte_set::ByteSet;
+pub(crate) use columns::{
+    BLOCK_ENTRIES, BLOCK_GROUPS, ColumnBlock, ColumnQuery, GROUP_ENTRIES, Weighed, column_bytes,
+    write_columns,
+};
+pub(crate) use screen::{BLOCK_ROWS, Block, Blocks, Passed, SketchQuery};
 
 /// Dense rows are padded with zeros to a multiple of this many dimensions.
 pub(crate) const ROW_STEP: usize = 16;
@@ -96,21 +103,22 @@ impl Kernel {
         }
     }
 
-    /// Adds each entry whose estimate reaches its bar. `planes` has each segment's sketches.
+    /// Adds each entry whose estimate is over its bar by `least` or more. `planes` has each segment's sketches.
     pub fn screen(
         self,
         query: &SketchQuery,
+        least: f32,
         (planes, blocks): (&[&[u8]], &Blocks),
         passed: &mut Vec<Passed>,
     ) {
         match self.0 {
-            Level::Portable => portable::screen(query, planes, blocks, passed),
+            Level::Portable => portable::screen(query, least, planes, blocks, passed),
             // SAFETY: the processor has AVX2.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => unsafe { x86_screen::avx2(query, planes, blocks, passed) },
+            Level::Avx2 => unsafe { x86_screen::avx2(query, least, planes, blocks, passed) },
             // SAFETY: the processor has AVX-512 with VNNI.
             #[cfg(target_arch = "x86_64")]
-            Level::Vnni => unsafe { x86_screen::vnni(query, planes, blocks, passed) },
+            Level::Vnni => unsafe { x86_screen::vnni(query, least, planes, blocks, passed) },
         }
     }
 

@@ -9,7 +9,7 @@ pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     }
 }
 
-pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
+pub fn screen(query: &SketchQuery, least: f32, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
     const STEP_BYTES: usize = SKETCH_DIMS / 4;
     let width = query.sketch_bytes();
     let mut test = |segment: u32, row: u32, bar: f32| {
@@ -27,7 +27,7 @@ pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &m
             }
         }
         let estimate = dot as f32 * f32::from_le_bytes([0, 0, factor[0], factor[1]]);
-        if estimate >= bar || blocks.passes_all {
+        if estimate - bar >= least {
             passed.push(Passed { segment, entry: row, lead: estimate - bar });
         }
     };
@@ -38,6 +38,7 @@ pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &m
         let bars = &blocks.bars[block.first as usize..];
         blocks.listed(block).iter().zip(bars).for_each(|(&row, &bar)| test(block.segment, row, bar));
     }
+    blocks.singles.iter().for_each(|single| test(single.segment, single.first, single.bar));
 }
 
 #[inline(always)]

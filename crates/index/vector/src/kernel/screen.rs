@@ -30,7 +30,7 @@ pub(crate) struct Block {
     pub bar: f32,
 }
 
-/// An entry whose estimate reached its bar, and by how much.
+/// An entry whose estimate was high enough, and by how much it was over its bar.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Passed {
     pub segment: u32,
@@ -49,8 +49,8 @@ pub(crate) struct Blocks {
     pub rows: Vec<u32>,
     /// The bar of each of `rows`.
     pub bars: Vec<f32>,
-    /// Rows that fall short of their bars are passed on too.
-    pub passes_all: bool,
+    /// Each is of one row.
+    pub singles: Vec<Block>,
     /// How many of `rows` are in `lists`.
     ended: usize,
 }
@@ -72,6 +72,32 @@ impl Blocks {
     #[inline(always)]
     pub fn add_run(&mut self, segment: u32, bar: f32, rows: std::ops::Range<u32>) {
         split((segment, bar), rows, &mut self.runs);
+    }
+
+    /// Takes any number.
+    #[inline(always)]
+    pub fn add_entries(&mut self, segment: u32, bar: f32, rows: std::ops::Range<u32>) {
+        if rows.len() >= BLOCK_ROWS {
+            return self.add_run(segment, bar, rows);
+        }
+        self.add_bits(Block { segment, first: rows.start, count: 1, bar }, (1 << rows.len()) - 1);
+    }
+
+    /// For each bit `n` that is set, adds the row that is `n` after this single one.
+    #[inline(always)]
+    pub fn add_bits(&mut self, single: Block, mut bits: u32) {
+        let length = self.singles.len() + bits.count_ones() as usize;
+        // Writing several at a time, and then dropping those that weren't there, spares most wrong branches.
+        loop {
+            self.singles.extend_from_slice(&std::array::from_fn::<_, 4, _>(|_| {
+                let first = single.first + bits.trailing_zeros();
+                bits &= bits.wrapping_sub(1);
+                Block { first, ..single }
+            }));
+            if bits == 0 {
+                return self.singles.truncate(length);
+            }
+        }
     }
 
     /// Says that the `rows` that have no bar yet have this one.
@@ -99,6 +125,7 @@ impl Blocks {
     pub fn clear(&mut self) {
         self.runs.clear();
         self.lists.clear();
+        self.singles.clear();
         self.rows.clear();
         self.bars.clear();
         self.ended = 0;
@@ -148,7 +175,7 @@ pub(super) type Lanes = [f32; BLOCK_ROWS];
 
 /// Goes through the blocks for a SIMD kernel, whose two halves return each row's estimate. One gets a whole block's sketches.
 /// The other gets where each listed row's sketch starts, which is within its plane. `reached` returns a bit for each
-/// estimate that reaches its bar.
+/// estimate that is high enough for its bar.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 pub(super) fn drive(
@@ -169,7 +196,6 @@ pub(super) fn drive(
             .for_each(|line| prefetch(start.wrapping_add(line * CACHE_LINE)));
         prefetch(start.wrapping_add(bytes - 1));
     };
-    let all = if blocks.passes_all { (1 << BLOCK_ROWS) - 1 } else { 0 };
     let each_bit = |bits: u32| {
         let bits = std::iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
         bits.take_while(|&bits| bits != 0).map(u32::trailing_zeros)
@@ -184,7 +210,7 @@ pub(super) fn drive(
         later.next().inspect(|next| ask_for_run(next));
         let (&Block { segment, bar, .. }, from) = (block, whole_from(block));
         let estimates = of_run(&planes[segment as usize][from as usize * width..][..BLOCK_ROWS * width]);
-        let bits = reached(estimates, [bar; BLOCK_ROWS]) | all;
+        let bits = reached(estimates, [bar; BLOCK_ROWS]);
         if bits != 0 {
             for row in each_bit(bits & u32::MAX << (block.first - from)) {
                 passed.push(Passed { segment, entry: from + row, lead: estimates[row as usize] - bar });
@@ -203,14 +229,29 @@ pub(super) fn drive(
         let last = rows.iter().fold(0, |last, &row| row.max(last));
         assert!((last as usize + 1) * width <= planes[block.segment as usize].len());
         let estimates = of_list(rows.map(|row| start(block.segment, row)));
-        for place in
-            each_bit((reached(estimates, bars) | all) & ((1 << block.count) - 1)).map(|place| place as usize)
+        for place in each_bit(reached(estimates, bars) & ((1 << block.count) - 1)).map(|place| place as usize)
         {
             passed.push(Passed {
                 segment: block.segment,
                 entry: listed[place],
                 lead: estimates[place] - bars[place],
             });
+        }
+    }
+
+    let mut later = blocks.singles.chunks(BLOCK_ROWS);
+    let ask_for_singles =
+        |some: &[Block]| some.iter().for_each(|own| ask_for(start(own.segment, own.first), width));
+    later.by_ref().take(ahead).for_each(ask_for_singles);
+    for some in blocks.singles.chunks(BLOCK_ROWS) {
+        later.next().into_iter().for_each(ask_for_singles);
+        let singles = filled(some);
+        let starts =
+            singles.map(|own| planes[own.segment as usize][own.first as usize * width..][..width].as_ptr());
+        let estimates = of_list(starts);
+        for place in each_bit(reached(estimates, singles.map(|own| own.bar)) & ((1 << some.len()) - 1)) {
+            let Block { segment, first, bar, .. } = singles[place as usize];
+            passed.push(Passed { segment, entry: first, lead: estimates[place as usize] - bar });
         }
     }
 }

@@ -68,14 +68,15 @@ proptest! {
             blocks.set_bar(random.random_range(-2000.0..2000.0));
         }
         blocks.end_list(1);
-        blocks.passes_all = random.random();
+        let least = [0.0, f32::NEG_INFINITY, 300.0][random.random_range(0..3)];
+        blocks.add_bits(Block { segment: 1, first: 5, count: 1, bar: random.random_range(-2000.0..2000.0) }, random.random());
         for _ in 0..count / 4 {
             let first = random.random_range(0..=24);
             blocks.add_run(1, random.random_range(-2000.0..2000.0), first..random.random_range(first + 16..=40));
         }
         let passed = |kernel: Kernel| {
             let mut passed = Vec::new();
-            kernel.screen(&query, (&[&[], &sketches], &blocks), &mut passed);
+            kernel.screen(&query, least, (&[&[], &sketches], &blocks), &mut passed);
             passed
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(passed(kernel), passed(PLAIN), "{kernel:?}"));
@@ -126,5 +127,47 @@ proptest! {
             kernel.best_dots(&query, tokens.as_chunks().0, &scales, &[0; 999]).map(f32::to_bits)
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(best(kernel), best(PLAIN), "{kernel:?}"));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn columns_give_the_dot_products_of_their_rows(seed: u64, steps in 1_usize..=32, count in 1_usize..=256, is_of_signs: bool) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let weights = values(random, (steps * SKETCH_DIMS) << usize::from(is_of_signs), ColumnQuery::LARGEST_WEIGHT.into());
+        let weights = Vec::from_iter(weights.into_iter().map(|weight| if random.random_bool(0.4) { 0 } else { weight as i8 }));
+        let query = SketchQuery { values: weights.as_chunks().0.to_vec(), offset: 0, is_of_signs };
+        let width = query.sketch_bytes();
+        let mut sketches = Vec::from_iter((0..count * width).map(|_| random.random::<u8>()));
+        sketches.chunks_mut(width).for_each(|sketch| sketch[width - 2..].copy_from_slice(&1_f32.to_le_bytes()[2..]));
+        let mut blocks = Blocks::default();
+        (0..count as u32).for_each(|row| blocks.add_entries(0, 0.0, row..row + 1));
+        let mut dots = Vec::new();
+        PLAIN.screen(&query, f32::NEG_INFINITY, (&[&sketches], &blocks), &mut dots);
+
+        let mut columns = vec![0; 4 * (width - 2) * column_bytes(count)];
+        write_columns(sketches.chunks(width), &mut columns);
+        let query = ColumnQuery::new(&query);
+        let gains = |row: usize| (dots[row].lead as i32 - query.base) as u32;
+        let limits = std::array::from_fn(|_| gains(random.random_range(0..count)) as u16);
+        let reaching = (0..count).filter(|&row| gains(row) >= limits[row / GROUP_ENTRIES].into());
+        let expected = Vec::from_iter(reaching.map(|row| Weighed { part: 3, entry: 512 + row as u32, gains: gains(row) }));
+        for kernel in kernels().into_iter().chain([PLAIN]) {
+            let mut weighed = Vec::new();
+            kernel.weigh_columns(&query, &[ColumnBlock { columns: &columns, part: 3, first: 512, count: count as u32, limits }], &mut weighed);
+            assert_eq!(weighed, expected, "{kernel:?}");
+        }
+    }
+
+    #[test]
+    fn sets_of_bytes_agree(members: Vec<u8>, bytes: [u8; 32]) {
+        let mut set = ByteSet::default();
+        members.iter().for_each(|&member| set.insert(member));
+        let expected = bytes.iter().rfold(0, |bits, byte| bits << 1 | u32::from(members.contains(byte)));
+        for kernel in kernels().into_iter().chain([PLAIN]) {
+            assert_eq!(kernel.members(&set, &bytes), expected, "{kernel:?}");
+        }
     }
 }

@@ -15,10 +15,12 @@ type Starts = [*const u8; BLOCK_ROWS];
 const NARROW_BYTES: usize = SKETCH_DIMS / 4 + 2;
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
-pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
+pub fn avx2(query: &SketchQuery, least: f32, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
     let reached = |estimates: Lanes, bars: Lanes| {
         let (estimates, bars): ([__m256; 2], [__m256; 2]) = (transmute!(estimates), transmute!(bars));
-        let half = |half: usize| _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(estimates[half], bars[half]));
+        let lead = |half: usize| _mm256_sub_ps(estimates[half], bars[half]);
+        let half =
+            |half: usize| _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(lead(half), _mm256_set1_ps(least)));
         (half(1) << 8 | half(0)) as u32
     };
     if let &[step] = &query.values[..] {
@@ -40,9 +42,10 @@ pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni,popcnt,bmi1")]
-pub fn vnni(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
+pub fn vnni(query: &SketchQuery, least: f32, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
     let reached = |estimates: Lanes, bars: Lanes| {
-        u32::from(_mm512_cmp_ps_mask::<_CMP_GE_OQ>(transmute!(estimates), transmute!(bars)))
+        let leads = _mm512_sub_ps(transmute!(estimates), transmute!(bars));
+        u32::from(_mm512_cmp_ps_mask::<_CMP_GE_OQ>(leads, _mm512_set1_ps(least)))
     };
     if let &[step] = &query.values[..] {
         // SAFETY: this function has the instructions.

@@ -238,7 +238,7 @@ fn course(filed: &[(Option<u8>, bool)], counts: &[u32; LEVELS], (share, followed
                     (followed, followed - lateness.count()),
                     1.0,
                     cells,
-                ),
+                ) / stopping::growth(cells),
                 recall: 1.0 - missed as f32 / measured.count().max(1) as f32,
                 scanned: cells as f32 / all_cells as f32,
             });

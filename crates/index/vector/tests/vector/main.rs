@@ -7,6 +7,7 @@ mod released;
 mod scores;
 mod search;
 mod strays;
+mod table;
 mod training;
 
 use rand::{Rng, rngs::StdRng};

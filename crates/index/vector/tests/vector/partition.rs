@@ -7,9 +7,9 @@ use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::{Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
-    Assignment, Codebook, CodebookVersion, Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment,
-    Directive, Effect, Matching, Moved, Part, Probes, Sample, Settler, Shortcuts, Standing, Subset, Trainer,
-    Vectors, encode_dense,
+    Assignment, CellTable, Codebook, CodebookVersion, Codebooks, Corpus, Crew, DenseCollector, DenseSearch,
+    DenseSegment, Directive, Effect, Matching, Moved, Part, Probes, RowId, RowLocator, Sample, Settler,
+    Shortcuts, Standing, Subset, TableView, TableWriter, TagFilter, Tags, Trainer, Vectors, encode_dense,
 };
 
 pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
@@ -179,7 +179,7 @@ impl Partition {
         self.follow(|own| settler.step(own, &|| false).or_else(|| trainer.step(own, now, &|| false)))
     }
 
-    /// Versions 4 and 5 are trained and laid out alike, and differ only in how they are searched.
+    /// Versions 4 to 6 are trained and laid out alike, and differ only in how they are searched.
     pub fn relabel_codebooks(&mut self, version: CodebookVersion) {
         for codebook in self.codebooks.values_mut() {
             let (sections, mut bytes) = (Sections::open(codebook.bytes().clone()).unwrap(), Vec::new());
@@ -223,6 +223,32 @@ impl Partition {
 
     /// The best documents with their scores.
     pub fn search(&self, search: Search<'_>) -> Vec<(f32, u32)> {
+        self.search_in(search, None)
+    }
+
+    /// A table of cells, in which every document has one birth.
+    pub fn table(&self, tags: fn(u32) -> Tags) -> TableWriter {
+        let segments = Vec::from_iter(self.segments.iter().map(|(segment, _)| segment));
+        let codebook = &*self.codebooks[&self.assignment.newest()];
+        TableWriter::build(&segments, (&[codebook], self.dims), Crew::ALONE, |segment, row| {
+            self.live_document(segment, row).map(|document| (RowId { document, born: 1 }, tags(document)))
+        })
+    }
+
+    pub fn feed_last_segment(&self, writer: &mut TableWriter, tags: fn(u32) -> Tags) {
+        let (segment, documents) = self.segments.last().unwrap();
+        for (row, &document) in (0..).zip(documents) {
+            writer.add(segment, row, RowId { document, born: 1 }, tags(document));
+        }
+        writer.step(|_, _| true);
+    }
+
+    pub fn search_in(
+        &self,
+        search: Search<'_>,
+        table: Option<(&CellTable, Option<TagFilter>)>,
+    ) -> Vec<(f32, u32)> {
+        let table = table.map(|(table, filter)| TableView { table, step: u64::MAX, filter, locator: self });
         let Search { query, probes, exact, candidates, .. } = search;
         let slots = SlotRange::of_partition(0, search.partitions);
         let mut top = Top { partition: self, search, best: Vec::new(), sealed_since: 0 };
@@ -230,18 +256,28 @@ impl Partition {
             query,
             probes,
             exact,
+            has_conditions: search.eligible.is_some(),
             candidates,
             slots,
             assignment: &self.assignment,
             codebooks: &self.codebooks,
         }
-        .run(&self.segments.iter().map(|(segment, _)| segment).collect::<Vec<_>>(), &mut top)
+        .run(&self.segments.iter().map(|(segment, _)| segment).collect::<Vec<_>>(), table, &mut top)
         .unwrap();
         top.best
     }
 
     fn take(&self, homes: impl Iterator<Item = (u32, u32)>, into: &mut Sample) {
         homes.for_each(|(segment, row)| into.push(&self.segments[segment as usize].0, row));
+    }
+}
+
+impl RowLocator for Partition {
+    fn locate(&self, ids: &[RowId], _: f32, rows: &mut dyn FnMut(usize, u32, u32)) {
+        for (place, id) in ids.iter().enumerate() {
+            let (segment, row) = self.homes[id.document as usize];
+            rows(place, segment, row);
+        }
     }
 }
 

@@ -1,0 +1,354 @@
+//! From entries whose sketches pass to the rows of most merit.
+//!
+//! Each step is dearer than the last, and is for far fewer rows: the coarse plane, the fine plane, and the collector's tests.
+//! The best go first, so that the gate rises after the fewest steps. No order changes the outcome.
+
+use std::{collections::HashMap, sync::Arc};
+
+use fixedbitset::FixedBitSet;
+use foldhash::fast::FixedState;
+use tidemark_segment::{Scored, Stopped, prefetch_all};
+
+use super::Promises;
+use crate::{
+    dense::{
+        DenseCollector, DenseSearch, DenseSegment, Hopeful, Standing,
+        finder::Sink,
+        leaders::{Found, Leaders},
+        scan::{MANY_INELIGIBLE, SETTLE_ROWS, Sketches},
+        scorer::Scorer,
+    },
+    kernel::{Blocks, Passed},
+};
+
+/// Entries that have passed wait until there are this many, or the round ends.
+const MOST_PASSED: usize = 1024;
+/// Coarse planes are asked for about this many bytes at a time.
+const ASKED_BYTES: usize = 16 << 10;
+const USUAL_ROWS: usize = 384;
+
+/// An entry's row.
+#[derive(Clone, Copy)]
+pub struct Entrant {
+    pub segment: u32,
+    pub row: u32,
+    pub lead: f32,
+}
+
+/// Where entries came from.
+pub trait Source {
+    /// Adds the rows of these entries. It may leave out those that are dead or score less than `gate`.
+    fn find_rows(&mut self, passed: &[Passed], gate: f32, entrants: &mut Vec<Entrant>);
+}
+
+struct Segments<'a>(&'a [&'a DenseSegment]);
+
+impl Source for Segments<'_> {
+    fn find_rows(&mut self, passed: &[Passed], _: f32, entrants: &mut Vec<Entrant>) {
+        passed.iter().for_each(|own| self.0[own.segment as usize].prefetch_owner(own.entry));
+        entrants.extend(passed.iter().map(|&Passed { segment, entry, lead }| Entrant {
+            segment,
+            row: self.0[segment as usize].row_of(entry),
+            lead,
+        }));
+    }
+}
+
+/// A row that has passed the collector's filter.
+#[derive(Clone, Copy)]
+pub struct Member {
+    segment: usize,
+    scored: Scored,
+    /// Its merit is its score, so the pass has offered it, if that was wanted.
+    pub is_sound: bool,
+}
+
+/// A band's rows, ineligible ones too.
+pub struct List {
+    pub members: Vec<Member>,
+    /// The score at which the band ends.
+    pub lowest: f32,
+}
+
+/// What a pass knows of a row that it has tested.
+#[derive(Clone, Copy)]
+enum Met {
+    Failed,
+    Passed { score: f32, merit: f32, found: Found },
+}
+
+pub struct Contest<'a, C> {
+    pub collector: &'a mut C,
+    pub leaders: Leaders,
+    pub promises: Promises,
+    pub scorer: Scorer,
+    segments: &'a [&'a DenseSegment],
+    sketches: Option<Sketches<'a>>,
+    /// By segment: rows that need no test.
+    gone: Vec<Option<Arc<FixedBitSet>>>,
+    /// Only rows that score less are offered.
+    above: f32,
+    met: HashMap<(u32, u32), Met, FixedState>,
+    /// How many tests have found eligible rows, and others.
+    outcomes: (usize, usize),
+    uncounted_tests: usize,
+    /// Entries of the segments.
+    passed: Vec<Passed>,
+    entrants: Vec<Entrant>,
+    hopeful: Vec<Hopeful>,
+}
+
+impl<'a, C: DenseCollector> Contest<'a, C> {
+    pub fn new(
+        search: &DenseSearch<'_>,
+        (segments, width): (&'a [&'a DenseSegment], usize),
+        collector: &'a mut C,
+    ) -> Self {
+        let scorer = Scorer::new(search.query, width);
+        Self {
+            gone: (0..segments.len()).map(|segment| collector.rows_to_skip(segment)).collect(),
+            collector,
+            leaders: Leaders::none(),
+            promises: Promises::new(&scorer, search.has_conditions),
+            scorer,
+            segments,
+            sketches: None,
+            above: f32::INFINITY,
+            met: HashMap::with_capacity_and_hasher(USUAL_ROWS, FixedState::default()),
+            outcomes: (0, 0),
+            uncounted_tests: 0,
+            passed: Vec::new(),
+            entrants: Vec::with_capacity(MOST_PASSED),
+            hopeful: Vec::with_capacity(USUAL_ROWS),
+        }
+    }
+
+    pub fn into_parts(self) -> (&'a mut C, Scorer) {
+        (self.collector, self.scorer)
+    }
+
+    pub fn begin(&mut self, leaders: Leaders, above: f32) {
+        (self.leaders, self.above) = (leaders, above);
+        self.met.clear();
+    }
+
+    /// Ends a pass whose band has so many rows. One that still lacks rows has scored them all.
+    pub fn end(&self, band_rows: usize) -> List {
+        let gate = self.gate();
+        let lowest = if self.leaders.lacking() > 0 { gate } else { self.leaders.lowest(band_rows) };
+        let members = self.met.iter().filter_map(|(&(segment, row), met)| match *met {
+            Met::Passed { score, merit, .. } if merit >= gate && (lowest..self.above).contains(&score) => {
+                Some(Member {
+                    segment: segment as usize,
+                    scored: Scored { row, score },
+                    is_sound: merit == score,
+                })
+            }
+            _ => None,
+        });
+        List { members: members.collect(), lowest }
+    }
+
+    pub fn offer<'m>(&mut self, members: impl Iterator<Item = &'m Member>) -> Result<(), Stopped> {
+        for batch in Vec::from_iter(members).chunks(SETTLE_ROWS) {
+            // All have passed the filter before.
+            self.collector.expect(batch.iter().map(|member| (member.segment, member.scored.row)));
+            batch.iter().for_each(|member| _ = self.collector.offer(member.segment, member.scored));
+            self.collector.check()?;
+        }
+        Ok(())
+    }
+
+    /// A row of less merit does not matter.
+    #[inline]
+    fn gate(&self) -> f32 {
+        if self.leaders.lacking() > 0 { f32::NEG_INFINITY } else { self.leaders.gate() }
+    }
+
+    /// Nor does an entry with less of a lead.
+    pub fn least_lead(&self) -> f32 {
+        self.promises.least_lead(self.gate())
+    }
+
+    /// Deals with the segments' entries that wait.
+    pub fn finish(&mut self) -> Result<(), Stopped> {
+        let mut passed = std::mem::take(&mut self.passed);
+        self.enter(&mut passed, &mut Segments(self.segments))?;
+        self.passed = passed;
+        Ok(())
+    }
+
+    /// Takes all these entries, those of most promise first.
+    pub fn enter(&mut self, passed: &mut Vec<Passed>, source: &mut impl Source) -> Result<(), Stopped> {
+        let mut batch = if self.leaders.lacking() > 0 {
+            2 * self.leaders.lacking().max(SETTLE_ROWS)
+        } else {
+            MOST_PASSED
+        };
+        while !passed.is_empty() {
+            let first = if 2 * passed.len() > 3 * batch { passed.len() - batch } else { 0 };
+            if first > 0 {
+                passed.select_nth_unstable_by(first, |a, b| a.lead.total_cmp(&b.lead));
+            }
+            for some in passed[first..].chunks(2 * MOST_PASSED) {
+                self.sift(some, source);
+                self.settle()?;
+                self.collector.check()?;
+            }
+            passed.truncate(first);
+            let least = self.least_lead();
+            passed.retain(|own| own.lead >= least);
+            // In a crowd, choosing the best few again and again would be a waste.
+            batch *= 4;
+        }
+        Ok(())
+    }
+
+    /// Notes the rows that could reach the gate, whatever their fine planes hold.
+    fn sift(&mut self, passed: &[Passed], source: &mut impl Source) {
+        let gate = self.gate();
+        let Self { segments, scorer, entrants, hopeful, .. } = self;
+        entrants.clear();
+        source.find_rows(passed, gate, entrants);
+        if self.gone.iter().any(Option::is_some) {
+            let gone = &self.gone;
+            entrants.retain(|it| {
+                !gone[it.segment as usize].as_ref().is_some_and(|gone| gone.contains(it.row as usize))
+            });
+        }
+        for some in entrants.chunks((ASKED_BYTES / scorer.query.len()).max(16)) {
+            let rows = some.iter().map(|own| (segments[own.segment as usize], own.row));
+            prefetch_all(
+                rows.clone().map(|(segment, row)| segment.scales().as_ptr().wrapping_add(row as usize)),
+            );
+            DenseSegment::prefetch_rows(rows, |segment| &segment.coarse);
+            for &Entrant { segment, row, lead } in some {
+                let own = segments[segment as usize];
+                let coarse_dot = scorer.dot(own.coarse_row(row));
+                let at_most = scorer.at_most(coarse_dot, own.scale(row));
+                if at_most >= gate {
+                    hopeful.push(Hopeful {
+                        at_most,
+                        promise: self.promises.promise(lead),
+                        coarse_dot,
+                        segment,
+                        row,
+                    });
+                }
+            }
+        }
+    }
+
+    /// Tests the hopeful rows, best first, until the rest are below the gate.
+    fn settle(&mut self) -> Result<(), Stopped> {
+        let mut hopeful = std::mem::take(&mut self.hopeful);
+        let merit_at_most = |row: &Hopeful| row.at_most.min(row.promise);
+        let ascending = |a: &Hopeful, b: &Hopeful| merit_at_most(a).total_cmp(&merit_at_most(b));
+        let mut batch_rows = SETTLE_ROWS;
+        let mut is_weeded = false;
+        while !hopeful.is_empty() {
+            let (eligible, ineligible) = self.outcomes;
+            if !is_weeded && ineligible > MANY_INELIGIBLE.max(eligible) {
+                is_weeded = true;
+                self.collector.weed(&mut hopeful);
+                continue;
+            }
+            let first = hopeful.len().saturating_sub(batch_rows.max(self.leaders.lacking() * 9 / 8));
+            if first > 0 {
+                hopeful.select_nth_unstable_by(first, ascending);
+            }
+            hopeful[first..].sort_unstable_by(ascending);
+            hopeful[first..].rchunks(SETTLE_ROWS).for_each(|batch| self.test(batch));
+            hopeful.truncate(first);
+            let gate = self.gate();
+            hopeful.retain(|row| merit_at_most(row) >= gate);
+            batch_rows *= 2;
+        }
+        self.hopeful = hopeful;
+        Ok(())
+    }
+
+    /// Takes rows in ascending order.
+    fn test(&mut self, batch: &[Hopeful]) {
+        let gate = self.gate();
+        let mut scored = [(batch[0], 0.0); SETTLE_ROWS];
+        let mut count = 0;
+        let wanted = batch.iter().rev().filter(|row| row.at_most.min(row.promise) >= gate);
+        let rows = wanted.clone().map(|own| (self.segments[own.segment as usize], own.row));
+        DenseSegment::prefetch_rows(rows, |segment| &segment.fine);
+        for hopeful in wanted {
+            let score = self.scorer.score(self.segments[hopeful.segment as usize], hopeful);
+            scored[count] = (*hopeful, score);
+            count += usize::from(score >= gate && self.is_news(hopeful, score));
+        }
+        if count == 0 {
+            return;
+        }
+        let scored = &scored[..count];
+        let failed = self.collector.expect(scored.iter().map(|(own, _)| (own.segment as usize, own.row)));
+        for (bit, (hopeful, score)) in scored.iter().enumerate() {
+            if failed >> bit & 1 == 1 {
+                self.met.insert((hopeful.segment, hopeful.row), Met::Failed);
+            } else if score.min(hopeful.promise) >= self.gate() {
+                self.admit(hopeful, *score);
+            }
+        }
+        self.uncounted_tests += count;
+    }
+
+    /// Whether an entry gives its row more merit than it has.
+    #[inline]
+    fn is_news(&self, hopeful: &Hopeful, score: f32) -> bool {
+        self.met.get(&(hopeful.segment, hopeful.row)).is_none_or(|met| match met {
+            Met::Failed => false,
+            Met::Passed { merit, .. } => score.min(hopeful.promise) > *merit,
+        })
+    }
+
+    fn admit(&mut self, hopeful: &Hopeful, score: f32) {
+        let &Hopeful { segment, row, promise, .. } = hopeful;
+        let is_sound = promise >= score;
+        let merit = if is_sound { score } else { promise };
+        let met = self.met.entry((segment, row)).or_insert(Met::Failed);
+        let earlier = match *met {
+            Met::Passed { merit: earlier, .. } if earlier >= merit => return,
+            Met::Passed { merit, found, .. } => Some((merit, found)),
+            Met::Failed => None,
+        };
+        let segment = segment as usize;
+        let is_offered = is_sound && score < self.above && score >= self.collector.threshold();
+        let is_surely_eligible = is_offered && self.collector.offer(segment, Scored { row, score });
+        *met = Met::Passed { score, merit, found: self.leaders.found };
+        if !is_surely_eligible && self.collector.standing(segment, row) == Standing::Ineligible {
+            self.outcomes.1 += 1;
+        } else {
+            self.outcomes.0 += 1;
+            self.leaders.raise(earlier, merit, is_sound);
+        }
+    }
+}
+
+impl<'a, C: DenseCollector> Sink<'a> for Contest<'a, C> {
+    fn collector(&mut self) -> &mut (impl DenseCollector + 'a) {
+        self.collector
+    }
+
+    fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
+        let least = self.least_lead();
+        let query = &self.promises.query;
+        let sketches = self.sketches.get_or_insert_with(|| Sketches::new(self.segments, query.is_of_signs));
+        sketches.screen(query, least, blocks, &mut self.passed);
+        if self.passed.len() >= MOST_PASSED {
+            self.finish()?;
+        }
+        self.collector.check()
+    }
+
+    fn lacks_rows(&self) -> bool {
+        self.leaders.lacking() > 0
+    }
+
+    fn count_tests(&mut self) -> usize {
+        std::mem::take(&mut self.uncounted_tests)
+    }
+}

@@ -1,0 +1,227 @@
+//! The entries of a cell's last rewriting, in three orders. They never change.
+
+use std::{ops::Range, sync::Arc};
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::{Entry, Record};
+use crate::{
+    entries,
+    kernel::{BLOCK_ENTRIES, BLOCK_GROUPS, GROUP_ENTRIES, Kernel, column_bytes, write_columns},
+};
+
+const TAGS: usize = 256;
+/// Other tags are read this many at a time.
+pub const WINDOW: usize = 32;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C, align(64))]
+struct Line([u8; 64]);
+
+/// The least and the greatest factor of each group of a block.
+pub type Factors = [[[u8; 2]; BLOCK_GROUPS]; 2];
+
+#[derive(Clone, Default)]
+pub struct Sorted {
+    lines: Arc<[Line]>,
+    count: u32,
+    width: u32,
+}
+
+/// Where the parts lie. Columns are in the order of the factors, so that the entries of a group need about the same dot product.
+#[derive(Clone, Copy)]
+struct Layout {
+    count: usize,
+    width: usize,
+}
+
+impl Layout {
+    #[inline(always)]
+    fn fields(self) -> usize {
+        4 * (self.width - size_of::<u16>())
+    }
+
+    #[inline(always)]
+    fn block(self, block: usize) -> Range<usize> {
+        let first = block * BLOCK_ENTRIES;
+        self.fields() * column_bytes(first)
+            ..self.fields() * column_bytes(self.count.min(first + BLOCK_ENTRIES))
+    }
+
+    #[inline(always)]
+    fn factors(self) -> usize {
+        self.fields() * column_bytes(self.count)
+    }
+
+    /// Where each tag's entries start in the order of that tag, and then where the last end.
+    #[inline(always)]
+    fn starts(self, tag: usize) -> usize {
+        self.factors()
+            + self.count.div_ceil(BLOCK_ENTRIES) * size_of::<Factors>()
+            + tag * (TAGS + 1) * size_of::<u32>()
+    }
+
+    /// The other tag of each entry, in that order.
+    #[inline(always)]
+    fn others(self, tag: usize) -> usize {
+        self.starts(2) + tag * self.count
+    }
+
+    #[inline(always)]
+    fn sketches(self, tag: usize) -> usize {
+        self.others(2) + tag * self.count * self.width
+    }
+
+    /// In the order of either tag, or of the columns.
+    #[inline(always)]
+    fn records(self, order: usize) -> usize {
+        self.sketches(2) + order * self.count * size_of::<Record>()
+    }
+}
+
+/// The order of the columns, after those of the two tags.
+pub const BY_FACTOR: usize = 2;
+
+/// Sorts some entries' places by a byte, and keeps the order of equals. Also returns where each byte's start.
+fn sorted_by(places: &[u32], byte: impl Fn(u32) -> u8) -> (Vec<u32>, [u32; TAGS + 1]) {
+    let mut starts = [0; TAGS + 1];
+    places.iter().for_each(|&place| starts[usize::from(byte(place)) + 1] += 1);
+    (0..TAGS).for_each(|value| starts[value + 1] += starts[value]);
+    let mut next = starts;
+    let mut sorted = vec![0; places.len()];
+    for &place in places {
+        let next = &mut next[usize::from(byte(place))];
+        sorted[*next as usize] = place;
+        *next += 1;
+    }
+    (sorted, starts)
+}
+
+impl Sorted {
+    pub fn new(all: &[Entry<'_>], width: usize) -> Self {
+        if all.is_empty() {
+            return Self::default();
+        }
+        let layout = Layout { count: all.len(), width };
+        let length = (layout.records(BY_FACTOR + 1) + WINDOW).div_ceil(size_of::<Line>());
+        let mut lines: Arc<[Line]> = std::iter::repeat_n(Line([0; 64]), length).collect();
+        let bytes = Arc::get_mut(&mut lines).expect("it is new").as_mut_bytes();
+        let entry = |place: u32| &all[place as usize];
+        let write_records = |bytes: &mut [u8], order: usize, places: &[u32]| {
+            let records = bytes[layout.records(order)..].as_chunks_mut::<{ size_of::<Record>() }>().0;
+            records
+                .iter_mut()
+                .zip(places)
+                .for_each(|(out, &place)| out.copy_from_slice(entry(place).record.as_bytes()));
+        };
+
+        // Each order has the entries of one tag in the order of the other.
+        let mut places = sorted_by(&Vec::from_iter(0..all.len() as u32), |place| entry(place).tags[1]).0;
+        for tag in 0..2 {
+            let starts;
+            (places, starts) = sorted_by(&places, |place| entry(place).tags[tag]);
+            bytes[layout.starts(tag)..][..size_of_val(&starts)].copy_from_slice(starts.as_bytes());
+            let others = bytes[layout.others(tag)..].iter_mut();
+            others.zip(&places).for_each(|(out, &place)| *out = entry(place).tags[1 - tag]);
+            let sketches = bytes[layout.sketches(tag)..].chunks_exact_mut(width);
+            sketches.zip(&places).for_each(|(out, &place)| copy_sketch(entry(place).sketch, out));
+            write_records(bytes, tag, &places);
+        }
+
+        let factor = |place: u32| entry(place).record.factor_bits();
+        for byte in 0..2 {
+            places = sorted_by(&places, |place| factor(place).to_le_bytes()[byte]).0;
+        }
+        write_records(bytes, BY_FACTOR, &places);
+        for (block, places) in places.chunks(BLOCK_ENTRIES).enumerate() {
+            let mut factors = Factors::default();
+            for (group, places) in places.chunks(GROUP_ENTRIES).enumerate() {
+                factors[0][group] = factor(places[0]).to_le_bytes();
+                factors[1][group] = factor(places[places.len() - 1]).to_le_bytes();
+            }
+            bytes[layout.factors() + block * size_of::<Factors>()..][..size_of::<Factors>()]
+                .copy_from_slice(factors.as_bytes());
+            Kernel::best().run(
+                #[inline(always)]
+                || {
+                    write_columns(
+                        places.iter().map(|&place| entry(place).sketch),
+                        &mut bytes[layout.block(block)],
+                    )
+                },
+            );
+        }
+        Self { lines, count: all.len() as u32, width: width as u32 }
+    }
+
+    #[inline(always)]
+    pub fn count(&self) -> usize {
+        self.count as usize
+    }
+
+    #[inline(always)]
+    fn layout(&self) -> Layout {
+        Layout { count: self.count(), width: self.width as usize }
+    }
+
+    #[inline(always)]
+    fn from(&self, start: usize) -> &[u8] {
+        &self.lines.as_bytes()[start..]
+    }
+
+    // The rest need it to have entries.
+
+    #[inline(always)]
+    pub fn block(&self, block: usize) -> &[u8] {
+        &self.lines.as_bytes()[self.layout().block(block)]
+    }
+
+    /// By block.
+    #[inline(always)]
+    pub fn factors(&self) -> &[Factors] {
+        &entries(self.from(self.layout().factors()))[..self.count().div_ceil(BLOCK_ENTRIES)]
+    }
+
+    #[inline(always)]
+    pub fn starts(&self, tag: usize) -> &[[u8; 4]; TAGS + 1] {
+        self.from(self.layout().starts(tag)).as_chunks().0.first_chunk().expect("the layout has them")
+    }
+
+    /// A whole [`WINDOW`] can be read from any entry on.
+    #[inline(always)]
+    pub fn others(&self, tag: usize) -> &[u8] {
+        self.from(self.layout().others(tag))
+    }
+
+    #[inline(always)]
+    pub fn sketches(&self, tag: usize) -> &[u8] {
+        &self.from(self.layout().sketches(tag))[..self.count() * self.width as usize]
+    }
+
+    #[inline(always)]
+    pub fn records(&self, order: usize) -> &[Record] {
+        entries(&self.from(self.layout().records(order))[..self.count() * size_of::<Record>()])
+    }
+
+    pub fn add_entries<'a>(&'a self, all: &mut Vec<Entry<'a>>) {
+        if self.count == 0 {
+            return;
+        }
+        let mut rest =
+            self.sketches(0).chunks_exact(self.width as usize).zip(self.records(0)).zip(self.others(0));
+        for (tag, ends) in (0..=u8::MAX).zip(self.starts(0).windows(2)) {
+            let count = u32::from_ne_bytes(ends[1]) - u32::from_ne_bytes(ends[0]);
+            let own = rest.by_ref().take(count as usize);
+            all.extend(own.map(|((sketch, &record), &other)| Entry { sketch, record, tags: [tag, other] }));
+        }
+    }
+}
+
+/// The commonest width needs no call.
+#[inline(always)]
+fn copy_sketch(sketch: &[u8], out: &mut [u8]) {
+    match (<&[u8; 18]>::try_from(sketch), <&mut [u8; 18]>::try_from(&mut *out)) {
+        (Ok(sketch), Ok(out)) => *out = *sketch,
+        _ => out.copy_from_slice(sketch),
+    }
+}

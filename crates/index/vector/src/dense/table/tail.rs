@@ -1,0 +1,114 @@
+//! Entries in no order, to which one writer adds while searches read the earlier ones.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use zerocopy::{IntoBytes, transmute};
+
+use super::{Entry, Record, Tags};
+
+/// A line has the first tags of this many entries, and then their second.
+pub const LINE_ENTRIES: usize = 32;
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Line([AtomicU64; 8]);
+
+/// The lines of tags come first, then the sketches, and then the records. Its owner keeps count of the entries.
+///
+/// A sketch or record is written once, and is read only by those who were told a greater count afterwards. A line of tags is
+/// read whole while others of its entries are added, so that is done by atomic words.
+#[derive(Clone, Default)]
+pub struct Tail {
+    lines: Arc<[Line]>,
+    room: u32,
+    width: u32,
+}
+
+impl Tail {
+    /// Has these entries, and room for so many more.
+    pub fn new(entries: &[Entry<'_>], more: usize, width: usize) -> Self {
+        let room = entries.len() + more;
+        let lines =
+            room.div_ceil(LINE_ENTRIES) + (room * (width + size_of::<Record>())).div_ceil(size_of::<Line>());
+        let tail = Self {
+            lines: (0..lines).map(|_| Line::default()).collect(),
+            room: room as u32,
+            width: width as u32,
+        };
+        // SAFETY: nobody else has it yet.
+        entries.iter().enumerate().for_each(|(place, entry)| unsafe { tail.put(place, entry) });
+        tail
+    }
+
+    pub fn room(&self) -> usize {
+        self.room as usize
+    }
+
+    #[inline(always)]
+    fn sketches_start(&self) -> *mut u8 {
+        self.lines[self.room().div_ceil(LINE_ENTRIES)..].as_ptr().cast_mut().cast()
+    }
+
+    #[inline(always)]
+    fn records_start(&self) -> *mut Record {
+        self.sketches_start().wrapping_add(self.room() * self.width as usize).cast()
+    }
+
+    /// # Safety
+    /// No other thread may be putting, and no count above this place may have been given out.
+    pub unsafe fn put(&self, place: usize, entry: &Entry<'_>) {
+        assert!(place < self.room() && entry.sketch.len() == self.width as usize);
+        for (half, tag) in self.lines[place / LINE_ENTRIES].0.chunks(4).zip(entry.tags) {
+            let word = &half[place % LINE_ENTRIES / 8];
+            let mut tags = word.load(Relaxed).to_ne_bytes();
+            tags[place % 8] = tag;
+            word.store(u64::from_ne_bytes(tags), Relaxed);
+        }
+        // SAFETY: both lie within the lines, whose bytes may be changed through a shared reference, and nobody reads them yet.
+        unsafe {
+            self.sketches_start()
+                .add(place * entry.sketch.len())
+                .copy_from(entry.sketch.as_ptr(), entry.sketch.len());
+            self.records_start().add(place).write(entry.record);
+        }
+    }
+
+    /// The first entries' sketches and records.
+    #[inline(always)]
+    pub fn first(&self, count: usize) -> (&[u8], &[Record]) {
+        assert!(count <= self.room());
+        // SAFETY: both lie within the lines, and `put` does not write below a count that has been given out.
+        unsafe {
+            (
+                std::slice::from_raw_parts(self.sketches_start(), count * self.width as usize),
+                std::slice::from_raw_parts(self.records_start(), count),
+            )
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_tags(&self, count: usize) {
+        /// The processor follows a longer tail by itself.
+        const MOST_LINES: usize = 4;
+        let lines = self.lines.iter().take(count.div_ceil(LINE_ENTRIES).min(MOST_LINES));
+        lines.for_each(|line| tidemark_segment::prefetch(line));
+    }
+
+    #[inline(always)]
+    pub fn tags(&self, line: usize) -> [[u8; LINE_ENTRIES]; 2] {
+        transmute!(self.lines[line].0.each_ref().map(|word| word.load(Relaxed)))
+    }
+
+    pub fn entries(&self, count: usize) -> impl Iterator<Item = Entry<'_>> {
+        let (sketches, records) = self.first(count);
+        let tags = |place: usize| -> Tags {
+            let words = &self.lines[place / LINE_ENTRIES].0;
+            [0, 4].map(|half| words[half + place % LINE_ENTRIES / 8].load(Relaxed).as_bytes()[place % 8])
+        };
+        let all = sketches.chunks(self.width.max(1) as usize).zip(records).enumerate();
+        all.map(move |(place, (sketch, &record))| Entry { sketch, record, tags: tags(place) })
+    }
+}
