@@ -53,7 +53,7 @@ pub use status::{
     IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus,
     ZoneShortfall,
 };
-pub use vector::{Tokens, Vector};
+pub use vector::{Tokens, Vector, tokens_as_stored};
 pub use waiver::{WaiverRequest, WaiverResponse};
 pub use write::{Fields, Op, OpKind, Wait, WriteRequest, WriteResponse};
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Models, PerIndex, Timestamp};
+use tidemark_core::{Commit, Models, PerIndex, Timestamp, TokenBits};
 use utoipa::ToSchema;
 
 use crate::{ByIndex, Closed, models::RecordedModels};
@@ -20,6 +20,9 @@ pub struct Status {
     pub replicas: u16,
     pub dense_dims: usize,
     pub token_dims: usize,
+    /// The bits that each dimension of a new token vector is stored in: 2, 4 or 8.
+    #[schema(value_type = u8)]
+    pub token_bits: TokenBits,
     /// The models that make this cluster's vectors, if it was created with any.
     #[schema(value_type = Option<RecordedModels>)]
     pub models: Option<Models>,

@@ -10,7 +10,7 @@ use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
-use tidemark_core::round_to_bytes;
+use tidemark_core::{TokenBits, round_to_bytes};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{
@@ -82,6 +82,17 @@ impl Tokens {
         }
         Ok(&self.values)
     }
+}
+
+/// The token vectors that a cluster of these bits scores, and gives back, once this client has put `values`. Under
+/// eight bits that depends on every bit that the gateway gets, so the rounding on the way there is repeated too.
+pub fn tokens_as_stored(bits: TokenBits, values: &[f32], dims: usize) -> Vec<f32> {
+    if bits == TokenBits::Eight {
+        return values.to_vec();
+    }
+    let given = Tokens::new(values.to_vec(), dims);
+    let received = ByteTokens::round(&given).and_then(|sent| sent.widen::<de::value::Error>().ok());
+    bits.as_stored(&received.unwrap_or(given).values, dims)
 }
 
 fn serialize_base64<S: Serializer>(values: &[f32], serializer: S) -> Result<S::Ok, S::Error> {

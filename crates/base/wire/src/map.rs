@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, Models, PerIndex};
+use tidemark_core::{Commits, Models, PerIndex, TokenBits};
 
 use crate::{Address, Call};
 
@@ -23,6 +23,37 @@ pub struct Settings {
     pub lag_bound_ms: u64,
     /// With these, gateways encode searches, and vectors from other models are refused.
     pub models: Option<Models>,
+    /// What gateways round token vectors to. JSON from earlier releases lacks it.
+    #[serde(default)]
+    pub token_bits: TokenBits,
+}
+
+/// The settings as releases wrote them before there was a choice of token bits.
+#[derive(Deserialize)]
+pub struct EightBitSettings {
+    partitions: u16,
+    replicas: u16,
+    dense_dims: u16,
+    token_dims: u16,
+    retention_ms: u64,
+    lag_bound_ms: u64,
+    models: Option<Models>,
+}
+
+impl From<EightBitSettings> for Settings {
+    fn from(old: EightBitSettings) -> Self {
+        let EightBitSettings {
+            partitions,
+            replicas,
+            dense_dims,
+            token_dims,
+            retention_ms,
+            lag_bound_ms,
+            models,
+        } = old;
+        let token_bits = TokenBits::Eight;
+        Self { partitions, replicas, dense_dims, token_dims, retention_ms, lag_bound_ms, models, token_bits }
+    }
 }
 
 impl Settings {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use clap::Parser;
 use futures::future::try_join_all;
 use tidemark_core::{
-    Commit, Commits, DocKey, Index, PutStamp, Revision, SlotRange,
+    Commit, Commits, DocKey, Index, PutStamp, Revision, SlotRange, TokenBits,
     record::{Delete, Put},
 };
 use tidemark_env::Env;
@@ -80,6 +80,7 @@ async fn main() -> anyhow::Result<()> {
         token_dims: 1,
         retention_ms: 60_000,
         lag_bound_ms: 10_000,
+        token_bits: TokenBits::Eight,
         models: None,
     };
     tidemark_map::init(&env, &rpc, &seeds, settings, soon()).await?;

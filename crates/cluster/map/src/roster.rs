@@ -1,6 +1,7 @@
 //! The map as the Raft group keeps it.
 
 mod format1;
+mod format3;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -161,13 +162,13 @@ impl StateMachine for MapState {
     /// Whether the command has taken effect.
     type Output = bool;
 
-    /// Format 3 only adds a command.
-    const FORMAT: u8 = 3;
+    /// Format 3 added a command, and format 4 the settings' token bits.
+    const FORMAT: u8 = 4;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Command, FormatError> {
         match format {
             1 => Ok(format1::command(bytes)?),
-            2 => Ok(postcard::from_bytes(bytes)?),
+            2 | 3 => Ok(format3::command(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -175,7 +176,7 @@ impl StateMachine for MapState {
     fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
         match format {
             1 => Ok(format1::state(bytes)?),
-            2 => Ok(postcard::from_bytes(bytes)?),
+            2 | 3 => Ok(format3::state(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::{GroupId, StateMachine, Voter};
-use tidemark_core::Index;
+use tidemark_core::{Index, TokenBits};
 use tidemark_env::{Disk, Testbed, disk::DiskImage};
 use tidemark_map::{AdminError, Identity, JoinError, Keeper, MapClient, NodeAction};
 use tidemark_rpc::{Router, Rpc};
@@ -39,6 +39,7 @@ fn settings(partitions: u16) -> Settings {
         token_dims: 8,
         retention_ms: 60_000,
         lag_bound_ms: 10_000,
+        token_bits: TokenBits::Eight,
         models: None,
     }
 }

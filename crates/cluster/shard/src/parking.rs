@@ -313,6 +313,7 @@ mod tests {
             token_dims: 1,
             retention_ms: 0,
             lag_bound_ms: 0,
+            token_bits: Default::default(),
             models: None,
         };
         let members = logs.iter().chain(&["me1"]).chain(peers).map(member).collect();

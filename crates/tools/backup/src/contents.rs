@@ -15,7 +15,11 @@ use tidemark_core::{
     stored::or_default,
 };
 use tidemark_seals::RuleId;
-use tidemark_wire::{log::Awaited, map::Settings, receipts::ReceiptKey};
+use tidemark_wire::{
+    log::Awaited,
+    map::{EightBitSettings, Settings},
+    receipts::ReceiptKey,
+};
 
 use crate::{
     Archive,
@@ -29,11 +33,11 @@ pub const MANIFEST: &str = "manifest";
 pub const FILES_AT_ONCE: usize = 12;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Manifest {
+pub struct Manifest<S = Settings> {
     /// Random. It names the folder of the other files, and the follower.
     pub id: String,
     pub cluster: u128,
-    pub settings: Settings,
+    pub settings: S,
     pub at: PerIndex<CommitStamp>,
     pub(crate) puts: Vec<Series>,
     /// The commits in `at`, as clients saw them. Format 4 ends before this field.
@@ -42,6 +46,13 @@ pub struct Manifest {
     /// The clusters that `cluster` was restored from, directly or not.
     #[serde(deserialize_with = "or_default")]
     pub(crate) ancestors: BTreeSet<u128>,
+}
+
+impl From<Manifest<EightBitSettings>> for Manifest {
+    fn from(old: Manifest<EightBitSettings>) -> Self {
+        let Manifest { id, cluster, settings, at, puts, outer_at, ancestors } = old;
+        Self { id, cluster, settings: settings.into(), at, puts, outer_at, ancestors }
+    }
 }
 
 /// Every delete, veil and seal order up to some commits: those at the manifest's, and what a follower has added.
@@ -220,7 +231,7 @@ impl Backup {
     }
 
     pub(crate) async fn manifest(archive: &Archive) -> Result<Option<Manifest>> {
-        match archive.read(MANIFEST).await {
+        match archive.read_either(MANIFEST, 5, |old: Manifest<EightBitSettings>| old.into()).await {
             Err(Error::Missing(_)) => Ok(None),
             found => found.map(Some),
         }

@@ -8,7 +8,7 @@
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, Model, PerIndex, record::Put};
+use tidemark_core::{Commit, Index, Model, PerIndex, TokenBits, record::Put};
 use tidemark_log::Submission;
 use tidemark_seals::EndedOrder;
 use tidemark_wire::{
@@ -55,6 +55,11 @@ impl<'a> Restore<'a> {
     /// Names the backup's cluster, whose seals are then read once more after the puts.
     pub fn with_seals_from(self, old_cluster: Option<&'a Cluster>) -> Self {
         Self { old_cluster, ..self }
+    }
+
+    /// The cluster's token bits, if they are fewer than the backup's. Token vectors are then rounded again.
+    pub fn fewer_token_bits(&self) -> Option<TokenBits> {
+        Some(self.cluster.settings.token_bits).filter(|&bits| bits < self.backup.manifest.settings.token_bits)
     }
 
     /// Returns, once everything is readable, the seals that were restored.
@@ -175,10 +180,13 @@ impl<'a> Restore<'a> {
     async fn put(
         &self,
         index: Index,
-        puts: Vec<Put>,
+        mut puts: Vec<Put>,
         sealing: &Sealing<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
+        if let Some(bits) = self.fewer_token_bits().filter(|_| index == Index::Token) {
+            puts.iter_mut().for_each(|put| put.content = tidemark_vector::reduce_tokens(bits, &put.content));
+        }
         let mut partitions: Vec<_> =
             puts.iter().map(|put| put.key.partition(self.cluster.settings.partitions)).collect();
         partitions.dedup();
@@ -249,7 +257,16 @@ mod tests {
             Models { dense: model.clone(), token: model }
         });
         let (retention_ms, lag_bound_ms) = (60_000, 10_000);
-        Settings { partitions, replicas: 1, dense_dims: 8, token_dims: 8, retention_ms, lag_bound_ms, models }
+        Settings {
+            partitions,
+            replicas: 1,
+            dense_dims: 8,
+            token_dims: 8,
+            retention_ms,
+            lag_bound_ms,
+            models,
+            token_bits: TokenBits::Eight,
+        }
     }
 
     #[test]

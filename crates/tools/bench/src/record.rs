@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_api::{SearchResponse, Stages};
-use tidemark_core::{Commit, PerIndex};
+use tidemark_core::{Commit, PerIndex, TokenBits};
 use tidemark_workload::{Block, QueryKind};
 
 use crate::{
@@ -24,6 +24,8 @@ const EXAMPLES_KEPT: usize = 3;
 pub struct Record {
     pub version: u32,
     pub plan: Plan,
+    /// The cluster's.
+    pub token_bits: TokenBits,
     pub part: Part,
     pub batches: PerIndex<Vec<Batch>>,
     pub searches: Searches,
@@ -54,6 +56,7 @@ impl Record {
 /// All the records of one run.
 pub struct Run {
     pub plan: Plan,
+    pub token_bits: TokenBits,
     pub batches: PerIndex<Vec<Batch>>,
     pub searches: Vec<Searches>,
     /// The most that the parts' clocks can have differed by, if their writes show it.
@@ -65,7 +68,15 @@ pub struct Run {
 impl Run {
     pub fn new(plan: Plan) -> Self {
         let (batches, searches, snapshots, mass_seals) = Default::default();
-        Self { plan, batches, searches, snapshots, mass_seals, clock_difference: None }
+        Self {
+            plan,
+            batches,
+            searches,
+            snapshots,
+            mass_seals,
+            clock_difference: None,
+            token_bits: TokenBits::default(),
+        }
     }
 
     /// The searches of each measured second, over all the parts.
@@ -80,7 +91,11 @@ impl Run {
         let plan = records.first().context("there are no records")?.plan.clone();
         let count = records[0].part.count;
         ensure!(records.len() == count as usize, "the run had {count} parts, not {}", records.len());
-        let mut run = Self { clock_difference: clock_difference(&records), ..Self::new(plan) };
+        let mut run = Self {
+            clock_difference: clock_difference(&records),
+            token_bits: records[0].token_bits,
+            ..Self::new(plan)
+        };
         for (number, mut record) in (1..).zip(records) {
             ensure!(record.part == Part { number, count }, "part {number}/{count} is missing");
             ensure!(record.plan == run.plan, "part {number} had other options or another start than part 1");

@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tidemark_api::{Fields, Op, Tokens};
-use tidemark_core::{Index, Revision};
+use tidemark_api::{Fields, Op, Tokens, tokens_as_stored};
+use tidemark_core::{Index, Revision, TokenBits};
 
 use crate::random::Random;
 
@@ -57,6 +57,9 @@ pub struct Corpus {
     pub seed: u64,
     pub dense_dims: usize,
     pub token_dims: usize,
+    /// Histories of version 3 and earlier lack it.
+    #[serde(default)]
+    pub token_bits: TokenBits,
 }
 
 #[derive(Debug)]
@@ -110,6 +113,13 @@ impl Corpus {
             vector: random.unit_vector(self.dense_dims),
             tokens: self.tokens(&mut random),
         }
+    }
+
+    /// The content as the cluster holds it, and scores it.
+    pub fn stored_content(&self, doc: Doc, revision: Revision, variant: u8) -> Content {
+        let sent = self.content(doc, revision, variant);
+        let tokens = tokens_as_stored(self.token_bits, &sent.tokens.concat(), self.token_dims);
+        Content { tokens: tokens.chunks(self.token_dims).map(Vec::from).collect(), ..sent }
     }
 
     pub fn tokens(&self, random: &mut Random) -> Vec<Vec<f32>> {

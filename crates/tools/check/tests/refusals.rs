@@ -71,6 +71,6 @@ async fn a_cluster_that_refuses_everything_fails() {
 #[test]
 fn a_history_of_a_newer_version_is_refused() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    zstd::stream::copy_encode(&b"{\"tidemark_history\": 4}\n"[..], &file, 0).unwrap();
-    assert!(matches!(Reader::open(file.path()), Err(FileError::Newer(4))));
+    zstd::stream::copy_encode(&b"{\"tidemark_history\": 5}\n"[..], &file, 0).unwrap();
+    assert!(matches!(Reader::open(file.path()), Err(FileError::Newer(5))));
 }

@@ -12,9 +12,9 @@ use std::{collections::HashSet, fs, path::Path};
 use serde_json::json;
 use tidemark_client::{
     Loader,
-    api::{ErrorCode, Fields, HeldDocument, Op, OpKind, Status},
+    api::{ErrorCode, Fields, HeldDocument, Op, OpKind, Status, tokens_as_stored},
 };
-use tidemark_core::{Index, PerIndex, Revision};
+use tidemark_core::{Index, PerIndex, Revision, TokenBits};
 
 use crate::{
     BadInput, Error, Filing, Input,
@@ -79,7 +79,13 @@ pub fn holds_same(filing: &Filing, index: Index, held: &HeldDocument) -> bool {
         return version_held(held) == version_of(filing);
     }
     let values = own_values(filing, index).zip(held_values(held));
-    held.revision == Some(filing.revision) && values.is_some_and(|(sent, stored)| is_near(sent, &stored))
+    let is_rounding = |(sent, stored): (&[f32], Vec<f32>)| {
+        // After a restore, a cluster may hold vectors of fewer bits than its own.
+        let in_bits = |dims| [TokenBits::Four, TokenBits::Two].map(|bits| tokens_as_stored(bits, sent, dims));
+        let dims = held.tokens.iter().flatten().map(Vec::len).next().filter(|_| sent.len() == stored.len());
+        is_near(sent, &stored) || dims.into_iter().flat_map(in_bits).any(|rounded| is_near(&rounded, &stored))
+    };
+    held.revision == Some(filing.revision) && values.is_some_and(is_rounding)
 }
 
 fn is_near(sent: &[f32], stored: &[f32]) -> bool {

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_wire::map::{Role, Settings};
 
 const FILE: &str = "cluster.json";
-const VERSION: u32 = 1;
+/// Version 2 adds the settings' token bits.
+const VERSION: u32 = 2;
 /// Below the ports that the system hands to outgoing connections, so that these are still free at a restart.
 const PORTS: Range<u16> = 10_000..32_000;
 

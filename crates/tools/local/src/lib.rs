@@ -122,6 +122,9 @@ pub fn init_options(settings: &Settings) -> Vec<String> {
             ("token-dims", settings.token_dims.to_string()),
         ]),
     }
+    if settings.token_bits != Default::default() {
+        options.push(("token-bits", settings.token_bits.to_string()));
+    }
     options.extend([("retention", time(settings.retention_ms)), ("lag-bound", time(settings.lag_bound_ms))]);
     options.into_iter().flat_map(|(name, value)| [format!("--{name}"), value]).collect()
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_consensus::Retention;
+use tidemark_core::TokenBits;
 use tidemark_wire::map::Settings;
 
 /// Of dense and token vectors alike.
@@ -92,6 +93,7 @@ impl Shape {
             token_dims: DIMENSIONS as u16,
             retention_ms: self.retention.as_millis() as u64,
             lag_bound_ms: self.lag_bound.as_millis() as u64,
+            token_bits: TokenBits::Eight,
             models: None,
         }
     }

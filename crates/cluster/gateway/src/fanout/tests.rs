@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Commits, Index, SlotRange};
+use tidemark_core::{Commit, Commits, Index, SlotRange, TokenBits};
 use tidemark_env::{Env, Testbed};
 use tidemark_rpc::{CallError, Router, Rpc};
 use tidemark_wire::{
@@ -106,6 +106,7 @@ impl Partition {
             token_dims: 2,
             retention_ms: 1,
             lag_bound_ms: 1,
+            token_bits: TokenBits::Eight,
             models: None,
         };
         let env = testbed.env("gateway:1");

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use tidemark_api::{ApiError, MadeBy, Op, OpKind, WriteRequest};
 use tidemark_core::{
-    Commit, DocKey, Index, Models, PutStamp, Timestamp,
+    Commit, DocKey, Index, Models, PutStamp, Timestamp, TokenBits,
     limits::{
         MAX_BATCH_FIELD_NAMES, MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES,
         MAX_REVISION, MAX_TEXT_BYTES,
@@ -32,6 +32,7 @@ pub struct Target {
     pub now: Timestamp,
     pub dense_dims: usize,
     pub token_dims: usize,
+    pub token_bits: TokenBits,
     pub models: Option<Models>,
     pub codebooks: Arc<Vec<Arc<Codebook>>>,
 }
@@ -200,7 +201,9 @@ impl Target {
                 tidemark_vector::encode_dense(&rows.concat(), self.dense_dims, &self.codebooks)
             }
             Index::Token => (puts.iter().flat_map(|op| &op.tokens))
-                .map(|tokens| tidemark_vector::encode_tokens(&tokens.values, self.token_dims))
+                .map(|tokens| {
+                    tidemark_vector::encode_tokens_in(self.token_bits, &tokens.values, self.token_dims)
+                })
                 .collect(),
         }
     }

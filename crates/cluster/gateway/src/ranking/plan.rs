@@ -288,6 +288,7 @@ mod tests {
             token_dims: 2,
             retention_ms: 1,
             lag_bound_ms: 1,
+            token_bits: Default::default(),
             models: None,
         };
         [

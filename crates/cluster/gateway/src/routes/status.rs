@@ -84,6 +84,7 @@ pub(super) async fn look(
         replicas: settings.replicas,
         dense_dims: settings.dense_dims.into(),
         token_dims: settings.token_dims.into(),
+        token_bits: settings.token_bits,
         models: settings.models.clone(),
         cluster: format!("{cluster:032x}"),
         closed: views.closed(),

@@ -82,6 +82,7 @@ impl Gateway {
             now: views.barriers.wall(),
             dense_dims: settings.dense_dims.into(),
             token_dims: settings.token_dims.into(),
+            token_bits: settings.token_bits,
             models: settings.models.clone(),
             codebooks: shards.codebooks(),
         };

@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, PutStamp, Revision, SlotRange,
+    Commit, CommitStamp, Commits, DocKey, Index, PutStamp, Revision, SlotRange, TokenBits,
     record::{BatchId, Delete, Put, Record},
 };
 use tidemark_env::{Disk, Testbed};
@@ -85,6 +85,7 @@ impl Cluster {
             token_dims: 4,
             retention_ms: RETENTION.as_millis() as u64,
             lag_bound_ms: 10_000,
+            token_bits: TokenBits::Eight,
             models: None,
         };
         tidemark_map::init(&env, &rpc, &seeds, settings, soon()).await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::Commits;
+use tidemark_core::{Commits, TokenBits};
 use tidemark_wire::map::{Claim, Identity, Member, Report, Settings, TrimPoint};
 
 use super::*;
@@ -28,6 +28,7 @@ impl Cluster {
             token_dims: 8,
             retention_ms: 1,
             lag_bound_ms: 1,
+            token_bits: TokenBits::Eight,
             models: None,
         };
         let voters = ["a-log", "b-log", "c-log"].map(Address::from).into();

@@ -6,29 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use tidemark_core::Models;
 use tidemark_wire::{
     Address,
-    map::{self, NodeState, Role},
+    map::{self, EightBitSettings, NodeState, Role},
 };
 
 use crate::checksum;
 
 #[derive(Deserialize)]
 enum Command {
-    Init { cluster: u128, attempt: u64, settings: Settings, voters: BTreeSet<Address> },
+    Init { cluster: u128, attempt: u64, settings: EightBitSettings, voters: BTreeSet<Address> },
     Change { base: u64, changed: Vec<Node>, forgotten: Vec<Address>, voters_changing: bool },
-}
-
-#[derive(Deserialize)]
-struct Settings {
-    partitions: u16,
-    replicas: u16,
-    dense_dims: u16,
-    token_dims: u16,
-    retention_ms: u64,
-    lag_bound_ms: u64,
-    models: Option<Models>,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +35,7 @@ struct Node {
 
 #[derive(Deserialize)]
 struct Roster {
-    settings: Settings,
+    settings: EightBitSettings,
     nodes: BTreeMap<Address, Node>,
     voter_count: usize,
     voters_changing: bool,
@@ -115,14 +103,6 @@ impl From<Node> for super::Node {
         let Node { address, role, zone, partition, state, draining, voter, spare, outgoing, start } = node;
         let member = map::Member { address, role, zone, partition, state, draining, voter };
         Self { member, spare, outgoing, start }
-    }
-}
-
-impl From<Settings> for map::Settings {
-    fn from(settings: Settings) -> Self {
-        let Settings { partitions, replicas, dense_dims, token_dims, retention_ms, lag_bound_ms, models } =
-            settings;
-        Self { partitions, replicas, dense_dims, token_dims, retention_ms, lag_bound_ms, models }
     }
 }
 

@@ -74,7 +74,10 @@ impl Bench {
         let contents: Vec<Bytes> = match index {
             Index::Keyword => each(&|v| tidemark_keyword::encode(&corpus.text(v), &corpus.fields(v).json())),
             Index::Token => {
-                each(&|v| tidemark_vector::encode_tokens(&corpus.tokens(v), shape.token_dims).unwrap())
+                let bits = self.options.token_bits;
+                each(&|v| {
+                    tidemark_vector::encode_tokens_in(bits, &corpus.tokens(v), shape.token_dims).unwrap()
+                })
             }
             Index::Dense => {
                 let values: Vec<f32> = versions.iter().flat_map(|&version| corpus.vector(version)).collect();

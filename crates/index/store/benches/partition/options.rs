@@ -1,8 +1,8 @@
 //! What the benchmark can be told.
 
-use std::path::PathBuf;
+use std::{error::Error, path::PathBuf};
 
-use tidemark_core::{DocKey, SLOTS, SlotRange};
+use tidemark_core::{DocKey, SLOTS, SlotRange, TokenBits};
 use tidemark_workload::{CorpusShape, QueryShape, document_id};
 
 #[derive(clap::Parser)]
@@ -74,10 +74,16 @@ pub struct Options {
     pub dense_dims: usize,
     #[arg(long, default_value_t = 32)]
     pub token_dims: usize,
+    #[arg(long, default_value = "8", value_parser = token_bits)]
+    pub token_bits: TokenBits,
     #[command(flatten)]
     pub corpus: CorpusShape,
     #[command(flatten)]
     pub queries: QueryShape,
+}
+
+fn token_bits(text: &str) -> Result<TokenBits, Box<dyn Error + Send + Sync>> {
+    Ok(text.parse::<u8>()?.try_into()?)
 }
 
 impl Options {

@@ -1,8 +1,14 @@
 //! Late interaction: for each query vector its best dot product with a document's vectors, summed.
 
+use std::sync::OnceLock;
+
 use tidemark_segment::Paged;
 
-use super::segment::{TokenSegment, stored};
+use super::{
+    document::Document,
+    packed,
+    segment::{TokenSegment, stored},
+};
 use crate::{
     Vectors,
     kernel::{
@@ -18,8 +24,11 @@ const PREFETCH_BYTES: usize = 1536;
 
 /// A query's token vectors, arranged for scoring.
 pub struct MaxSim {
-    /// Each block of query vectors in turn, four dimensions at a time.
-    blocks: Vec<TokenQuads>,
+    query: Vectors,
+    /// Each block of query vectors in turn, four dimensions at a time. It is made when a document first needs it.
+    plain: OnceLock<Vec<TokenQuads>>,
+    /// The same for documents of fewer than eight bits.
+    rotated: OnceLock<Vec<TokenQuads>>,
     /// The length of a block.
     quads: usize,
     scales: Vec<f32>,
@@ -27,14 +36,31 @@ pub struct MaxSim {
 
 impl MaxSim {
     pub fn new(query: &Vectors) -> Self {
-        let quads = query.dims().div_ceil(4).max(1);
-        let mut blocks = vec![TokenQuads::default(); query.len().div_ceil(BLOCK_TOKENS) * quads];
+        Self {
+            query: query.clone(),
+            plain: OnceLock::new(),
+            rotated: OnceLock::new(),
+            quads: query.dims().div_ceil(4).max(1),
+            scales: query.rows().map(|(_, scale)| scale).collect(),
+        }
+    }
+
+    fn blocks_for(&self, document: &Document<'_>) -> &[TokenQuads] {
+        match document.is_rotated() {
+            true => self.rotated.get_or_init(|| self.arrange(&packed::rotated(&self.query))),
+            false => self.plain.get_or_init(|| self.arrange(&self.query)),
+        }
+    }
+
+    fn arrange(&self, query: &Vectors) -> Vec<TokenQuads> {
+        let mut blocks = vec![TokenQuads::default(); query.len().div_ceil(BLOCK_TOKENS) * self.quads];
         for (place, (row, _)) in query.rows().enumerate() {
+            let block = &mut blocks[place / BLOCK_TOKENS * self.quads..];
             for (dim, value) in row.iter().enumerate() {
-                blocks[place / BLOCK_TOKENS * quads + dim / 4].0[place % BLOCK_TOKENS][dim % 4] = value.get();
+                block[dim / 4].0[place % BLOCK_TOKENS][dim % 4] = value.get();
             }
         }
-        Self { blocks, quads, scales: query.rows().map(|(_, scale)| scale).collect() }
+        blocks
     }
 
     /// The score of each of these rows. A document with no token vectors scores zero.
@@ -56,16 +82,18 @@ impl MaxSim {
                 contents.get(place + 1).and_then(|next| next.get(PREFETCH_BYTES..)).unwrap_or_default();
             let mut rest = parts(rest, self.scales.len().div_ceil(BLOCK_TOKENS));
             prefetch(ahead.next().unwrap_or_default());
+            let document = stored(content);
             kernel.run(
                 #[inline(always)]
-                || stored(content).widen(&mut values, &mut scales),
+                || document.widen(&mut values, &mut scales),
             );
             // Only a damaged header gives another width, and the job's result is then thrown away.
             if scales.is_empty() || values.len() != 4 * self.quads * scales.len() {
                 return 0.0;
             }
             let mut sum = 0.0;
-            for (block, own_scales) in self.blocks.chunks(self.quads).zip(self.scales.chunks(BLOCK_TOKENS)) {
+            let blocks = self.blocks_for(&document).chunks(self.quads);
+            for (block, own_scales) in blocks.zip(self.scales.chunks(BLOCK_TOKENS)) {
                 let best =
                     kernel.best_dots(block, values.as_chunks().0, &scales, rest.next().unwrap_or_default());
                 sum = best.iter().zip(own_scales).fold(sum, |sum, (best, scale)| sum + best * scale);

@@ -2,8 +2,9 @@
 
 mod document;
 mod max_sim;
+mod packed;
 mod segment;
 
-pub use document::encode_tokens;
+pub use document::{encode_tokens, encode_tokens_in, reduce_tokens};
 pub use max_sim::MaxSim;
 pub use segment::TokenSegment;

@@ -1,10 +1,13 @@
 //! Scores are within the promised bounds of float arithmetic, for any vectors.
 
+use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::{Rotation, TokenBits};
 use tidemark_segment::Format;
 use tidemark_vector::{
     DenseSegment, InvalidVector, MaxSim, TokenSegment, Vectors, check, encode_dense, encode_tokens,
+    encode_tokens_in, reduce_tokens,
 };
 
 use crate::{
@@ -86,6 +89,94 @@ proptest! {
     }
 }
 
+fn segment_of(contents: &[Bytes]) -> TokenSegment {
+    written(|out| TokenSegment::build(contents, out)).0
+}
+
+fn distance(a: &[f32], b: &[f32]) -> f64 {
+    a.iter().zip(b).map(|(&a, &b)| (f64::from(a) - f64::from(b)).powi(2)).sum::<f64>().sqrt()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn with_fewer_bits_scores_are_those_of_the_vectors_read_back(seed: u64, dims in dims(), count in 1_usize..20) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let query: Vec<Vec<f32>> = (0..count).map(|_| awkward(random, dims)).collect();
+        let given: Vec<f32> = (0..random.random_range(1..20)).flat_map(|_| any_length(random, dims)).collect();
+        let all_bits = [TokenBits::Two, TokenBits::Eight, TokenBits::Four];
+        let segment = segment_of(&all_bits.map(|bits| encode_tokens_in(bits, &given, dims).unwrap()));
+        let scores = MaxSim::new(&Vectors::quantize(&query.concat(), dims).unwrap())
+            .score(&[0, 1, 2].map(|row| (&segment, row)));
+        for (row, bits) in [(0, TokenBits::Two), (2, TokenBits::Four)] {
+            let stored = segment.vectors(row).to_floats();
+            let longest = stored.iter().map(|vector| length(vector)).fold(0.0, f64::max);
+            let exact: f64 = query.iter().map(|q| stored.iter().map(|t| dot(q, t)).fold(f64::MIN, f64::max)).sum();
+            // Among the smallest floats, a scale is coarse.
+            let allowed = |length: f64| 0.002 * length + 1e-38;
+            prop_assert!((f64::from(scores[row as usize]) - exact).abs() <= allowed(longest) * count as f64);
+            let foretold = bits.as_stored(&given, dims);
+            for ((stored, foretold), given) in stored.iter().zip(foretold.chunks(dims)).zip(given.chunks(dims)) {
+                prop_assert!(stored.len() == dims && distance(stored, foretold) <= allowed(length(foretold)));
+                prop_assert!(length(stored) <= 1.26 * length(given) + 1e-38);
+            }
+            prop_assert_eq!(segment.blank_rows().contains(row as usize), given.iter().all(|&value| value == 0.0));
+        }
+    }
+}
+
+#[test]
+fn fewer_bits_move_vectors_of_any_shape_no_further_than_is_published() {
+    let random = &mut StdRng::seed_from_u64(1);
+    for dims in [1, 2, 3, 5, 20, 32, 33, 96, 127, 128, 130, 384, 1000, 4096] {
+        let mut given = Vec::from_iter((0..200).map(|_| awkward(random, dims)));
+        let axis = |one| Vec::from_iter((0..dims).map(|dim| f32::from(dim == one)));
+        given.extend((0..dims.min(50)).map(axis));
+        for (bits, usual) in [(TokenBits::Two, 0.38), (TokenBits::Four, 0.12)] {
+            let stored = bits.as_stored(&given.concat(), dims);
+            let errors = Vec::from_iter(stored.chunks(dims).zip(&given).map(|(a, b)| distance(a, b)));
+            let mean = errors.iter().sum::<f64>() / errors.len() as f64;
+            let most = errors.iter().copied().fold(0.0, f64::max);
+            assert!(mean < 1.1 * usual && most < 3.0 * usual, "{dims} in {bits}: {mean} and {most}");
+        }
+    }
+}
+
+/// Stored vectors mean nothing under another rotation, and replicas on any processor must agree.
+#[test]
+fn fewer_bits_always_give_the_same_bytes_and_scores() {
+    let mut all = Vec::new();
+    for dims in [3, 32, 100, 128] {
+        let values = Vec::from_iter((0..11 * dims).map(|place| (place * place % 23) as f32 - 11.0));
+        let contents =
+            [TokenBits::Two, TokenBits::Four].map(|bits| encode_tokens_in(bits, &values, dims).unwrap());
+        let segment = segment_of(&contents);
+        let query = Vectors::quantize(&values[1..][..9 * dims], dims).unwrap();
+        let scores = MaxSim::new(&query).score(&[(&segment, 0), (&segment, 1)]);
+        all.extend(contents.concat());
+        all.extend(scores.iter().flat_map(|score| score.to_le_bytes()));
+    }
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&all), 16_289_511_438_111_437_136);
+}
+
+#[test]
+fn contents_are_rounded_again_only_to_fewer_bits() {
+    let values = noise(&mut StdRng::seed_from_u64(2), 1100 * 128, 1.0);
+    let [two, four, eight] = [TokenBits::Two, TokenBits::Four, TokenBits::Eight]
+        .map(|bits| encode_tokens_in(bits, &values, 128).unwrap());
+    assert_eq!([two.len(), four.len(), eight.len()], [36, 68, 132].map(|each| 3 + 1100 * each));
+    assert_eq!(reduce_tokens(TokenBits::Eight, &eight), eight);
+    assert_eq!(reduce_tokens(TokenBits::Four, &four), four);
+    assert_eq!(reduce_tokens(TokenBits::Four, &two), two);
+    for finer in [four, eight] {
+        let reduced = reduce_tokens(TokenBits::Two, &finer);
+        assert_eq!(reduced.len(), two.len());
+        let stored = segment_of(&[reduced]).vectors(0).to_floats().concat();
+        assert!(distance(&stored, &values) < 0.4 * length(&values));
+    }
+}
+
 #[test]
 fn a_dense_vector_reads_back_and_can_be_stored_again() {
     let vector = [3.0, -4.0, 0.001, 0.0, 4.0];
@@ -103,6 +194,19 @@ fn the_largest_token_search_has_a_finite_score() {
     let scores =
         MaxSim::new(&Vectors::quantize(&[9.9e17; 256], 1).unwrap()).score(&[(&segment, 0), (&segment, 1)]);
     assert!((scores[0] / (256.0 * 9.9e17 * 9.9e17) - 1.0).abs() < 1e-3 && scores[1] == 0.0, "{scores:?}");
+
+    // Rotated, it is one spike, which two bits fit worst.
+    let mut spike = vec![0.0; 128];
+    spike[0] = 9.9e17;
+    Rotation::new(128).undo(&mut spike);
+    let segment =
+        segment_of(&[spike.as_slice(), &[]].map(|it| encode_tokens_in(TokenBits::Two, it, 128).unwrap()));
+    let stored = segment.vectors(0).to_floats().concat();
+    let along =
+        Vec::from_iter(stored.iter().map(|&value| (f64::from(value) * 9.9e17 / length(&stored)) as f32));
+    let scores = MaxSim::new(&Vectors::quantize(&along.repeat(256), 128).unwrap())
+        .score(&[(&segment, 0), (&segment, 1)]);
+    assert!(scores[0].is_finite() && scores[1] == 0.0, "{scores:?}");
 }
 
 #[test]

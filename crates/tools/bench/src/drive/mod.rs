@@ -64,6 +64,7 @@ pub async fn drive(
         -now
     );
     let driver = Driver::new(Client::new(connection)?, source, plan.clone(), part)?;
+    let token_bits = driver.client.status().await?.token_bits;
     let late = driver.clock.now();
     ensure!(late < 0.0, "the start time passed {late:.1} s ago; choose a later --start-at");
     // Nothing is written before the ledger is saved, or the next run would take an interrupted one's blocks for new.
@@ -91,7 +92,7 @@ pub async fn drive(
         async { if part.is_first() { monitor::watch(&driver, connection).await } else { Ok(Vec::new()) } },
     )?;
     let batches = PerIndex { keyword, dense, token };
-    Ok(Record { version: RECORD_VERSION, plan, part, batches, searches, snapshots, mass_seals })
+    Ok(Record { version: RECORD_VERSION, plan, token_bits, part, batches, searches, snapshots, mass_seals })
 }
 
 /// Each search in flight takes a connection. If the limit stays low, the report shows the misses.

@@ -7,8 +7,8 @@ use std::{
 
 use serde::Serialize;
 use serde_json::Value;
-use tidemark_api::{Hit, SearchRequest, SearchResponse};
-use tidemark_core::{DocKey, Index, Revision};
+use tidemark_api::{Hit, SearchRequest, SearchResponse, tokens_as_stored};
+use tidemark_core::{DocKey, Index, Revision, TokenBits};
 use tidemark_workload::{Block, Corpus, Version, document_id, document_number};
 
 use super::{
@@ -97,6 +97,7 @@ impl Quality {
 
 struct Judge<'a> {
     corpus: &'a Corpus,
+    token_bits: TokenBits,
     history: &'a History<'a>,
     job: &'a Job,
     truth: &'a Truth,
@@ -107,6 +108,7 @@ struct Judge<'a> {
 
 pub fn judge(
     corpus: &Corpus,
+    token_bits: TokenBits,
     history: &History,
     job: &Job,
     truth: &Truth,
@@ -114,7 +116,8 @@ pub fn judge(
 ) -> (Quality, Findings) {
     let mut terms = Terms::default();
     let meaning = terms.add(&job.query.wording);
-    let mut judge = Judge { corpus, history, job, truth, terms, meaning, violations: Findings::default() };
+    let mut judge =
+        Judge { corpus, token_bits, history, job, truth, terms, meaning, violations: Findings::default() };
     for page in pages {
         page.hits
             .iter()
@@ -213,7 +216,8 @@ impl Judge<'_> {
     }
 
     fn token_score(&self, version: Version) -> f64 {
-        let (rows, dims) = (self.corpus.tokens(version), self.corpus.shape().token_dims);
+        let dims = self.corpus.shape().token_dims;
+        let rows = tokens_as_stored(self.token_bits, &self.corpus.tokens(version), dims);
         let best = |query| rows.chunks(dims).map(|row| dot(query, row)).fold(f64::MIN, f64::max);
         self.job.query.tokens.chunks(dims).map(best).sum()
     }

@@ -52,7 +52,9 @@ pub fn verify(corpus: &Corpus, run: &Run) -> Verification {
     let truths = brute_force::solve(corpus, &history, &jobs);
     let judged: Vec<_> = (&samples, &jobs, &truths)
         .into_par_iter()
-        .map(|(sample, job, truth)| answers::judge(corpus, &history, job, truth, &sample.pages))
+        .map(|(sample, job, truth)| {
+            answers::judge(corpus, run.token_bits, &history, job, truth, &sample.pages)
+        })
         .collect();
 
     let mut verification =

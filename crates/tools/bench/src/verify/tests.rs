@@ -423,6 +423,7 @@ fn the_parts_clocks_are_compared_as_their_writes_show() {
             let (plan, part) = (MODEL.plan.clone(), Part { number, count: 2 });
             let searches = Searches { observations, ..Default::default() };
             Record {
+                token_bits: Default::default(),
                 version: 0,
                 plan,
                 part,

@@ -15,7 +15,7 @@ use std::{
 
 use futures::future::{join, join_all, join3};
 use tidemark_api::{ReadRequest, Session};
-use tidemark_core::{Commit, Commits, Index, PerIndex, Timestamp};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Timestamp, TokenBits};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
@@ -48,12 +48,18 @@ pub struct Options {
 }
 
 impl Options {
-    /// For an empty cluster with the default retention.
+    /// For an empty cluster with the default retention and token bits.
     pub fn new(seed: u64, dense_dims: usize, token_dims: usize) -> Self {
         let mut random = Random::new(&[seed]);
         let letters: String = (0..8).map(|_| char::from(b'a' + random.below(26) as u8)).collect();
         Self {
-            corpus: Corpus { name: format!("check{letters}"), seed, dense_dims, token_dims },
+            corpus: Corpus {
+                name: format!("check{letters}"),
+                seed,
+                dense_dims,
+                token_dims,
+                token_bits: TokenBits::default(),
+            },
             alone: true,
             retention: Duration::from_secs(60),
             sessions: 8,

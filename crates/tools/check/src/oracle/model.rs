@@ -281,7 +281,7 @@ impl Model {
             let record = self.record_mut(change.doc());
             let (revision, put) = match change {
                 Change::Put(doc, revision, variant) => {
-                    let content = Arc::new(corpus.content(doc, revision, variant));
+                    let content = Arc::new(corpus.stored_content(doc, revision, variant));
                     (
                         revision,
                         Some(Put {

@@ -119,6 +119,7 @@ async fn options(args: &Args) -> Result<Options> {
     let unused = status.indexes.values().all(|index| index.documents == 0 && index.writers.is_empty());
     // The name comes from a seed of its own: deleted ids can't be used again.
     let mut options = Options::new(rand::random::<u32>().into(), status.dense_dims, status.token_dims);
+    options.corpus.token_bits = status.token_bits;
     options.corpus.seed = args.seed.unwrap_or(options.corpus.seed);
     let (retention, patience) = (args.retention, args.patience);
     Ok(Options {

@@ -15,6 +15,9 @@ use super::output::{Format, inert, or_dash, table};
 
 const LATE: Duration = Duration::from_secs(5);
 
+/// For each dimension of a stored dense vector.
+const DENSE_BITS: u8 = 16;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -59,14 +62,20 @@ fn describe(status: &Status) -> String {
         ]
     });
     let vectors = [
-        ("dense", status.dense_dims, status.models.as_ref().map(|models| &models.dense)),
-        ("token", status.token_dims, status.models.as_ref().map(|models| &models.token)),
+        ("dense", status.dense_dims, DENSE_BITS, status.models.as_ref().map(|models| &models.dense)),
+        (
+            "token",
+            status.token_dims,
+            status.token_bits.into(),
+            status.models.as_ref().map(|models| &models.token),
+        ),
     ];
-    let vectors = vectors
-        .map(|(index, dims, model)| [index.into(), dims.to_string(), or_dash(model.map(|it| &it.name))]);
+    let vectors = vectors.map(|(index, dims, bits, model)| {
+        [index.into(), dims.to_string(), bits.to_string(), or_dash(model.map(|it| &it.name))]
+    });
     let mut parts = vec![
         table(["index", "documents", "saved", "readable", "oldest", "lag", "source time", "leader"], indexes),
-        table(["vectors", "dimensions", "model"], vectors),
+        table(["vectors", "dimensions", "bits", "model"], vectors),
         table(
             ["node", "role", "partition", "zone", "queue", "delay", "lag", "disk free", "warnings", "state"],
             nodes,

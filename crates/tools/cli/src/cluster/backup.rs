@@ -141,6 +141,14 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         ),
         restore => restore?,
     };
+    if let Some(bits) = restore.fewer_token_bits() {
+        let had = backup.manifest.settings.token_bits;
+        progress.suspend(|| {
+            print(format_args!(
+                "The backup's token vectors have {had} bits, and are rounded to this cluster's {bits}. Token scores will differ."
+            ))
+        })?;
+    }
     let seals_missing = match &old_cluster {
         Some(old_cluster) => args.accept_missing_seals || old_cluster.may_lack_seals().await?,
         None => true,

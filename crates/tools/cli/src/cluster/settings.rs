@@ -1,7 +1,8 @@
 //! The options that are fixed when a cluster is created, shared by `init` and `up`.
 
+use anyhow::Context;
 use clap::value_parser;
-use tidemark_core::SLOTS;
+use tidemark_core::{SLOTS, TokenBits};
 use tidemark_wire::map::Settings;
 
 use crate::models::Loaded;
@@ -14,6 +15,7 @@ pub const LOCAL: Settings = Settings {
     token_dims: 32,
     retention_ms: 60_000,
     lag_bound_ms: 10_000,
+    token_bits: TokenBits::Eight,
     models: None,
 };
 
@@ -35,6 +37,9 @@ pub struct SettingsArgs {
     /// Dimensions of a token vector [default: 32]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     token_dims: Option<u16>,
+    /// Bits for each dimension of a token vector. Fewer take less room, and move scores more [default: 8]
+    #[arg(long, value_name = "2|4|8", value_parser = token_bits)]
+    token_bits: Option<TokenBits>,
     /// How long a commit stays readable after the next replaces it [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = milliseconds)]
     retention: Option<u64>,
@@ -59,6 +64,7 @@ impl SettingsArgs {
             token_dims: self.token_dims.unwrap_or(defaults.token_dims),
             retention_ms: self.retention.unwrap_or(defaults.retention_ms),
             lag_bound_ms: self.lag_bound.unwrap_or(defaults.lag_bound_ms),
+            token_bits: self.token_bits.unwrap_or(defaults.token_bits),
             models: defaults.models,
         })
     }
@@ -66,6 +72,10 @@ impl SettingsArgs {
 
 pub fn describe(settings: &Settings) -> String {
     tidemark_local::init_options(settings).join(" ")
+}
+
+fn token_bits(text: &str) -> anyhow::Result<TokenBits> {
+    text.parse::<u8>().ok().and_then(|bits| bits.try_into().ok()).context("it must be 2, 4 or 8")
 }
 
 /// Under a second, ordinary searches would expire and ordinary writes be throttled.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::Value;
-use tidemark_core::{PerIndex, Timestamp};
+use tidemark_core::{PerIndex, Timestamp, TokenBits};
 use tidemark_wire::map::Settings;
 use tokio::{
     process::Command,
@@ -24,7 +24,11 @@ struct Bench {
 
 impl Bench {
     async fn start() -> Self {
-        let settings = Settings { replicas: 1, dense_dims: 16, token_dims: 8, ..SETTINGS };
+        Self::start_with(TokenBits::Eight).await
+    }
+
+    async fn start_with(token_bits: TokenBits) -> Self {
+        let settings = Settings { replicas: 1, dense_dims: 16, token_dims: 8, token_bits, ..SETTINGS };
         Self { cluster: Cluster::start_with(settings, |_| {}).await, folder: tempfile::tempdir().unwrap() }
     }
 
@@ -47,6 +51,15 @@ impl Bench {
         assert!(report["verification"]["answers_checked"].as_u64() > Some(0), "{shown}");
         assert!(shown.trim_end().ends_with("The run does not count."), "{shown}");
     }
+}
+
+#[tokio::test]
+async fn with_two_bits_the_check_and_the_benchmark_judge_the_vectors_as_stored() {
+    let bench = Bench::start_with(TokenBits::Two).await;
+    bench.assert_checked(&format!("run URL {TRAFFIC} --documents 2000 --seconds 3")).await;
+    let history = format!("--history={}/history", bench.folder.path().display());
+    let report = tidemark(&["check", "--url", &bench.cluster.url, "--duration=4s", &history]).await.unwrap();
+    assert!(report.contains("PASSED"), "{report}");
 }
 
 #[tokio::test]

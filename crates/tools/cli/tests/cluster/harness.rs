@@ -10,6 +10,7 @@ use std::{
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidemark_client::{Client, ClientOptions, Error, Method, Request};
+use tidemark_core::TokenBits;
 use tidemark_local::{Layout, LocalCluster, Node, Shape};
 use tidemark_wire::map::Settings;
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,7 @@ pub const SETTINGS: Settings = Settings {
     token_dims: 4,
     retention_ms: 60_000,
     lag_bound_ms: 10_000,
+    token_bits: TokenBits::Eight,
     models: None,
 };
 /// Only turns a hang into a failure. No test measures speed.

@@ -15,7 +15,8 @@ use axum::{
 };
 use serde_json::{Value, json};
 use tidemark_client::api::ErrorBody;
-use tidemark_wire::map::Role;
+use tidemark_core::TokenBits;
+use tidemark_wire::map::{Role, Settings};
 
 use crate::{
     analyst::{Desk, assert_says},
@@ -79,6 +80,23 @@ async fn a_redaction_leaves_nothing_of_the_old_text_under_a_hold() {
     }
     assert_eq!(cluster.search(json!({"at": at, "tokens": null})).await["hits"], json!([]));
     assert_eq!(cluster.get("/v1/documents/a").await.unwrap()["text"], "immunity for a minor");
+}
+
+#[tokio::test]
+async fn a_redaction_of_vectors_can_be_repeated_where_they_are_stored_in_two_bits() {
+    let settings = Settings { partitions: 1, replicas: 1, token_bits: TokenBits::Two, ..SETTINGS };
+    let cluster = Cluster::start_with(settings, |_| {}).await;
+    let desk = Desk::new();
+    let tokens = [[0.9, 0.1, -0.3, 0.2], [0.1, 0.5, 0.7, -0.4]];
+    desk.write(
+        "new.jsonl",
+        [json!({"id": "a", "text": "a minor", "vector": [1, 0, 0, 0], "tokens": tokens})],
+    );
+    desk.write("old.jsonl", [json!({"id": "a", "text": "Jane Doe"})]);
+    desk.run(&cluster, "import old.jsonl").await.unwrap();
+    for _ in 0..2 {
+        desk.run(&cluster, "import new.jsonl --redact --revision 2").await.unwrap();
+    }
 }
 
 #[tokio::test]

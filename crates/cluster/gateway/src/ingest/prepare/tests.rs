@@ -5,7 +5,15 @@ use super::*;
 
 fn prepare(index: Index, body: &str) -> Result<Submission, ApiError> {
     let now = "2027-01-05T12:00:00Z".parse().unwrap();
-    let target = Target { index, now, dense_dims: 2, token_dims: 2, models: None, codebooks: Arc::default() };
+    let target = Target {
+        index,
+        now,
+        dense_dims: 2,
+        token_dims: 2,
+        token_bits: TokenBits::Eight,
+        models: None,
+        codebooks: Arc::default(),
+    };
     let request = parse_write(body.as_bytes())?;
     target.check(&request)?;
     target.encode(request)
