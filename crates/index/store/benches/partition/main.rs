@@ -103,7 +103,7 @@ impl Bench {
             time: self.env.now().max(previous.time),
             ..previous
         };
-        let floor = Commit(stamp.commit.0.saturating_sub(RETAINED_COMMITS));
+        let floor = Commit(stamp.commit.0.saturating_sub(RETAINED_COMMITS / self.options.haste));
         let commits = [(Record { stamp, deletes, floor, ..Record::default() }, changes)];
         self.time(format!("{index} seal"), || self.store.seal(index, &commits[0].0));
         self.time(format!("{index} apply"), || self.store.apply(index, &commits));
@@ -185,7 +185,7 @@ impl Bench {
     }
 
     fn blocks_per_commit(&self) -> u64 {
-        let writes_per_second = self.corpus.shape().documents * 30_000 / 20_000_000;
+        let writes_per_second = self.corpus.shape().documents * self.options.haste * 30_000 / 20_000_000;
         (writes_per_second * COMMIT_PERIOD.as_millis() as u64).div_ceil(1000 * EVENTS_PER_BLOCK)
     }
 
@@ -267,6 +267,12 @@ fn page_in_strays(folder: &Path, rate: f64, until: Instant) {
     }
 }
 
+/// What this process has passed to `write` so far.
+fn written_bytes() -> u64 {
+    let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    counts.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap_or(0)
+}
+
 fn main() {
     let options = Options::parse_from(std::env::args().filter(|argument| argument != "--bench"));
     let Some(folder) = &options.folder.clone() else {
@@ -327,6 +333,7 @@ fn main() {
     let loading_commits =
         documents.div_ceil(LOAD_COMMIT_DOCUMENTS) + RETAINED_COMMITS + bench.aging_commits();
     let first_block = (bench.store.applied().keyword.0 - loading_commits) * bench.blocks_per_commit();
+    let written_before = written_bytes();
     let (bench, started) = (&bench, Instant::now());
     let search = move |seed| {
         let random = &mut StdRng::seed_from_u64(seed);
@@ -365,4 +372,5 @@ fn main() {
     let commits = duration.div_duration_f32(COMMIT_PERIOD) as u64;
     let writes = commits * bench.blocks_per_commit() * EVENTS_PER_BLOCK;
     bench.report(&format!("Searched under writes for {duration:?}"), writes);
+    println!("bytes written for a write to all three: {}", (written_bytes() - written_before) / writes);
 }
