@@ -19,7 +19,8 @@ def free_address():
 @contextmanager
 def running_cluster(folder, *options):
     address = free_address()
-    command = [PROGRAM, "up", "--dir", folder, "--http", address, *options]
+    # The legal ranking favours recent dates, which would undo the order of `console.cases`.
+    command = [PROGRAM, "up", "--dir", folder, "--http", address, "--date-field", "unused", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
         try:
             assert any("is ready" in line for line in up.stdout)

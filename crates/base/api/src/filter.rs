@@ -174,6 +174,9 @@ fn condition_json(condition: &Condition) -> Value {
                 Bound::Unbounded => None,
             })
             .collect(),
+        Condition::Words(_) => {
+            unreachable!("a gateway makes these of a search's text, and sends them only to shards")
+        }
     }
 }
 

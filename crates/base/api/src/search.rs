@@ -28,12 +28,16 @@ pub enum Ranking {
     Legal,
 }
 
-/// Why the legal ranking put a hit ahead of the rest. Hits come in the order of these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+/// Why the legal ranking put a hit ahead of the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// The query has one of the filing's own citations.
     CitedCase,
+    /// Its title is the name in the query.
+    NamedCase,
+    /// Its title has a part of that name. The case that was meant may be absent.
+    SimilarName,
     /// The filing's text has one of the query's citations.
     HasCitation,
     /// Its text has another citation of a case that the query cites.

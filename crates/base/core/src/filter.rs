@@ -33,6 +33,9 @@ pub enum Scalar {
 pub enum Condition {
     AnyOf(Vec<Scalar>),
     Range(Bound<Scalar>, Bound<Scalar>),
+    /// A query that a value's words must match. Only a search's `text` makes one, so no seal has it. Only a shard's index of
+    /// fields can judge it, and [`Filter::matches`] takes it to be unmet.
+    Words(String),
 }
 
 /// Field names with their conditions, all of which must match. An empty filter passes everything.
@@ -79,6 +82,7 @@ impl Condition {
                 let range = Between::new(low, high);
                 values.iter().find(|value| range.contains(value))
             }
+            Self::Words(_) => None,
         }
     }
 
@@ -87,6 +91,7 @@ impl Condition {
         match self {
             Self::AnyOf(values) => values.len().max(1),
             Self::Range(..) => 2,
+            Self::Words(_) => 1,
         }
     }
 
@@ -122,6 +127,7 @@ impl Condition {
         match self {
             Self::AnyOf(values) => values.iter().collect(),
             Self::Range(low, high) => [low, high].into_iter().filter_map(end).collect(),
+            Self::Words(_) => Vec::new(),
         }
     }
 

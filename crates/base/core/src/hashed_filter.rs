@@ -58,7 +58,9 @@ impl HashedFilter {
                 Condition::AnyOf(values) => {
                     lists.push(values.iter().map(|value| ValueHash::of(field, &value.spelled())).collect())
                 }
-                Condition::Range(..) => ranges.0.push((field.clone(), condition.clone())),
+                Condition::Range(..) | Condition::Words(_) => {
+                    ranges.0.push((field.clone(), condition.clone()))
+                }
             }
         }
         Self { lists, ranges }

@@ -53,14 +53,12 @@ impl RoleChange {
         if names.any(|name| !(1..=Self::MOST_NAME_BYTES).contains(&name.len())) {
             return Err(format!("a field with a role needs a name of 1 to {} bytes", Self::MOST_NAME_BYTES));
         }
-        let is_writable = |name: &str| {
-            name.starts_with(|first: char| first.is_ascii_alphabetic())
-                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
-        };
+        let is_writable =
+            |name: &str| name.len() > 1 && name.bytes().all(|it| it.is_ascii_alphabetic() || it == b'_');
         match searchable.iter().find(|name| !is_writable(name)) {
             Some(name) => Err(format!(
-                "{name:?} cannot be written in a query; a searchable field's name is a letter, and then letters, \
-                 digits or `_`"
+                "{name:?} cannot be written in a query; a searchable field's name is two or more letters \
+                 or `_`"
             )),
             None => Ok(()),
         }

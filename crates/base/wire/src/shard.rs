@@ -130,6 +130,8 @@ calls! {
     412 Bulk: Count => Counted;
     413 Search: GetGaps => DocumentReply;
     414 Search: LookUp => LookedUp;
+    415 Search: Describe => Vec<Option<Facts>>;
+    416 Search: ReadPassages => Vec<Option<Passages>>;
     419 Bulk: LackedDeletes => Vec<Delete>;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;

@@ -19,6 +19,8 @@ const TITLE_CHARACTERS = 400;
 const FIELD_CHARACTERS = 100;
 const REASONS = new Map([
   ["cited_case", "The cited case"],
+  ["named_case", "The named case"],
+  ["similar_name", "A similar name"],
   ["has_citation", "Has the citation"],
   ["has_parallel_citation", "Has a parallel citation"],
 ]);

@@ -13,7 +13,9 @@ use tidemark_core::{
     spelling::{self, DAY_BYTES},
 };
 
-use crate::{likeness, segment::Field, term};
+use tidemark_text::{Query, Syntax};
+
+use crate::{FieldWords, likeness, segment::Field, term};
 
 /// The terms for each of [`Shapes::starts`].
 const SPACING: usize = 8;
@@ -49,6 +51,7 @@ pub struct Sought<'f>(pub(crate) Vec<(&'f str, SoughtTerms<'f>)>);
 pub(crate) enum SoughtTerms<'f> {
     AnyOf(Vec<SoughtValue<'f>>),
     Range(Box<SoughtRange>),
+    Words(Box<Query>),
     /// Also the terms that can't be judged, since they or the condition can be read in more than one way.
     OrInDoubt(Box<Self>),
 }
@@ -77,6 +80,10 @@ impl<'f> Sought<'f> {
             Condition::AnyOf(values) => SoughtTerms::AnyOf(values.iter().map(SoughtValue::new).collect()),
             Condition::Range(low, high) => {
                 SoughtTerms::Range(SoughtRange::new(Between::new(low, high)).into())
+            }
+            // A gateway has parsed it already.
+            Condition::Words(text) => {
+                SoughtTerms::Words(Query::parse(text, Syntax::Legal).unwrap_or_default().into())
             }
         };
         Self(filter.0.iter().map(|(name, condition)| (&name[..], terms(condition))).collect())
@@ -173,12 +180,17 @@ impl Search<'_> {
         match sought {
             SoughtTerms::AnyOf(values) => values.iter().for_each(|value| self.value(value)),
             SoughtTerms::Range(range) => self.range(range),
+            SoughtTerms::Words(query) => {
+                let places =
+                    FieldWords::of(*self.field).matching(query, &|| Ok(())).expect("nothing stops it");
+                self.found.extend(places.into_iter().map(|place| place as usize..place as usize + 1));
+            }
             SoughtTerms::OrInDoubt(inner) => {
                 self.terms(inner);
                 match &**inner {
                     SoughtTerms::AnyOf(values) => self.doubtful_values(values),
                     SoughtTerms::Range(range) => self.doubtful_range(range),
-                    SoughtTerms::OrInDoubt(_) => {}
+                    SoughtTerms::Words(_) | SoughtTerms::OrInDoubt(_) => {}
                 }
             }
         }

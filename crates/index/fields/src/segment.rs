@@ -266,6 +266,16 @@ impl<'a> Field<'a> {
         rows
     }
 
+    pub fn rows_with(&self, term: usize) -> impl Iterator<Item = u32> + use<'a> {
+        let span = self.span(&(term..term + 1));
+        let (listed, of_column) = match self.layout {
+            Layout::Lists(lists) => (&lists[span], &[][..]),
+            _ => (&[][..], &sorted(self)[span]),
+        };
+        self.segment.data.note(listed.as_bytes());
+        listed.iter().map(|row| row.get()).chain(of_column.iter().copied())
+    }
+
     /// It must be a column.
     pub fn index(&self) -> &'a ColumnIndex {
         shared::<Box<_>>(&self.segment.made[self.place].index, || Box::new(ColumnIndex::new(self)))

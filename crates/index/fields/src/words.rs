@@ -3,17 +3,20 @@
 //! The index lists each word's values by their places in the field's dictionary. It is made in memory when a search
 //! first needs it. So a field that nobody searches costs nothing, and any field can be searched at any commit.
 
-use std::ops::Range;
+use std::borrow::Cow;
 
-use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Pattern, Query, Rules, Term, TermId, Words};
 
-use crate::{FieldsSegment, segment::Field, term};
+use crate::{
+    FieldsSegment,
+    segment::{Field, first_not},
+    term,
+};
 
 /// Holds repeat searches, so values are split by these rules whatever later ones do for texts.
-const RULES: Rules = Rules::Sixth;
+pub const FIELD_RULES: Rules = Rules::Sixth;
 const VALUES_BETWEEN_CHECKS: usize = 1 << 10;
 
 pub(crate) struct WordIndex {
@@ -29,7 +32,7 @@ impl WordIndex {
         let mut lists = HashMap::<Box<str>, Vec<u32>>::default();
         for place in 0..field.term_count() as u32 {
             let value = term::spelled(field.term(place as usize));
-            let mut words = Words::under(RULES, &value);
+            let mut words = Words::under(FIELD_RULES, &value);
             while let Some(word) = words.next_word() {
                 match lists.get_mut(word.text) {
                     Some(list) => list.extend((list.last() != Some(&place)).then_some(place)),
@@ -58,9 +61,14 @@ impl WordIndex {
         (&self.spellings[start.0..end.0], &self.places[start.1..end.1])
     }
 
+    /// The number of the first word that does not sort before `text`.
+    fn seek(&self, text: &str) -> usize {
+        first_not(self.ends.len(), |number| self.word(number).0 < text)
+    }
+
     /// The list of a word, or those of all the words that a root stands for.
     fn lists(&self, term: &Term) -> Vec<&[u32]> {
-        let first = crate::segment::first_not(self.ends.len(), |number| self.word(number).0 < &*term.text);
+        let first = self.seek(&term.text);
         let fits = |word: &str| if term.root { word.starts_with(&term.text) } else { word == term.text };
         let words = (first..self.ends.len()).map(|number| self.word(number));
         words.take_while(|(word, _)| fits(word)).map(|(_, list)| list).collect()
@@ -130,20 +138,53 @@ impl<'a> Narrowing<'a> {
     }
 }
 
-impl Field<'_> {
-    /// The places of the values that match, ascending.
-    fn values_matching(
+/// One field of a segment, with the index of its words. A value is named by its place in the field's dictionary.
+pub struct FieldWords<'a> {
+    field: Field<'a>,
+    index: &'a WordIndex,
+}
+
+impl FieldsSegment {
+    /// Nothing, if no row has the field.
+    pub fn words(&self, field: &str) -> Option<FieldWords<'_>> {
+        self.unnoted_field(field).map(FieldWords::of)
+    }
+}
+
+impl<'a> FieldWords<'a> {
+    pub(crate) fn of(field: Field<'a>) -> Self {
+        Self { field, index: field.words() }
+    }
+
+    /// The values that have a word, ascending.
+    pub fn list(&self, word: &str) -> &'a [u32] {
+        let found = Some(self.index.seek(word)).filter(|&number| number < self.index.ends.len());
+        found.map(|number| self.index.word(number)).filter(|it| it.0 == word).map_or(&[], |(_, list)| list)
+    }
+
+    pub fn value(&self, place: u32) -> Cow<'a, str> {
+        term::spelled(self.field.term(place as usize))
+    }
+
+    /// The rows that have a value, dead ones too.
+    pub fn rows(&self, place: u32) -> impl Iterator<Item = u32> + use<'a> {
+        self.field.rows_with(place as usize)
+    }
+
+    /// The values that match, ascending.
+    pub fn matching(
         &self,
         query: &Query,
         stop: &dyn Fn() -> Result<(), Stopped>,
-    ) -> Result<Vec<Range<usize>>, Stopped> {
-        let index = self.words();
+    ) -> Result<Vec<u32>, Stopped> {
+        let index = self.index;
         let narrowing = Narrowing { lists: query.terms().iter().map(|term| index.lists(term)).collect() };
         let cover = match query.condition() {
             Some(condition) => narrowing.cover(condition),
             None => Some(narrowing.lists.concat()),
         };
-        let mut places = cover.map_or_else(|| (0..self.term_count() as u32).collect(), |it| it.concat());
+        let mut places =
+            cover.map_or_else(|| (0..self.field.term_count() as u32).collect(), |it| it.concat());
         places.sort();
         places.dedup();
         let mut tester = None;
@@ -156,25 +197,10 @@ impl Field<'_> {
                     && (!condition.needs_positions()
                         || tester
                             .get_or_insert_with(|| query.tester())
-                            .matches(&term::spelled(self.term(place as usize)), RULES))
+                            .matches(&self.value(place), FIELD_RULES))
             };
-            found
-                .extend(some.iter().filter(|&&place| matches(place)).map(|&it| it as usize..it as usize + 1));
+            found.extend(some.iter().filter(|&&place| matches(place)));
         }
         Ok(found)
-    }
-}
-
-impl FieldsSegment {
-    /// The rows, dead ones too, with a value of the field that matches the query. Nothing, if there are none.
-    pub fn rows_with_words(
-        &self,
-        field: &str,
-        query: &Query,
-        stop: &dyn Fn() -> Result<(), Stopped>,
-    ) -> Result<Option<FixedBitSet>, Stopped> {
-        let Some(field) = self.unnoted_field(field) else { return Ok(None) };
-        let values = field.values_matching(query, stop)?;
-        Ok((!values.is_empty()).then(|| field.rows_of(&values)))
     }
 }

@@ -1,6 +1,9 @@
 //! The index of a field's words finds what reading every value finds.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
+use tidemark_core::{Condition, Filter};
 use tidemark_fields::FieldsSegment;
 use tidemark_segment::{SectionWriter, Sections};
 use tidemark_text::{Query, Syntax};
@@ -37,7 +40,12 @@ proptest! {
         let segment = FieldsSegment::open(&Sections::open(file.into()).unwrap()).unwrap();
         for text in QUERIES {
             let query = Query::parse(text, Syntax::Legal).unwrap();
-            let found = segment.rows_with_words("title", &query, &|| Ok(())).unwrap().unwrap_or_default();
+            let found = segment.matcher(&Filter(vec![("title".into(), Condition::Words((*text).into()))])).rows();
+            let listed = segment.words("title").map(|words| {
+                let values = words.matching(&query, &|| Ok(())).unwrap();
+                BTreeSet::from_iter(values.into_iter().flat_map(|value| words.rows(value)).map(|row| row as usize))
+            });
+            prop_assert_eq!(listed.unwrap_or_default(), found.ones().collect::<BTreeSet<_>>());
             let expected = (0..rows.len()).filter(|&row| rows[row].iter().any(|value| query.matches(value)));
             prop_assert_eq!(Vec::from_iter(found.ones()), Vec::from_iter(expected), "{}", text);
         }

@@ -1,20 +1,21 @@
-//! What the legal ranking asks of a partition, beyond the stages' candidates.
+//! Looking up the cases that a query cites or names.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{DocKey, FieldRoles, Filter, PerIndex, View};
-use tidemark_text::Query;
+use tidemark_text::{CaseName, Likeness, Query};
 
-/// Asks for the eligible filings that pass the filter, and that are the cases which a query cites.
+/// Asks for the eligible filings that pass the filter, and that may be the case which a query means.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookUp {
     pub view: View,
     pub filter: Arc<Filter>,
     pub same_revision: bool,
     pub roles: Arc<FieldRoles>,
-    /// One of a case's own citations must match this.
-    pub citations: Arc<Query>,
+    /// One of a case's own citations must match this. Without it, the case's title must be like `name`.
+    pub citations: Option<Arc<Query>>,
+    pub name: Option<Arc<CaseName>>,
     /// The case must also match this, with its title and its own citations taken for the start of its text.
     pub required: Option<Arc<Query>>,
     /// It bounds each list of the reply.
@@ -23,10 +24,10 @@ pub struct LookUp {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LookedUp {
-    /// The longest first, and then by key.
-    pub cited: Vec<Case>,
+    /// The first by [`Case::likeliest_first`].
+    pub cases: Vec<Case>,
     /// Unsealed filings that would be listed, each with the indexes that lack it.
-    pub left_out: Vec<(DocKey, PerIndex<bool>)>,
+    pub left_out: Vec<(Case, PerIndex<bool>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +35,23 @@ pub struct Case {
     pub key: DocKey,
     /// The length of its text.
     pub words: u32,
+    /// Of its title to the name, or all zero.
+    pub likeness: Likeness,
+    pub year: Option<i16>,
     /// The first values of its field for citations.
     pub citations: Vec<String>,
+}
+
+impl Case {
+    /// The least share of a name's weight that a title must have.
+    pub const LEAST_LIKENESS: f32 = 0.4;
+
+    /// Between namesakes, the longer text is the opinion, and the shorter one an order.
+    pub fn likeliest_first(&self, other: &Self) -> Ordering {
+        let by = |share: fn(&Likeness) -> f32| share(&other.likeness).total_cmp(&share(&self.likeness));
+        by(|likeness| likeness.anywhere)
+            .then(by(|likeness| likeness.on_same_side))
+            .then(other.words.cmp(&self.words))
+            .then(self.key.cmp(&other.key))
+    }
 }

@@ -20,7 +20,7 @@ pub struct Selection {
 /// What counts as matching a text that it lacks, because the legal ranking finds it. The filter binds it too.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Further {
-    pub keyword: Option<KeywordStage>,
+    pub keyword: Vec<KeywordStage>,
     pub keys: Vec<DocKey>,
 }
 

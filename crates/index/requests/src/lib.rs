@@ -13,6 +13,7 @@ mod gather;
 mod keyword;
 mod listing;
 mod missing;
+mod passages;
 mod prepare;
 mod progress;
 
@@ -29,5 +30,6 @@ pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
 pub use keyword::KeywordStage;
 pub use listing::{List, Listed};
 pub use missing::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, OldestGaps, WaiverNotice};
+pub use passages::{Describe, Facts, Passages, ReadPassages};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};

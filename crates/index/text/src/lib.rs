@@ -5,6 +5,7 @@
 
 mod citations;
 mod matching;
+mod name;
 mod phrase;
 mod query;
 mod reach;
@@ -16,10 +17,11 @@ mod words;
 mod written;
 
 pub use matching::Places;
+pub use name::{CaseName, Likeness, NameWord};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Authorities, Citing, Condition, Connector, EarlierQuery, Pattern, Problem, Query, QueryError, Reach,
-    Release, Slot, Syntax, Term, TermId, Tester, citations_in,
+    Authorities, Citing, Condition, Connector, EarlierQuery, FieldName, FieldQuery, Fielded, Pattern,
+    Problem, Query, QueryError, Reach, Release, Slot, Syntax, Term, TermId, Tester, citations_in,
 };
 pub use snippet::{Snippet, Snippets, snippet};
 pub use statistics::Statistics;

@@ -1,6 +1,6 @@
 //! The citations that the legal ranking reads in a query.
 
-use tidemark_text::{Authorities, Citing, Query, Syntax};
+use tidemark_text::{Authorities, Citing, NameWord, Query, Syntax};
 
 fn parse(text: &str) -> Query {
     Query::parse(text, Syntax::Legal).unwrap()
@@ -54,4 +54,24 @@ fn a_query_can_cite_a_case_in_its_other_forms() {
     let other = parse("abortion 410 U.S. 113").citing_instead(&["93 S. Ct. 705", "no citation"]).unwrap();
     assert!(other.matches("93 Sup. Ct. 705") && !other.matches("abortion 410 U.S. 113"));
     assert_eq!(other.sought(), "abortion 93 s ct 705");
+}
+
+#[test]
+fn a_name_ends_where_its_capitals_do() {
+    let name = |text| {
+        let words = read(text).name?.words;
+        let mark = |word: &NameWord| format!("{}{}", if word.is_after_versus { "+" } else { "" }, word.text);
+        Some(Vec::from_iter(words.iter().map(mark)).join(" "))
+    };
+    for (text, expected) in [
+        ("what did Brown v. Board of Education hold", Some("brown +board +of +education")),
+        ("brown v. board of education", Some("brown +board +of +education")),
+        ("privacy AND Roe v. Wade, 410 U.S. 113 (1973)", Some("roe +wade")),
+        ("juveniles after In re Gault", Some("in re gault")),
+        ("The Prize Cases", Some("the prize cases")),
+        ("judgment as a matter of law", None),
+        ("qualified immunity", None),
+    ] {
+        assert_eq!(name(text).as_deref(), expected, "{text}");
+    }
 }

@@ -6,13 +6,23 @@
 use std::{collections::HashMap, sync::Arc};
 
 use tidemark_api::Reason;
-use tidemark_text::{Authorities, Citing, Query, Syntax, citations_in};
+use tidemark_core::{DocKey, PerIndex};
+use tidemark_text::{Authorities, CaseName, Citing, Query, Syntax, citations_in};
 use tidemark_wire::shard::Case;
 
-use super::merge::{Ranked, best_first};
+use super::{
+    merge::{Ranked, best_first},
+    merit,
+};
 
 /// A case has a handful of citations, but dozens of orders can share a page.
 const MOST_PARALLEL_CITATIONS: usize = 8;
+
+const MOST_NAMED: usize = 5;
+/// A title may lack a small word of the name, or abbreviate one.
+const LIKENESS_OF_THE_NAME: f32 = 0.8;
+/// A title that is further behind is not listed.
+const LIKENESS_BEHIND_THE_BEST: f32 = 0.25;
 
 /// What the legal ranking reads in a search's text.
 #[derive(Default)]
@@ -20,16 +30,17 @@ pub struct Legal {
     /// Finds one of the query's citations.
     pub cited: Option<Arc<Query>>,
     pub citing: Citing,
+    pub name: Option<CaseName>,
     pub has_operators: bool,
 }
 
 impl Legal {
     pub fn of(text: &str, syntax: Syntax, query: &Query) -> Self {
         if syntax == Syntax::Plain {
-            return Self::default();
+            return Self { name: CaseName::find(text).filter(|name| name.is_marked), ..Self::default() };
         }
-        let Authorities { cited, citing, has_operators } = Authorities::of(text, query);
-        Self { cited: cited.map(Arc::new), citing, has_operators }
+        let Authorities { cited, citing, name, has_operators } = Authorities::of(text, query);
+        Self { cited: cited.map(Arc::new), citing, name, has_operators }
     }
 
     /// Finds the filings that cite these cases in a form that the query lacks. A query with operators says itself what to find.
@@ -48,9 +59,23 @@ impl Legal {
     }
 }
 
+/// The few titles that a name most likely means.
+pub fn named_cases(mut cases: Vec<Case>) -> Vec<(Reason, Case)> {
+    merit::order_by_name(&mut cases);
+    let best = cases.iter().map(|case| case.likeness.on_same_side).fold(0.0, f32::max);
+    let close =
+        cases.into_iter().filter(|case| case.likeness.on_same_side >= best - LIKENESS_BEHIND_THE_BEST);
+    let reason = |case: &Case| match case.likeness.on_same_side >= LIKENESS_OF_THE_NAME {
+        true => Reason::NamedCase,
+        false => Reason::SimilarName,
+    };
+    close.take(MOST_NAMED).map(|case| (reason(&case), case)).collect()
+}
+
 fn base(reason: Option<Reason>) -> f32 {
     match reason {
         Some(Reason::CitedCase) => 8.0,
+        Some(Reason::NamedCase | Reason::SimilarName) => 6.0,
         Some(Reason::HasCitation) => 4.0,
         Some(Reason::HasParallelCitation) => 2.0,
         None => 0.0,
@@ -61,15 +86,15 @@ fn base(reason: Option<Reason>) -> f32 {
 #[derive(Default)]
 pub struct Tiers {
     ranking: Vec<Ranked>,
-    places: HashMap<tidemark_core::DocKey, usize>,
+    places: HashMap<DocKey, usize>,
 }
 
 impl Tiers {
     /// The cases come in their own order.
-    pub fn add_cases(&mut self, reason: Reason, cases: &[Case]) {
-        let ranked =
-            |(case, rank): (&Case, u16)| Ranked { score: 1.0 / f32::from(rank), ..Ranked::of(case.key) };
-        self.add(Some(reason), cases.iter().zip(1..).map(ranked));
+    pub fn add_cases<'a>(&mut self, cases: impl Iterator<Item = (Reason, &'a Case)>) {
+        for ((reason, case), rank) in cases.zip(1_u16..) {
+            self.add(Some(reason), [Ranked { score: 1.0 / f32::from(rank), ..Ranked::of(case.key) }]);
+        }
     }
 
     /// Each hit's `score` is its merit.
@@ -80,7 +105,7 @@ impl Tiers {
                 self.ranking.len() - 1
             });
             let scores = &mut self.ranking[place].scores;
-            *scores = tidemark_core::PerIndex::from_fn(|index| scores[index].or(hit.scores[index]));
+            *scores = PerIndex::from_fn(|index| scores[index].or(hit.scores[index]));
         }
     }
 
@@ -88,14 +113,4 @@ impl Tiers {
         self.ranking.sort_unstable_by(|a, b| best_first((a.score, a.key), (b.score, b.key)));
         self.ranking
     }
-}
-
-/// Turns the scores of a list that is in the order of the stages into merits, in the same order.
-pub fn by_stages(mut hits: Vec<Ranked>) -> Vec<Ranked> {
-    let best = hits.first().map_or(0.0, |hit| hit.score);
-    let range = best - hits.last().map_or(0.0, |hit| hit.score.min(0.0));
-    for hit in &mut hits {
-        hit.score = if range > 0.0 { 1.0 - (best - hit.score) / range } else { 1.0 };
-    }
-    hits
 }

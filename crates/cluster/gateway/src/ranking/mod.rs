@@ -2,14 +2,19 @@
 
 mod cursor;
 mod exhaustive;
+mod fields;
 mod legal;
 mod merge;
+pub mod merit;
 mod plan;
 mod wordless;
 
 pub use cursor::{Cursors, Place};
 pub use exhaustive::{Commonest, Exhaustive, ORDER_OF_IDS};
-pub use legal::{Legal, Tiers, by_stages};
+pub use fields::with_field_queries;
+pub use legal::{Legal, Tiers, named_cases};
 pub use merge::{Merged, Order, Ranked, first_depth, likely_hits};
-pub use plan::{Plan, check_new_filter, check_timeout, checked_filter, parse_query, text_syntax};
+pub use plan::{
+    Plan, check_new_filter, check_timeout, checked_filter, parse_query, split_fields, text_syntax,
+};
 pub use wordless::asks_for_everything;

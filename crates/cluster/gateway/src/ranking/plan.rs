@@ -8,7 +8,7 @@ use tidemark_core::{
     Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
 };
-use tidemark_text::{EarlierQuery, Query, QueryError, Release};
+use tidemark_text::{EarlierQuery, FieldQuery, Fielded, Query, QueryError, Release};
 use tidemark_vector::Vectors;
 use tidemark_wire::map::Settings;
 
@@ -29,6 +29,8 @@ pub struct Plan {
     pub query: Option<Arc<Query>>,
     /// If the search asks for the legal ranking, and has words to rank by.
     pub legal: Option<Box<Legal>>,
+    /// The conditions on fields that the text had. `query` is the rest of it.
+    pub field_queries: Vec<FieldQuery>,
     pub understood: Option<String>,
     pub warning: Option<Warning>,
     pub vector: Option<Arc<Vectors>>,
@@ -73,8 +75,22 @@ fn refusal(error: QueryError) -> ApiError {
     }
 }
 
+/// Nothing, if the text has no condition on a field.
+pub fn split_fields(text: &str, syntax: Option<Syntax>) -> Result<Option<Fielded>, ApiError> {
+    // Most texts are spared a second parsing.
+    if syntax == Some(Syntax::Plain) || !text.contains([':', '(']) {
+        return Ok(None);
+    }
+    Fielded::of(text).map_err(refusal)
+}
+
+/// The query, without its conditions on fields.
 pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
-    Query::parse(text, text_syntax(syntax)).map(Arc::new).map_err(refusal)
+    let query = match split_fields(text, syntax)? {
+        Some(fielded) => Query::parse(&fielded.rest, text_syntax(syntax)).map(Query::binding),
+        None => Query::parse(text, text_syntax(syntax)),
+    };
+    query.map(Arc::new).map_err(refusal)
 }
 
 /// The query that a cursor is bound to.
@@ -123,7 +139,12 @@ impl Plan {
         cluster: u128,
         release: Option<Release>,
     ) -> Result<Self, ApiError> {
-        let lists_by_filter = wordless::lists_by_filter(&request)?;
+        let fielded =
+            request.text.as_deref().map(|text| split_fields(text, request.syntax)).transpose()?.flatten();
+        if let Some(fielded) = &fielded {
+            request.text = Some(fielded.rest.clone());
+        }
+        let lists_by_filter = wordless::lists_by_filter(&request, fielded.is_some())?;
         let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
         let candidates = check_range("candidates", request.candidates(), MAX_CANDIDATES as u64)? as u32;
         let timeout = check_timeout(&request)?;
@@ -141,6 +162,12 @@ impl Plan {
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
         let syntax = text_syntax(request.syntax);
         let read = request.text.as_deref().map(|text| Query::understand(text, syntax)).transpose();
+        let read = read.map(|read| {
+            read.map(|(query, rest)| match &fielded {
+                Some(fielded) => (query.binding(), fielded.understood(&rest)),
+                None => (query, rest),
+            })
+        });
         let mut warning = match &read {
             Ok(Some((query, _))) if query.terms().is_empty() => wordless::judge(&request, lists_by_filter)?,
             _ => None,
@@ -164,13 +191,15 @@ impl Plan {
                     &(query, (&vector, &tokens, &filter, candidates, same_revision, exact)),
                 ),
             };
-            if is_legal { cursors.within("legal") } else { cursors }
+            let cursors = if is_legal { cursors.within("legal") } else { cursors };
+            fielded.iter().fold(cursors, |cursors, fielded| cursors.within(&fielded.understood("")))
         };
         let mut reading = read.map(|read| {
             let (query, understood) = read.unzip();
             (cursors_of(query.as_ref().map(Listed::Current)), query, understood)
         });
         let releases = match &request.cursor {
+            _ if fielded.is_some() => &[],
             None => release.as_slice(),
             Some(cursor) if reading.as_ref().is_ok_and(|(cursors, ..)| cursors.wrote(cursor)) => &[],
             // A list that began with an earlier release's reading goes on with it, or its pages would not fit together.
@@ -220,6 +249,7 @@ impl Plan {
             },
             query,
             legal,
+            field_queries: fielded.map(|fielded| fielded.fields).unwrap_or_default(),
             understood,
             warning,
             vector,

@@ -16,14 +16,14 @@ fn covers_every_match(request: &SearchRequest) -> bool {
 }
 
 /// Whether the hits are all the documents that pass the filter, with nothing to rank them by.
-pub fn lists_by_filter(request: &SearchRequest) -> Result<bool, ApiError> {
+pub fn lists_by_filter(request: &SearchRequest, has_field_queries: bool) -> Result<bool, ApiError> {
     if request.vector.is_some() || !request.text.as_deref().is_none_or(asks_for_everything) {
         return Ok(false);
     }
     // An empty search box with nothing else set does not list the whole cluster.
     let has_filter =
         request.filter.as_ref().is_some_and(|filter| request.text.is_none() || !filter.0.0.is_empty());
-    let lists = has_filter || covers_every_match(request) || request.cursor.is_some();
+    let lists = has_filter || has_field_queries || covers_every_match(request) || request.cursor.is_some();
     if !lists && request.text.is_none() {
         Err(ApiError::invalid("a search needs `text` or `vector`, or a `filter` to list what it matches"))
     } else if lists && request.tokens.is_some() && request.sort.is_none() {

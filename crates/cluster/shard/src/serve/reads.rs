@@ -7,8 +7,8 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    Count, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps, GetStandings, HoldCosts,
-    Inventory, LackedDeletes, List, LookUp, Missing, Prepare, Read, ReadError,
+    Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps, GetStandings,
+    HoldCosts, Inventory, LackedDeletes, List, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -27,6 +27,16 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Lookup,
         |call| call.view,
         |call, job| job.meter.time(Work::Fetch, || job.store.look_up(call, job.stop)),
+    );
+    routes.add::<Describe>(
+        Lookup,
+        |call| call.view,
+        |call, job| job.meter.time(Work::Fetch, || job.store.describe(call)),
+    );
+    routes.add::<ReadPassages>(
+        Lookup,
+        |call| call.view,
+        |call, job| job.meter.time(Work::Fetch, || job.store.read_passages(call, job.stop)),
     );
     routes.add::<Fetch>(Lookup, |call| call.view, fetch);
 

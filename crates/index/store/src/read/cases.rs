@@ -1,11 +1,11 @@
-//! Looks up the cases that a query cites, in the words of their own fields.
+//! Looks up the cases that a query cites or names, in the words of their own fields.
 
-use std::cmp::Reverse;
-
-use tidemark_core::{DocKey, Filter, PerIndex, Scalar};
-use tidemark_fields::Sought;
+use tidemark_core::PerIndex;
+use tidemark_fields::{FIELD_RULES, Matcher, Sought, values_of};
 use tidemark_requests::{Case, LookUp, LookedUp, ReadError};
+use tidemark_text::{CaseName, Likeness, Query};
 
+use super::{passages::year_of, titles::Titles};
 use crate::{
     Store,
     formats::KeywordFormat,
@@ -16,90 +16,170 @@ use crate::{
 /// A filing's fields may take 64 KiB, and a reply lists up to 2,000 filings.
 const MOST_CITATION_BYTES: usize = 512;
 
-/// An unsealed filing that the keyword index holds.
+/// A row that the keyword index holds and that passes the filter. Its case lacks what takes longer to read.
 struct Found<'a> {
     segment: &'a Segment<KeywordFormat>,
     row: u32,
-    key: DocKey,
+    case: Case,
     lacking: PerIndex<bool>,
 }
 
-impl Found<'_> {
-    fn words(&self) -> u32 {
-        self.segment.format.text.length(self.row)
-    }
-
-    fn values(&self, field: &str) -> Vec<String> {
-        let fields = Filter::read_fields(self.segment.format.text.fields(self.row));
-        fields.get(field).iter().flat_map(|value| Scalar::all_of(value)).map(|it| it.spelled()).collect()
-    }
-
-    fn case(&self, request: &LookUp) -> Case {
-        let mut bytes = 0;
-        let citations = self.values(&request.roles.citation).into_iter().take_while(|value| {
-            bytes += value.len() + 1;
-            bytes <= MOST_CITATION_BYTES
-        });
-        Case { key: self.key, words: self.words(), citations: citations.collect() }
-    }
+struct Search<'a> {
+    store: &'a Store,
+    reader: &'a Reader<'a>,
+    request: &'a LookUp,
+    stop: &'a dyn Fn() -> bool,
+    /// Those that may have rows at the view.
+    segments: Vec<&'a Segment<KeywordFormat>>,
+    sought: Sought<'a>,
+    /// By segment, once it has a row to test.
+    filters: Vec<Option<Matcher<'a>>>,
+    reply: LookedUp,
 }
 
 impl Store {
     pub fn look_up(&self, request: &LookUp, stop: &dyn Fn() -> bool) -> Result<LookedUp, ReadError> {
+        if request.name.as_ref().is_some_and(|name| name.words.len() > u32::BITS as usize) {
+            return Err(ReadError::Invalid("the name has too many words".into()));
+        }
         self.with_view(request.view, |reader| {
-            let mut cited = cited(reader, request, stop)?;
-            cited.sort_unstable_by_key(|found| (Reverse(found.words()), found.key));
-            let mut reply = LookedUp::default();
-            for found in cited {
-                let is_eligible = !found.lacking.values().any(|&lacks| lacks);
-                let listed = if is_eligible { reply.cited.len() } else { reply.left_out.len() };
-                if listed == request.most as usize || !self.meets_operators(&found, request, stop)? {
-                    continue;
-                }
-                match is_eligible {
-                    true => reply.cited.push(found.case(request)),
-                    false => reply.left_out.push((found.key, found.lacking)),
+            let segments = reader.keyword.snapshot.segments.iter().map(|segment| &**segment);
+            let segments =
+                Vec::from_iter(segments.take_while(|it| it.span().first <= reader.view.at.keyword));
+            let mut search = Search {
+                store: self,
+                reader,
+                request,
+                stop,
+                filters: segments.iter().map(|_| None).collect(),
+                segments,
+                sought: Sought::new(&request.filter),
+                reply: LookedUp::default(),
+            };
+            match (&request.citations, &request.name) {
+                (Some(citations), _) => search.by_citation(citations)?,
+                (None, Some(name)) => search.by_name(name)?,
+                (None, None) => {}
+            }
+            Ok(search.reply)
+        })
+    }
+}
+
+impl<'a> Search<'a> {
+    fn by_citation(&mut self, citations: &Query) -> Result<(), Halt> {
+        let LookUp { roles, name, .. } = self.request;
+        let mut rows = Vec::new();
+        for (place, segment) in self.segments.iter().enumerate() {
+            let Some(words) = segment.format.fields.words(&roles.citation) else { continue };
+            for value in words.matching(citations, &|| check(self.stop))? {
+                rows.extend(words.rows(value).map(|row| (place, row)));
+            }
+        }
+        let mut found = Vec::from_iter(rows.into_iter().filter_map(|(place, row)| self.find(place, row)));
+        for (found, name) in found.iter_mut().zip(name.iter().cycle()) {
+            let [titles] = values_of(found.segment.format.text.fields(found.row), [&roles.title]);
+            let each = titles.iter().map(|title| name.likeness(title, FIELD_RULES));
+            found.case.likeness = each.max_by(|a, b| a.anywhere.total_cmp(&b.anywhere)).unwrap_or_default();
+        }
+        self.list(found)
+    }
+
+    fn by_name(&mut self, name: &CaseName) -> Result<(), Halt> {
+        let fields = self.segments.iter().map(|it| it.format.fields.words(&self.request.roles.title));
+        let fields = Vec::from_iter(fields);
+        let mut titles = Titles::new(name, &fields);
+        while self.reply.cases.len() < self.request.most as usize
+            && let Some(alike) = titles.next_alike(self.stop)?
+        {
+            let mut found = Vec::new();
+            for (place, value) in alike {
+                check(self.stop)?;
+                let words = fields[place].as_ref().expect("it has the title");
+                let mut likeness = None;
+                for row in words.rows(value) {
+                    let Some(mut one) = self.find(place, row) else { continue };
+                    one.case.likeness =
+                        *likeness.get_or_insert_with(|| name.likeness(&words.value(value), FIELD_RULES));
+                    found.extend(is_like(name, one.case.likeness).then_some(one));
                 }
             }
-            Ok(reply)
-        })
+            self.list(found)?;
+        }
+        Ok(())
+    }
+
+    fn find(&mut self, place: usize, row: u32) -> Option<Found<'a>> {
+        let segment = self.segments[place];
+        let filter =
+            self.filters[place].get_or_insert_with(|| segment.format.fields.matcher_of(&self.sought));
+        if !filter.matches(row) || !segment.is_visible(row, self.reader.view.at.keyword) {
+            return None;
+        }
+        let (key, lacking) = self.reader.standing(segment.ordinal(row), self.request.same_revision)?;
+        let words = segment.format.text.length(row);
+        let case = Case { key, words, likeness: Likeness::default(), year: None, citations: Vec::new() };
+        Some(Found { segment, row, case, lacking })
+    }
+
+    /// Adds the best of them to the reply. They all come after those that it has.
+    fn list(&mut self, mut all: Vec<Found<'_>>) -> Result<(), Halt> {
+        let LookUp { roles, most, .. } = self.request;
+        all.sort_unstable_by(|a, b| a.case.likeliest_first(&b.case));
+        for Found { segment, row, mut case, lacking } in all {
+            let LookedUp { cases, left_out } = &self.reply;
+            let is_eligible = !lacking.values().any(|&lacks| lacks);
+            if cases.len() == *most as usize {
+                break;
+            }
+            // A filing may have several titles or citations that match.
+            let mut listed = cases.iter().chain(left_out.iter().map(|(case, _)| case));
+            if (!is_eligible && left_out.len() == *most as usize) || listed.any(|other| other.key == case.key)
+            {
+                continue;
+            }
+            let [titles, citations, dates] =
+                values_of(segment.format.text.fields(row), [&roles.title, &roles.citation, &roles.date]);
+            if !self.meets_operators(segment, row, || [&titles[..], &citations].concat().join(", "))? {
+                continue;
+            }
+            let mut bytes = 0;
+            let kept = citations.into_iter().take_while(|value| {
+                bytes += value.len() + 1;
+                bytes <= MOST_CITATION_BYTES
+            });
+            case.citations = kept.map(Into::into).collect();
+            case.year = year_of(&dates);
+            match is_eligible {
+                true => self.reply.cases.push(case),
+                false => self.reply.left_out.push((case, lacking)),
+            }
+        }
+        Ok(())
     }
 
     fn meets_operators(
         &self,
-        found: &Found<'_>,
-        request: &LookUp,
-        stop: &dyn Fn() -> bool,
+        segment: &Segment<KeywordFormat>,
+        row: u32,
+        caption: impl FnOnce() -> String,
     ) -> Result<bool, Halt> {
-        let Some(query) = &request.required else { return Ok(true) };
-        check(stop)?;
-        let caption = [found.values(&request.roles.title), found.values(&request.roles.citation)].concat();
-        let text = caption.join(", ") + "\n\n" + &found.segment.format.text.text(found.row);
-        let _room = self.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)?;
-        let rules = found.segment.format.text.rules(found.row);
-        Ok(query.try_matches(&text, rules, &mut || check(stop))?)
+        let Some(query) = &self.request.required else { return Ok(true) };
+        check(self.stop)?;
+        let rules = segment.format.text.rules(row);
+        let caption = caption();
+        if !query.excludes() && query.try_matches(&caption, rules, &mut || check(self.stop))? {
+            return Ok(true);
+        }
+        let text = caption + "\n\n" + &segment.format.text.text(row);
+        let _room = self.store.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)?;
+        Ok(query.try_matches(&text, rules, &mut || check(self.stop))?)
     }
 }
 
-/// The filings that pass the filter, and have one of the citations as their own.
-fn cited<'a>(
-    reader: &'a Reader<'_>,
-    request: &LookUp,
-    stop: &dyn Fn() -> bool,
-) -> Result<Vec<Found<'a>>, Halt> {
-    let sought = Sought::new(&request.filter);
-    let commit = reader.view.at.keyword;
-    let mut all = Vec::new();
-    for segment in reader.keyword.snapshot.segments.iter().take_while(|it| it.span().first <= commit) {
-        let fields = &segment.format.fields;
-        let rows = fields.rows_with_words(&request.roles.citation, &request.citations, &|| check(stop))?;
-        let Some(rows) = rows else { continue };
-        let filter = fields.matcher_of(&sought);
-        let rows = rows.ones().map(|row| row as u32);
-        for row in rows.filter(|&row| segment.is_visible(row, commit) && filter.matches(row)) {
-            let standing = reader.standing(segment.ordinal(row), request.same_revision);
-            all.extend(standing.map(|(key, lacking)| Found { segment, row, key, lacking }));
-        }
+fn is_like(name: &CaseName, likeness: Likeness) -> bool {
+    match name.is_marked {
+        true => likeness.on_same_side >= Case::LEAST_LIKENESS,
+        false => likeness.on_same_side == 1.0 && likeness.of_title == 1.0,
     }
-    Ok(all)
 }

@@ -7,7 +7,9 @@ mod export;
 mod listing;
 mod long_texts;
 mod missing;
+mod passages;
 mod prepare;
+mod titles;
 mod upkeep;
 
 pub use long_texts::LongTexts;

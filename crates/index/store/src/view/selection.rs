@@ -82,7 +82,7 @@ impl Reader<'_> {
             matching_rows(&sources, &stage.query, &stage.statistics, &mut || check(stop))
         };
         let mut found = rows_of(stage)?;
-        if let Some(stage) = &selection.further.keyword {
+        for stage in &selection.further.keyword {
             found.iter_mut().zip(rows_of(stage)?).for_each(|(found, further)| *found |= further);
         }
         let ordinals = self.documents.table.find_all(selection.further.keys.iter().copied());
@@ -100,6 +100,22 @@ impl Reader<'_> {
         let held = |ordinal| Some((ordinal, self.documents.table.born_at(ordinal, Index::Keyword, at)?));
         let versions = Vec::from_iter(ordinals.filter_map(held));
         segment::locate_all(&self.keyword.snapshot.segments, &versions).into_iter().flatten()
+    }
+
+    /// The keyword row of each of these documents, if it is eligible.
+    pub fn eligible_rows(
+        &self,
+        keys: impl ExactSizeIterator<Item = DocKey> + Clone,
+    ) -> Vec<Option<Location>> {
+        let table = &self.documents.table;
+        let version = |ordinal| {
+            let born = table.sight(ordinal, &self.view).born;
+            Some((ordinal, born.keyword?)).filter(|_| born.values().all(Option::is_some))
+        };
+        let versions = Vec::from_iter(table.find_all(keys).into_iter().map(|ordinal| version(ordinal?)));
+        let known = Vec::from_iter(versions.iter().flatten().copied());
+        let mut locations = segment::locate_all(&self.keyword.snapshot.segments, &known).into_iter();
+        versions.into_iter().map(|version| version.and_then(|_| locations.next()?)).collect()
     }
 
     /// For a document that the keyword index holds: its key, and which indexes lack it. Nothing, if it is sealed.

@@ -7,7 +7,10 @@ use super::{
     spelling::Phrase,
     terms::Terms,
 };
-use crate::citations::{self, Role};
+use crate::{
+    CaseName,
+    citations::{self, Role},
+};
 
 /// Each citation costs a look-up in every segment. A pasted paragraph seldom has more.
 const MOST_LOOKED_UP: usize = 32;
@@ -18,6 +21,8 @@ pub struct Authorities {
     /// Finds a text that has one of the citations, quoted ones too. Nothing, if the query cites nothing.
     pub cited: Option<Query>,
     pub citing: Citing,
+    /// The first case that it names, before any citation.
+    pub name: Option<CaseName>,
     /// It has a quote, an operator or a connector, so a case that is looked up must also match it.
     pub has_operators: bool,
 }
@@ -30,11 +35,44 @@ pub enum Citing {
     All,
     /// Those that match this query, which scores them as the whole one does.
     Some(Query),
+    /// Those that match this query, which has terms of its own.
+    Reworded(Query),
+}
+
+/// The text with a space after the comma of `Roe v. Wade,410 U.S. 113`, if it has such a one.
+///
+/// A query takes `Wade,410` for one item, and so misses the citation. Holds repeat that reading, so it stays for the stages.
+fn spaced(text: &str) -> Option<String> {
+    let is_tight = |&at: &usize| {
+        text[at + 1..].starts_with(|next: char| next.is_ascii_digit())
+            && text[..at].ends_with(|last: char| last.is_alphabetic() || last == '.')
+    };
+    let mut spaced = None;
+    for at in text.rmatch_indices(',').map(|(at, _)| at).filter(is_tight) {
+        spaced.get_or_insert_with(|| text.to_owned()).insert(at + 1, ' ');
+    }
+    spaced
 }
 
 impl Authorities {
     /// `query` is what `text` was parsed to.
     pub fn of(text: &str, query: &Query) -> Self {
+        let reworded = spaced(text).and_then(|text| Some((Query::parse(&text, Syntax::Legal).ok()?, text)));
+        let Some((other, text)) = reworded else { return Self::as_read(text, query) };
+        let authorities = Self::as_read(&text, &other);
+        let citing = match authorities.citing {
+            Citing::None => Citing::None,
+            Citing::All => Citing::Reworded(other),
+            Citing::Some(citing) | Citing::Reworded(citing) => Citing::Reworded(citing),
+        };
+        Self { citing, ..authorities }
+    }
+
+    fn as_read(text: &str, query: &Query) -> Self {
+        // Prose without a number or a sign needs no second reading.
+        if !query.binds && query.groups.is_empty() {
+            return Self { name: CaseName::find(text), ..Self::default() };
+        }
         let Ok(Reading { tokens, terms }) = reading::read(text, Terms::default()) else {
             return Self::default();
         };
@@ -60,7 +98,9 @@ impl Authorities {
             _ => Citing::Some(query.requiring_one_of(&patterns)),
         };
         let is_grouping = |token: &Token| matches!(token, Token::Open | Token::Close);
+        let first_citation = written.first().and_then(|&citation| text.find(citation));
         Self {
+            name: CaseName::find(&text[..first_citation.unwrap_or(text.len())]),
             cited: Query::of_citations(&written),
             citing,
             has_operators: tokens.iter().any(|(_, token)| !token.is_unquoted() && !is_grouping(token)),

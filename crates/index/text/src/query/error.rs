@@ -2,6 +2,8 @@
 
 use tidemark_core::limits::{MAX_QUERY_TEXT_BYTES, MAX_QUERY_WORDS};
 
+use super::fields::MAX_FIELD_QUERIES;
+
 /// Parsing and matching recurse once for each level.
 pub(super) const MAX_DEPTH: usize = 32;
 /// Each root is a merge of many posting lists, in every segment.
@@ -45,8 +47,14 @@ pub enum Problem {
     UnknownOperator,
     #[error("~ and ^ are not supported; use a root such as liab! for variants, and /5 for nearness")]
     FuzzyOrBoost,
-    #[error("fields, ranges and functions cannot be searched in the text; use `filter` for fields")]
+    #[error("ranges, functions and such fields cannot be searched in the text; use `filter` for fields")]
     Field,
+    #[error(
+        "a field must be required of every hit, so it cannot stand in a group, or beside OR, NOT or a connector; put those inside it, as in title:(roe OR doe)"
+    )]
+    OptionalField,
+    #[error("a query may have at most {MAX_FIELD_QUERIES} conditions on fields")]
+    TooManyFields,
     #[error(
         "a connector joins words, roots, phrases or their OR groups, but this has an AND, a NOT or a list"
     )]
@@ -108,6 +116,7 @@ impl QueryError {
                 | Problem::TooManyRoots
                 | Problem::TooManyConnectors
                 | Problem::TooManyOrders
+                | Problem::TooManyFields
                 | Problem::TooDeep
         )
     }

@@ -4,6 +4,7 @@ mod authorities;
 mod cited;
 mod earlier;
 mod error;
+mod fields;
 mod lexer;
 mod lower_case;
 mod operator;
@@ -24,6 +25,7 @@ use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 pub use authorities::{Authorities, Citing, citations_in};
 pub use earlier::{EarlierQuery, Release};
 pub use error::{Problem, QueryError};
+pub use fields::{FieldName, FieldQuery, Fielded};
 use terms::Terms;
 
 use crate::{
@@ -221,6 +223,22 @@ impl Query {
         self.binds
     }
 
+    /// The query that every hit must match, from whichever stage it comes.
+    pub fn binding(self) -> Self {
+        let any_term = || {
+            Condition::Any(
+                (0..self.terms.len()).map(|id| Condition::Has(Pattern::Phrase(vec![id]))).collect(),
+            )
+        };
+        let condition = self.condition.clone().or_else(|| (!self.terms.is_empty()).then(any_term));
+        Self { binds: condition.is_some(), condition, ..self }
+    }
+
+    /// Whether it has a `NOT`, so that a text can stop matching by growing.
+    pub fn excludes(&self) -> bool {
+        self.condition.as_ref().is_some_and(Condition::excludes)
+    }
+
     /// Whether a document with this text matches.
     pub fn matches(&self, text: &str) -> bool {
         self.tester().matches(text, Rules::NEWEST)
@@ -269,6 +287,14 @@ impl Tester<'_> {
 }
 
 impl Condition {
+    fn excludes(&self) -> bool {
+        match self {
+            Self::Has(_) => false,
+            Self::All(parts) | Self::Any(parts) => parts.iter().any(Self::excludes),
+            Self::Not(_) => true,
+        }
+    }
+
     /// Whether the terms' places matter, and not only their presence.
     pub fn needs_positions(&self) -> bool {
         match self {

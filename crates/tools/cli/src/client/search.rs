@@ -48,7 +48,7 @@ pub struct Args {
     /// Take the text as words alone, with no operators or quotes
     #[arg(long)]
     plain: bool,
-    /// `legal` puts the case that the text cites first. `stages` orders by the token score, or else by BM25
+    /// `legal` puts the case that the text cites or names first. `stages` orders by the token score, or else by BM25
     #[arg(long, value_name = "legal|stages", value_parser = ranking, default_value = "legal")]
     ranking: Ranking,
     /// Use no vectors, although the cluster has models
@@ -141,6 +141,8 @@ fn ranking(name: &str) -> Result<Ranking> {
 fn describe(reason: Reason) -> &'static str {
     match reason {
         Reason::CitedCase => "the cited case",
+        Reason::NamedCase => "the named case",
+        Reason::SimilarName => "a similar name",
         Reason::HasCitation => "has the citation",
         Reason::HasParallelCitation => "has a parallel citation",
     }

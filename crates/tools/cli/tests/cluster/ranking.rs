@@ -51,6 +51,7 @@ async fn the_cited_case_comes_first_and_then_the_filings_that_cite_it_in_any_for
     );
     let all = ["roe cited_case", "official has_citation", "unofficial has_parallel_citation", "words"];
     assert_eq!(found("Roe v. Wade, 410 U.S. 113, 153 (1973)", json!({})).await, all[..3]);
+    assert_eq!(found("Roe v. Wade,410 U.S. 113, 153-54", json!({})).await[..3], all[..3]);
     let mixed = "abortion privacy 410 U.S. 113";
     assert_eq!(found(mixed, json!({})).await, all);
     // The stages' one candidate has no citation.
@@ -145,4 +146,122 @@ async fn a_change_of_roles_binds_old_filings_and_spares_earlier_commits() {
     );
     assert_eq!(listed(&legal(&cluster, "410 U.S. 113", now).await), ["roe cited_case"]);
     assert_eq!(listed(&legal(&cluster, "410 U.S. 113", held).await), [""; 0]);
+}
+
+fn titled(id: &str, title: &str, filed: &str, text: &str) -> Filing {
+    filing(id, text, json!({"title": title, "filed": filed, "judges": ["Warren", format!("Judge {id}")]}))
+}
+
+fn namesakes() -> Vec<Filing> {
+    let opinion = format!("Miranda confessed in Arizona. {}", PADDING.repeat(200));
+    let mut all = vec![
+        titled("opinion", "Miranda v. Arizona", "1966-06-13", &opinion),
+        titled("order", "Miranda v. Arizona", "1969-10-13", "Certiorari denied."),
+        titled("reversed", "Arizona v. Miranda", "1970-01-01", &opinion),
+        titled("other", "Miranda v. Texas", "1980-01-01", &opinion),
+    ];
+    let later =
+        |n| titled(&format!("later-{n}"), "State v. Doe", "2000-01-01", "We follow Miranda v. Arizona.");
+    all.extend((0..12).map(later));
+    all
+}
+
+#[tokio::test]
+async fn the_named_case_comes_first_and_a_namesake_is_not_called_that() {
+    let cluster = Cluster::start().await;
+    let now = json!({"session": cluster.load(&namesakes()).await});
+    let found = async |text, extra| listed(&legal(&cluster, text, with(now.clone(), extra)).await);
+    for text in ["Miranda v. Arizona", "miranda vs arizona", "what did Miranda v. Arizona hold about costs"] {
+        let hits = found(text, json!({})).await;
+        assert_eq!(hits[..2], ["opinion named_case", "order named_case"], "{text}");
+        assert!(!hits[2].contains(' '), "{text}: {hits:?}");
+    }
+    let recent = json!({"filter": {"filed": {"gte": "1970-01-01"}}});
+    assert_eq!(found("Miranda v. Arizona", recent).await[0], "other similar_name");
+    assert_eq!(found("costs NOT Miranda v. Texas", json!({})).await.concat().find(' '), None);
+    // Only a filing's text can show that it is the case with this citation.
+    assert_eq!(found("Miranda v. Arizona, 384 U.S. 436", json!({})).await.concat().find(' '), None);
+    let counted = legal(&cluster, "Miranda v. Arizona", with(now.clone(), json!({"total": true}))).await;
+    assert_eq!(counted["total"], 16);
+}
+
+#[tokio::test]
+async fn a_passage_and_the_votes_of_eligible_filings_reorder_prose_in_any_partitioning() {
+    let text = "warnings before custodial questioning";
+    let spread = text.replace(' ', &format!(". {}", PADDING.repeat(20)));
+    let mut all = vec![
+        filing("scattered", &spread, json!({})),
+        filing("together", &format!("{text}. {}", PADDING.repeat(70)), json!({})),
+        filing("cited", &format!("{spread}. {}", PADDING.repeat(20)), json!({"citation": "384 U.S. 436"})),
+    ];
+    let voter = |n| {
+        filing(&format!("voter-{n}"), &format!("{text}. 384 U. S. 436. {}", PADDING.repeat(75)), json!({}))
+    };
+    all.extend((0..4).map(voter));
+    let mut answers = Vec::new();
+    for partitions in [1, 3] {
+        let settings = Settings { partitions, replicas: 1, retention_ms: 600_000, ..SETTINGS };
+        let cluster = Cluster::start_with(settings, |_| {}).await;
+        let session = cluster.load(&all).await;
+        let stages = legal(&cluster, text, json!({"session": session, "ranking": "stages"})).await;
+        assert_eq!(ids(&stages)[0], "scattered");
+        let at = commits(&stages);
+        let whole = legal(&cluster, text, json!({"at": at})).await;
+        assert_eq!([&ids(&whole)[..2], &ids(&whole)[6..]].concat(), ["cited", "together", "scattered"]);
+
+        let first = legal(&cluster, text, json!({"at": at, "limit": 1})).await;
+        let sealed = (0..4).map(|n| json!({"op": "delete", "id": format!("voter-{n}"), "revision": 1}));
+        cluster.write("token", Vec::from_iter(sealed)).await;
+        let rest = legal(&cluster, text, json!({"cursor": first["cursor"]})).await;
+        assert_eq!(rest["hits"], json!([whole["hits"][1], whole["hits"][6]]));
+        assert_eq!(ids(&legal(&cluster, text, json!({"at": at})).await), ["together", "scattered", "cited"]);
+        answers.push(whole["hits"].clone());
+    }
+    assert_eq!(answers[0], answers[1]);
+}
+
+#[tokio::test]
+async fn a_field_in_the_text_binds_every_stage_and_count() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&namesakes()).await;
+    let search = async |text: &str, extra| {
+        let request = json!({"text": text, "session": session, "total": true, "timeout_ms": 30_000});
+        cluster.post("/v1/search", with(request, extra)).await
+    };
+    let vector = json!({"vector": [1, 0, 0, 0]});
+    for (text, expected) in [
+        ("title:(miranda AND arizona)", &["opinion", "order", "reversed"][..]),
+        ("TI(Miranda v. Arizona)", &["opinion", "order"]),
+        ("title:\"v. miranda\"", &["reversed"]),
+        ("confessed & title:(mira! NOT arizona) & ju(warren)", &["other"]),
+        ("judges:order certiorari follow", &["order"]),
+        ("title:miranda follow", &[]),
+    ] {
+        for extra in [json!({}), vector.clone(), json!({"ranking": "legal"})] {
+            let answer = search(text, extra.clone()).await.unwrap();
+            let mut found = ids(&answer);
+            found.sort();
+            assert_eq!(
+                (found, &answer["total"]),
+                (Vec::from_iter(expected.iter().map(|&id| id.to_owned())), &json!(expected.len())),
+                "{text} {extra}"
+            );
+            let again = search(answer["understood"].as_str().unwrap(), extra).await.unwrap();
+            assert_eq!(again["hits"], answer["hits"], "{text}");
+        }
+    }
+
+    let first = search("title:miranda", json!({"limit": 1})).await.unwrap();
+    let next = json!({"cursor": first["cursor"], "receipt": true});
+    search("title:arizona", next.clone()).await.unwrap_err().assert(400, "invalid_request", "another query");
+    let rest = search("title:miranda", next).await.unwrap();
+    assert_eq!(ids(&rest).len(), 3);
+    // Such a cursor has the key of the hit before the page, which may be sealed later.
+    let opened = cluster.post("/v1/receipts/open", json!({"receipt": rest["receipt"]})).await.unwrap();
+    assert_eq!(opened["request"]["cursor"], "withheld");
+
+    search("filed:1966", json!({})).await.unwrap_err().assert(400, "invalid_request", "not searchable");
+    cluster.post("/v1/fields", json!({"searchable": ["filed"]})).await.unwrap();
+    let session = cluster.load(&[Filing::ranked(1)]).await;
+    assert_eq!(ids(&search("filed:1966", json!({"session": session})).await.unwrap()), ["opinion"]);
 }

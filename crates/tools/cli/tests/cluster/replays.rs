@@ -136,6 +136,26 @@ async fn assert_nearer_to_exact(cluster: &Cluster, body: &Value, found: &Value, 
     assert!(recorded.iter().all(|hit| found.contains(hit) || !exact.contains(hit)), "{body}");
 }
 
+/// The console and `tidemark search` ask for the legal ranking, also when they repeat a search that was cited without it.
+#[tokio::test]
+async fn a_hold_from_before_the_legal_ranking_keeps_the_order_of_the_stages() {
+    let (mut cluster, _turn) = unpack(&archives().join("2a2edf8.tar.zst")).await;
+    let at = recorded(&mut cluster)[0].1["at"].take();
+    cluster.start_stopped().await;
+    let search = async |extra| {
+        let search = json!({"text": "the immunity", "timeout_ms": 60_000});
+        cluster.post("/v1/search", with(search, extra)).await.unwrap()
+    };
+    let held = search(json!({"at": at, "ranking": "legal"})).await;
+    assert_eq!(held["hits"], search(json!({"at": at})).await["hits"]);
+    assert_eq!(held["warnings"][0]["code"], "earlier_ranking");
+
+    let session = cluster.write("keyword", json!([])).await["session"].take();
+    let new = search(json!({"session": session, "ranking": "legal"})).await;
+    assert_eq!((new.get("warnings"), &new["hits"][0]["score"]), (None, &json!(1.0)));
+    cluster.kill_all().await;
+}
+
 #[tokio::test]
 async fn a_hold_keeps_the_snippets_of_the_release_that_placed_it() {
     for (release, marks_common_words) in [("2dc3b9e", true), ("a9b040c", false)] {

@@ -13,7 +13,7 @@ use tidemark_wire::shard::{
     DenseStage, Fetch, Fetched, GapsWanted, Gather, GatherHits, Gathered, KeywordStage, Prepare, Prepared,
 };
 
-use super::legal::LegalAttempt;
+use super::{legal::LegalAttempt, roles::Applied};
 use crate::{
     fanout::Shards,
     metrics::Metrics,
@@ -40,6 +40,7 @@ pub struct Attempt<'a> {
 }
 
 /// What a search has gathered under one view.
+#[derive(Default)]
 pub(super) struct Candidates {
     pub ranking: Vec<Ranked>,
     /// More documents may match.
@@ -75,11 +76,11 @@ impl Attempt<'_> {
         evidence.set_gaps(prepared.iter().map(|reply| &reply.gaps));
         // Neither a wait nor a refusal needs any gathering.
         pin.stages(&evidence, &Index::ALL).await?;
-        let gather = Gather { gaps: pin.gaps_wanted(), ..gather };
+        let Applied { filter, legal, warning } = self.apply_roles().await?;
+        let gather = Gather { gaps: pin.gaps_wanted(), filter, ..gather };
 
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
-        let legal = self.legal().await?;
         let first_gather = Gather { view: first_view, ..gather.clone() };
         let (replies, at_hand) = self.gather(first_gather.clone()).await?;
         let (mut replies, mut found) = self.rank(replies, first_gather, legal.as_ref()).await?;
@@ -97,7 +98,7 @@ impl Attempt<'_> {
         let (hits, offset) = self.page(view, &ranking, first.offset as usize, at_hand).await?;
         end_step("fetch");
         let mut warnings = self.warnings(view, &hits).await;
-        warnings.extend(self.earlier_ranking().filter(|_| legal.is_none()));
+        warnings.extend(warning);
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));

@@ -10,7 +10,10 @@ use tidemark_api::{ApiError, Direction, SearchResponse};
 use tidemark_core::{Index, PerIndex, View, limits::MAX_VALUE_BYTES};
 use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection};
 
-use super::attempt::{Attempt, answer};
+use super::{
+    attempt::{Attempt, answer},
+    roles::Applied,
+};
 use crate::{
     ranking::{Commonest, Exhaustive, Place, Ranked},
     staleness::Evidence,
@@ -31,13 +34,15 @@ impl Attempt<'_> {
 
         let fields = wanted.facets.as_deref().unwrap_or_default();
         let from_start = |field: &String| FacetWanted { field: field.clone(), from: String::new() };
+        let Applied { filter, legal, .. } = self.apply_roles().await?;
+        let gather = Gather { view, filter, ..gather };
+        let further = match legal {
+            Some(legal) => Box::pin(legal.further_matches(&gather)).await?,
+            None => Further::default(),
+        };
         let Gather { keyword, filter, same_revision, .. } = gather;
         // The plan has refused any text without words but one that asks for everything.
         let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
-        let further = match self.legal().await? {
-            Some(legal) => Box::pin(legal.further_matches(view)).await?,
-            None => Further::default(),
-        };
         let count = Count {
             selection: Selection { view, keyword, further, filter, same_revision },
             facets: fields.iter().map(from_start).collect(),

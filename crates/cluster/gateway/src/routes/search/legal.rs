@@ -1,163 +1,212 @@
 //! The further rounds of a search that asks for the legal ranking.
 //!
 //! They run under the same view as the search's gather. So only filings that are eligible there, and that pass the filter,
-//! are looked up or lend their citations, and a later page finds the first one's ranking again.
+//! are looked up, lend their citations or vote, and a later page finds the first one's ranking again.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
-use tidemark_api::{Reason, Warning, WarningCode};
-use tidemark_core::{DocKey, FieldRoles, Formula, PerIndex, View};
+use tidemark_api::Reason;
+use tidemark_core::{DocKey, FieldRoles, PerIndex};
 use tidemark_text::{Citing, Query};
-use tidemark_wire::shard::{Case, Further, Gather, KeywordStage, LookUp, Prepare};
-use tokio::time::Instant;
+use tidemark_wire::shard::{Case, Describe, Further, Gather, KeywordStage, LookUp, Prepare, ReadPassages};
 
 use super::attempt::{Attempt, Candidates, keyword_stage};
 use crate::{
-    ranking::{Legal, Order, Ranked, Tiers, by_stages},
+    ranking::{Legal, Order, Ranked, Tiers, merit, named_cases},
     view::Failure,
 };
 
+/// How many titles a name is compared with. A few of them are listed.
+const NAMESAKES: u32 = 16;
+
 /// The legal ranking as it applies at the pinned commits.
 pub(super) struct LegalAttempt<'a> {
-    attempt: &'a Attempt<'a>,
-    legal: &'a Legal,
-    query: &'a Arc<Query>,
-    roles: Arc<FieldRoles>,
+    pub attempt: &'a Attempt<'a>,
+    pub legal: &'a Legal,
+    pub roles: Arc<FieldRoles>,
 }
 
-/// The cases that a query cites, best first.
+/// The cases that a query cites, or else those that it names.
 #[derive(Default)]
 struct Cases {
     cited: Vec<Case>,
+    named: Vec<(Reason, Case)>,
     is_cut: bool,
-    /// For each index, those that would be among them if it had received them.
+    /// For each index, those that might be among them if it had received them.
     left_out: PerIndex<Vec<DocKey>>,
 }
 
-impl<'a> Attempt<'a> {
-    /// Nothing, unless the search is ranked so. The pin must have passed its barrier.
-    pub(super) async fn legal(&'a self) -> Result<Option<LegalAttempt<'a>>, Failure> {
-        let (Some(legal), Some(query)) = (&self.plan.legal, &self.plan.query) else { return Ok(None) };
-        let commit = self.pin.at.keyword;
-        // A shard can report a commit that was made after the pin's barrier began, and the roles may have changed in it.
-        let mut seen = self.views.barriers.seen();
-        let seen = loop {
-            if let Some(seen) = seen.filter(|seen| seen.newest.keyword.commit >= commit) {
-                break seen;
-            }
-            let patience = self.plan.wanted.deadline.saturating_duration_since(Instant::now());
-            seen = Some(Box::pin(self.views.pass_within(patience)).await?);
-        };
-        let history = &seen.terms.ranking;
-        Ok(match history.formula_at(commit) {
-            Formula::Stages => None,
-            Formula::First => {
-                Some(LegalAttempt { attempt: self, legal, query, roles: history.roles_at(commit).clone() })
-            }
-        })
-    }
-
-    /// For a search that is not ranked as it asked.
-    pub(super) fn earlier_ranking(&self) -> Option<Warning> {
-        let message = "These commits are from a version that had no legal ranking, so the hits are in the order that it \
-                       gave them. A search of newer commits may put other filings first.";
-        self.plan.legal.as_ref().map(|_| Warning {
-            code: WarningCode::EarlierRanking,
-            field: None,
-            message: message.into(),
-        })
-    }
+fn stage_of(gather: &Gather) -> &KeywordStage {
+    gather.keyword.as_ref().expect("the search has a text")
 }
 
 impl LegalAttempt<'_> {
     /// `found` is what the stages gave for `gather`.
     pub async fn rank(&self, gather: &Gather, mut found: Candidates) -> Result<Candidates, Failure> {
-        let plain = std::mem::take(&mut found.ranking);
+        let mut plain = std::mem::take(&mut found.ranking);
+        merit::blend(&mut plain, gather.candidates);
         let mut tiers = Tiers::default();
-        let cases = self.look_up(gather.view).await?;
-        tiers.add_cases(Reason::CitedCase, &cases.cited);
+        let cases = self.cases(gather).await?;
+        tiers.add_cases(cases.cited.iter().map(|case| (Reason::CitedCase, case)));
+        tiers.add_cases(cases.named.iter().map(|(reason, case)| (*reason, case)));
+        // A query that cites or names a case has its best hits in the tiers, and the rest are not worth two rounds.
+        let is_named = cases.named.iter().any(|(reason, _)| *reason == Reason::NamedCase);
+        if plain.len() > 1 && self.legal.citing == Citing::None && cases.cited.is_empty() && !is_named {
+            self.weigh_passages(gather, &mut plain).await?;
+        } else {
+            merit::as_merits(&mut plain);
+        }
 
-        let mut are_citing_cut = false;
-        match &self.legal.citing {
-            Citing::None => {}
-            Citing::All => {
-                are_citing_cut = found.is_cut;
-                tiers.add(Some(Reason::HasCitation), by_stages(plain.clone()));
-            }
+        let citing = match &self.legal.citing {
+            Citing::None => Candidates::default(),
+            Citing::All => Candidates {
+                ranking: std::mem::take(&mut plain),
+                is_cut: found.is_cut,
+                ..Candidates::default()
+            },
             Citing::Some(query) => {
-                let statistics = gather.keyword.as_ref().expect("the search has a text").statistics.clone();
-                let stage = KeywordStage { query: Arc::new(query.clone()), statistics };
-                let citing = self.gather(gather, stage).await?;
-                are_citing_cut = citing.is_cut;
-                found.note(citing.is_cut, citing.left_out);
-                tiers.add(Some(Reason::HasCitation), by_stages(citing.ranking));
+                self.gather(
+                    gather,
+                    KeywordStage { query: Arc::new(query.clone()), ..stage_of(gather).clone() },
+                )
+                .await?
             }
-        }
+            Citing::Reworded(query) => self.gather_unscored(gather, query.clone()).await?,
+        };
+        tiers.add(Some(Reason::HasCitation), citing.ranking);
+        found.note(citing.is_cut, citing.left_out);
         // Past a cut, a filing of the next tier might belong to the one before.
-        if !are_citing_cut && let Some(stage) = self.parallel_stage(&cases).await? {
-            let parallel = self.gather(gather, stage).await?;
+        if !citing.is_cut
+            && let Some(query) = self.legal.parallel_query(&stage_of(gather).query, &cases.cited)
+        {
+            let parallel = self.gather_unscored(gather, query).await?;
+            tiers.add(Some(Reason::HasParallelCitation), parallel.ranking);
             found.note(parallel.is_cut, parallel.left_out);
-            // Their BM25 is that of another query.
-            let unscored = |hit: Ranked| Ranked { scores: PerIndex { keyword: None, ..hit.scores }, ..hit };
-            tiers.add(
-                Some(Reason::HasParallelCitation),
-                by_stages(parallel.ranking).into_iter().map(unscored),
-            );
         }
-        tiers.add(None, by_stages(plain));
+        tiers.add(None, plain);
         found.note(cases.is_cut, cases.left_out);
         Ok(Candidates { ranking: tiers.into_ranking(), ..found })
     }
 
     /// What this ranking finds beyond the text's matches, for a total, facets and a sorted list.
-    pub async fn further_matches(&self, view: View) -> Result<Further, Failure> {
-        let cases = self.look_up(view).await?;
-        let keyword = self.parallel_stage(&cases).await?;
-        let listed = cases.cited.iter().map(|case| case.key);
+    pub async fn further_matches(&self, gather: &Gather) -> Result<Further, Failure> {
+        let cases = self.cases(gather).await?;
+        let reworded =
+            if let Citing::Reworded(query) = &self.legal.citing { Some(query.clone()) } else { None };
+        let mut keyword = Vec::new();
+        for query in
+            reworded.into_iter().chain(self.legal.parallel_query(&stage_of(gather).query, &cases.cited))
+        {
+            keyword.push(self.prepare(query).await?);
+        }
+        let listed = cases.cited.iter().chain(cases.named.iter().map(|(_, case)| case)).map(|case| case.key);
         Ok(Further { keyword, keys: listed.chain(cases.left_out.values().flatten().copied()).collect() })
     }
 
-    async fn look_up(&self, view: View) -> Result<Cases, Failure> {
-        let Attempt { plan, pin, .. } = self.attempt;
-        let Some(citations) = self.legal.cited.clone() else { return Ok(Cases::default()) };
+    async fn cases(&self, gather: &Gather) -> Result<Cases, Failure> {
+        let KeywordStage { query, statistics } = stage_of(gather);
+        let name = self.legal.name.as_ref().and_then(|name| merit::weighed(name, query, statistics));
         let call = LookUp {
-            view,
-            filter: plan.filter.clone(),
-            same_revision: plan.same_revision,
+            view: gather.view,
+            filter: gather.filter.clone(),
+            same_revision: gather.same_revision,
             roles: self.roles.clone(),
-            citations,
-            required: self.legal.has_operators.then(|| self.query.clone()),
-            most: plan.candidates,
+            citations: self.legal.cited.clone(),
+            name: name.map(Arc::new),
+            required: self.legal.has_operators.then(|| match &self.legal.citing {
+                Citing::Reworded(reworded) => Arc::new(reworded.clone()),
+                _ => query.clone(),
+            }),
+            most: gather.candidates,
         };
         let mut cases = Cases::default();
-        for reply in pin.ask_all(&call).await? {
-            cases.cited.extend(reply.cited);
-            for (key, lacking) in reply.left_out {
-                lacking
-                    .iter()
-                    .filter(|(_, lacks)| **lacks)
-                    .for_each(|(index, _)| cases.left_out[index].push(key));
-            }
+        if call.citations.is_some() {
+            cases.cited = self.look_up(&call, &mut cases.left_out).await?;
+            cases.is_cut = cases.cited.len() == call.most as usize;
         }
-        cases.cited.sort_unstable_by_key(|case| (Reverse(case.words), case.key));
-        cases.is_cut = cases.cited.len() >= plan.candidates as usize;
-        cases.cited.truncate(plan.candidates as usize);
+        if cases.cited.is_empty()
+            && call.name.as_ref().is_some_and(|name| name.is_marked || call.citations.is_none())
+        {
+            // Beside a citation, a namesake is the case only if its text has the citation too.
+            let required = match &self.legal.citing {
+                Citing::None => call.required.clone(),
+                Citing::All => Some(query.clone()),
+                Citing::Some(citing) | Citing::Reworded(citing) => Some(Arc::new(citing.clone())),
+            };
+            let call = LookUp { citations: None, required, most: NAMESAKES, ..call };
+            cases.named = named_cases(self.look_up(&call, &mut cases.left_out).await?);
+        }
         Ok(cases)
     }
 
-    async fn parallel_stage(&self, cases: &Cases) -> Result<Option<KeywordStage>, Failure> {
-        let pin = &self.attempt.pin;
-        let Some(query) = self.legal.parallel_query(self.query, &cases.cited) else { return Ok(None) };
-        let query = Arc::new(query);
-        let replies = pin.ask_all(&Prepare { at: pin.at, query: Some(query.clone()), gaps: None }).await?;
-        Ok(Some(keyword_stage(query, &replies)))
+    async fn look_up(
+        &self,
+        call: &LookUp,
+        left_out: &mut PerIndex<Vec<DocKey>>,
+    ) -> Result<Vec<Case>, Failure> {
+        let replies = self.attempt.pin.ask_all(call).await?;
+        let (cases, lacked): (Vec<_>, Vec<_>) = replies.into_iter().map(|it| (it.cases, it.left_out)).unzip();
+        let mut cases = Vec::from_iter(cases.into_iter().flatten());
+        cases.sort_unstable_by(Case::likeliest_first);
+        cases.truncate(call.most as usize);
+        // By name, only the best few are listed.
+        let last = if call.citations.is_some() { cases.get(call.most as usize - 1) } else { cases.first() };
+        for (case, lacking) in lacked.iter().flatten() {
+            if last.is_none_or(|last| case.likeliest_first(last).is_lt()) {
+                lacking
+                    .iter()
+                    .filter(|(_, lacks)| **lacks)
+                    .for_each(|(index, _)| left_out[index].push(case.key));
+            }
+        }
+        Ok(cases)
     }
 
-    /// Runs the keyword stage again for another query.
+    async fn prepare(&self, query: Query) -> Result<KeywordStage, Failure> {
+        let pin = &self.attempt.pin;
+        let query = Arc::new(query);
+        let replies = pin.ask_all(&Prepare { at: pin.at, query: Some(query.clone()), gaps: None }).await?;
+        Ok(keyword_stage(query, &replies))
+    }
+
+    /// For a query with other terms, whose BM25 is not the search's.
+    async fn gather_unscored(&self, first: &Gather, query: Query) -> Result<Candidates, Failure> {
+        let mut found = self.gather(first, self.prepare(query).await?).await?;
+        found.ranking.iter_mut().for_each(|hit| hit.scores.keyword = None);
+        Ok(found)
+    }
+
+    /// Runs the keyword stage again for another query. The hits' scores are their merits.
     async fn gather(&self, first: &Gather, stage: KeywordStage) -> Result<Candidates, Failure> {
         let gather = Gather { keyword: Some(stage), dense: None, ..first.clone() };
         let order = if gather.tokens.is_some() { Order::Token } else { Order::Stage };
         let (replies, merged) = self.attempt.merge(self.attempt.pin.ask_all(&gather).await?, &gather).await?;
-        Ok(Candidates::of(&replies, &merged, order))
+        let mut found = Candidates::of(&replies, &merged, order);
+        merit::blend(&mut found.ranking, gather.candidates);
+        merit::as_merits(&mut found.ranking);
+        Ok(found)
+    }
+
+    async fn weigh_passages(&self, gather: &Gather, hits: &mut [Ranked]) -> Result<(), Failure> {
+        let pin = &self.attempt.pin;
+        let view = gather.view;
+        let keys = |most: usize| hits.iter().take(most).map(|hit| hit.key);
+        let describe = |keys| Describe { view, keys, roles: self.roles.clone() };
+        let facts = pin.ask_by_key(keys(merit::WEIGHED), describe).await?;
+        let candidates = Arc::new(Vec::from_iter(facts.into_iter().map(Option::unwrap_or_default)));
+
+        let KeywordStage { query, statistics } = stage_of(gather);
+        let words = Arc::new(merit::rarest_words(query, statistics));
+        let voter = |key| keys(merit::VOTERS).position(|other| other == key).map(|place| place as u16);
+        let read = |own: Vec<DocKey>| ReadPassages {
+            view,
+            keys: own.into_iter().map(|key| (key, voter(key))).collect(),
+            words: words.clone(),
+            candidates: candidates.clone(),
+        };
+        let passages = pin.ask_by_key(keys(merit::WEIGHED), read).await?;
+        let passages = Vec::from_iter(passages.into_iter().map(Option::unwrap_or_default));
+        merit::weigh_passages(hits, &candidates, &passages);
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ mod attempt;
 mod earlier_holds;
 mod exhaustive;
 mod legal;
+mod roles;
 mod unmatched;
 
 use serde_json::value::{RawValue, to_raw_value};

@@ -1,0 +1,68 @@
+//! Applies the formula and the roles of fields that a search's pinned commit has.
+
+use std::sync::Arc;
+
+use tidemark_api::{ApiError, Warning, WarningCode};
+use tidemark_core::{Filter, Formula};
+use tokio::time::Instant;
+
+use super::{attempt::Attempt, legal::LegalAttempt};
+use crate::{ranking::with_field_queries, view::Failure};
+
+/// What a search does at its commits.
+pub(super) struct Applied<'a> {
+    /// The request's, and the conditions on fields in its text.
+    pub filter: Arc<Filter>,
+    pub legal: Option<LegalAttempt<'a>>,
+    pub warning: Option<Warning>,
+}
+
+impl<'a> Attempt<'a> {
+    /// The pin must have passed its barrier.
+    pub(super) async fn apply_roles(&'a self) -> Result<Applied<'a>, Failure> {
+        let plan = self.plan;
+        let mut applied = Applied { filter: plan.filter.clone(), legal: None, warning: None };
+        if plan.legal.is_none() && plan.field_queries.is_empty() {
+            return Ok(applied);
+        }
+        let commit = self.pin.at.keyword;
+        // A shard can report a commit that was made after the pin's barrier began, and the roles may have changed in it.
+        let mut seen = self.views.barriers.seen();
+        let seen = loop {
+            if let Some(seen) = seen.filter(|seen| seen.newest.keyword.commit >= commit) {
+                break seen;
+            }
+            let patience = plan.wanted.deadline.saturating_duration_since(Instant::now());
+            seen = Some(Box::pin(self.views.pass_within(patience)).await?);
+        };
+        let roles = seen.terms.ranking.roles_at(commit);
+        match seen.terms.ranking.formula_at(commit) {
+            Formula::Stages if plan.field_queries.is_empty() => applied.warning = Some(earlier_ranking()),
+            // A release before those read `ju(scalia)` as words, and no answer here could be the one that was cited.
+            Formula::Stages => return Err(no_fields().into()),
+            Formula::First => {
+                applied.legal = plan.legal.as_deref().map(|legal| LegalAttempt {
+                    attempt: self,
+                    legal,
+                    roles: roles.clone(),
+                });
+                if !plan.field_queries.is_empty() {
+                    applied.filter = Arc::new(with_field_queries(&plan.filter, &plan.field_queries, roles)?);
+                }
+            }
+        }
+        Ok(applied)
+    }
+}
+
+fn earlier_ranking() -> Warning {
+    let message = "These commits are from a version that had no legal ranking, so the hits are in the order that it \
+                   gave them. A search of newer commits may put other filings first.";
+    Warning { code: WarningCode::EarlierRanking, field: None, message: message.into() }
+}
+
+fn no_fields() -> ApiError {
+    ApiError::invalid(
+        "`text`: at these commits, which an earlier version made, fields cannot be searched in the text; use `filter` for fields",
+    )
+}

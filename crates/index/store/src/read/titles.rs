@@ -1,0 +1,71 @@
+//! Lists the titles that share words with a case's name, from those with most of its weight down.
+//!
+//! The words' lists are read from the heaviest on. A title that is in none of those read so far has at most the weight of the
+//! rest. So the long lists of words such as `united` are read only if the rare words give too few titles.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use tidemark_fields::FieldWords;
+use tidemark_requests::Case;
+use tidemark_segment::Stopped;
+use tidemark_text::CaseName;
+
+use crate::view::check;
+
+/// A segment's place, and that of a value in its field.
+type Title = (usize, u32);
+
+pub(super) struct Titles<'a> {
+    /// Each word's weight, and its list in each segment. The heaviest is first.
+    words: Vec<(u32, Vec<&'a [u32]>)>,
+    /// How many of the words' lists have been read.
+    read: usize,
+    least_weight: u32,
+    /// Those that have been read and not yet listed, each with the weight of its words.
+    waiting: BinaryHeap<(u32, Title)>,
+}
+
+impl<'a> Titles<'a> {
+    pub fn new(name: &CaseName, fields: &[Option<FieldWords<'a>>]) -> Self {
+        let lists =
+            |word| fields.iter().map(|field| field.as_ref().map_or(&[][..], |it| it.list(word))).collect();
+        let mut words = Vec::from_iter(name.words.iter().map(|word| (word.weight, lists(&word.text))));
+        words.sort_by_key(|&(weight, _)| Reverse(weight));
+        let least_share = if name.is_marked { Case::LEAST_LIKENESS } else { 1.0 };
+        let least_weight = ((name.weight() as f32 * least_share) as u32).max(1);
+        Self { words, read: 0, least_weight, waiting: BinaryHeap::new() }
+    }
+
+    /// All the titles that have the next most weight.
+    pub fn next_alike(&mut self, stop: &dyn Fn() -> bool) -> Result<Option<Vec<Title>>, Stopped> {
+        loop {
+            let unread: u32 = self.words[self.read..].iter().map(|(weight, _)| weight).sum();
+            let best = self.waiting.peek().map(|&(weight, _)| weight);
+            if unread < best.unwrap_or(self.least_weight) {
+                let mut alike = Vec::new();
+                while self.waiting.peek().is_some_and(|&(weight, _)| Some(weight) == best) {
+                    alike.extend(self.waiting.pop().map(|(_, title)| title));
+                }
+                return Ok(best.map(|_| alike));
+            }
+            self.read_next_list(stop)?;
+        }
+    }
+
+    fn read_next_list(&mut self, stop: &dyn Fn() -> bool) -> Result<(), Stopped> {
+        let (earlier, later) = self.words.split_at(self.read);
+        for (segment, list) in later[0].1.iter().enumerate() {
+            check(stop)?;
+            for &value in *list {
+                let has = |(_, lists): &&(u32, Vec<&[u32]>)| lists[segment].binary_search(&value).is_ok();
+                let weight =
+                    later[0].0 + later[1..].iter().filter(has).map(|(weight, _)| weight).sum::<u32>();
+                if weight >= self.least_weight && !earlier.iter().any(|word| has(&word)) {
+                    self.waiting.push((weight, (segment, value)));
+                }
+            }
+        }
+        self.read += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Takes a query's conditions on fields out of it: `title:(miranda AND arizona)`, `judges:scalia`, `ti(miranda)`.
+//!
+//! They restrict the search as a filter does, and add nothing to a score. So each must be required of every hit.
+
+use super::{
+    Problem, Query, QueryError, Syntax,
+    lexer::{is_quote, last_stretch},
+};
+use crate::CaseName;
+
+/// Each is a pass over the query, and a look-up in every segment.
+pub(super) const MAX_FIELD_QUERIES: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FieldName {
+    Written(String),
+    /// Westlaw's `ti`, whichever field has that role.
+    Title,
+    /// Its `ci`.
+    Citation,
+}
+
+/// A query that a value of one field must match.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FieldQuery {
+    pub name: FieldName,
+    /// It parses in the legal syntax, and has a word.
+    pub text: String,
+}
+
+/// A query's conditions on fields, and the rest of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fielded {
+    pub fields: Vec<FieldQuery>,
+    /// The conditions are blanked out, so that its other characters keep their places.
+    pub rest: String,
+}
+
+impl Fielded {
+    /// For a text in the legal syntax. Nothing, if it has no condition on a field.
+    pub fn of(text: &str) -> Result<Option<Self>, QueryError> {
+        let mut fielded = Self { fields: Vec::new(), rest: text.to_owned() };
+        // The lexer refuses a field wherever it sees one, which finds it.
+        while let Err(error) = Query::parse(&fielded.rest, Syntax::Legal) {
+            if error.problem != Problem::Field {
+                break;
+            }
+            let start = fielded.rest.char_indices().nth(error.character - 1).map_or(0, |(at, _)| at);
+            fielded.take(start).map_err(|problem| QueryError { problem, ..error })?;
+        }
+        Ok((!fielded.fields.is_empty()).then_some(fielded))
+    }
+
+    fn take(&mut self, start: usize) -> Result<(), Problem> {
+        if self.fields.len() == MAX_FIELD_QUERIES {
+            return Err(Problem::TooManyFields);
+        }
+        let (before, from) = self.rest.split_at(start);
+        let (name, value) = name_and_value(from).ok_or(Problem::Field)?;
+        let (written, after) = value.split_at(value_length(value).ok_or(Problem::UnclosedParenthesis)?);
+        let previous = last_stretch(before);
+        let next = after.split_whitespace().next().unwrap_or_default();
+        if !is_at_top(before) || [previous, next].into_iter().any(may_be_optional) || is_exclusion(previous) {
+            return Err(Problem::OptionalField);
+        }
+        self.fields.push(FieldQuery { name, text: checked(written)? });
+
+        // An `AND` that joins it to the rest goes with it.
+        let mut taken = start..self.rest.len() - after.len();
+        let is_last = next.is_empty();
+        if is_and(next) && (previous.is_empty() || is_and(previous)) {
+            taken.end += after.len() - after.trim_start().len() + next.len();
+        } else if is_and(previous) && is_last {
+            taken.start = before.trim_end().len() - previous.len();
+        }
+        let blank = " ".repeat(self.rest[taken.clone()].chars().count());
+        self.rest.replace_range(taken, &blank);
+        Ok(())
+    }
+
+    /// `rest` is how the rest of the query was understood.
+    pub fn understood(&self, rest: &str) -> String {
+        let written = self.fields.iter().map(|FieldQuery { name, text }| match name {
+            FieldName::Written(name) => format!("{name}:({text})"),
+            FieldName::Title => format!("ti({text})"),
+            FieldName::Citation => format!("ci({text})"),
+        });
+        let rest = Some(rest.trim().to_owned()).filter(|rest| !rest.is_empty());
+        Vec::from_iter(written.chain(rest)).join(" AND ")
+    }
+}
+
+/// The field that `text` begins with, and all that follows its name.
+fn name_and_value(text: &str) -> Option<(FieldName, &str)> {
+    let (name, rest) = text.split_at(text.find(|next: char| !next.is_ascii_alphabetic() && next != '_')?);
+    if let Some(value) = rest.strip_prefix(':') {
+        let is_range = value.starts_with(['[', '{', '<', '>', '=', '*', ':']);
+        return (!is_range).then(|| (FieldName::Written(name.into()), value));
+    }
+    let value = Some(rest.trim_start()).filter(|value| value.starts_with('('))?;
+    match name.to_ascii_lowercase().as_str() {
+        "ti" => Some((FieldName::Title, value)),
+        "ci" => Some((FieldName::Citation, value)),
+        "ju" => Some((FieldName::Written("judges".into()), value)),
+        _ => None,
+    }
+}
+
+/// Each character's end, and how many parentheses and quotes are open there.
+fn depths(text: &str) -> impl Iterator<Item = (usize, usize)> {
+    let mut parentheses = 0_usize;
+    let mut is_quoted = false;
+    text.char_indices().map(move |(at, character)| {
+        match character {
+            _ if is_quote(character) => is_quoted = !is_quoted,
+            '(' if !is_quoted => parentheses += 1,
+            ')' if !is_quoted => parentheses = parentheses.saturating_sub(1),
+            _ => {}
+        }
+        (at + character.len_utf8(), parentheses + usize::from(is_quoted))
+    })
+}
+
+/// Of the word, phrase or group that `text` begins with.
+fn value_length(text: &str) -> Option<usize> {
+    let is_enclosed = text.starts_with(|first| first == '(' || is_quote(first));
+    let ends = |end: usize| is_enclosed || text[end..].chars().next().is_none_or(char::is_whitespace);
+    depths(text).find(|&(end, depth)| depth == 0 && ends(end)).map(|(end, _)| end)
+}
+
+/// Whether what follows `before` is in no group, and not among all that a `BUT NOT` excludes.
+fn is_at_top(before: &str) -> bool {
+    let words = Vec::from_iter(before.split_whitespace());
+    let is_but_not =
+        |pair: &[&str]| pair[0].eq_ignore_ascii_case("but") && pair[1].eq_ignore_ascii_case("not");
+    depths(before).last().is_none_or(|(_, depth)| depth == 0)
+        && !words.iter().any(|word| word.starts_with('%'))
+        && !words.windows(2).any(is_but_not)
+}
+
+fn is_and(word: &str) -> bool {
+    matches!(word, "AND" | "and" | "&" | "&&" | "＆")
+}
+
+/// Whether the word is an operator that would take the field's condition for one of its sides.
+fn may_be_optional(word: &str) -> bool {
+    matches!(word, "OR" | "or" | "|" | "||") || word.starts_with(['/', '+'])
+}
+
+fn is_exclusion(word: &str) -> bool {
+    matches!(word, "NOT" | "not") || word.ends_with(['-', '−', '‐', '‑']) || word == "!"
+}
+
+/// The query of a field, without its parentheses.
+fn checked(written: &str) -> Result<String, Problem> {
+    let text = written.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')).unwrap_or(written).trim();
+    let (query, understood) = Query::understand(text, Syntax::Legal).map_err(|error| error.problem)?;
+    if query.terms().is_empty() {
+        return Err(Problem::EmptyPhrase);
+    }
+    // Any one of loose words is enough, and nearly every title has the `v.` of `title:(roe v. wade)`.
+    let is_name = !query.binds() && CaseName::find(text).is_some_and(|name| name.is_marked);
+    Ok(if is_name { format!("\"{text}\"") } else { understood })
+}

@@ -1,0 +1,67 @@
+//! Conditions on fields in a query's text.
+
+use proptest::prelude::*;
+use tidemark_text::{Fielded, Problem, Query, Syntax};
+
+fn understood(text: &str) -> Result<Option<String>, Problem> {
+    let fielded = Fielded::of(text).map_err(|error| error.problem)?;
+    let rest = |fielded: Fielded| {
+        let (_, rest) = Query::understand(&fielded.rest, Syntax::Legal).map_err(|error| error.problem)?;
+        Ok(fielded.understood(&rest))
+    };
+    fielded.map(rest).transpose()
+}
+
+#[test]
+fn a_field_is_taken_out_with_the_and_that_joins_it() {
+    for (text, expected) in [
+        ("judges:scalia", "judges:(scalia)"),
+        ("standing AND ju(scalia)", "judges:(scalia) AND standing"),
+        ("ti (roe) & ci(410 U.S. 113) & privacy", "ti(roe) AND ci({410 U.S. 113}) AND privacy"),
+        ("lien AND title:(roe OR doe) AND bail", "title:(roe OR doe) AND lien AND bail"),
+        ("lien title:\"roe v. wade\" bail", "title:(\"roe v. wade\") AND lien bail"),
+        ("title:(Roe v. Wade) lien NOT bail", "title:(\"Roe v. Wade\") AND lien NOT bail"),
+    ] {
+        assert_eq!(understood(text), Ok(Some(expected.into())), "{text}");
+        assert_eq!(understood(expected), Ok(Some(expected.into())));
+    }
+    for text in ["Held: no", "\"title:roe\"", "judge(s) at 10:30"] {
+        assert_eq!(understood(text), Ok(None), "{text}");
+    }
+}
+
+#[test]
+fn a_field_that_a_hit_need_not_meet_is_refused() {
+    for text in [
+        "lien OR title:roe",
+        "title:roe or lien",
+        "lien NOT title:roe",
+        "lien -title:roe",
+        "lien !title:roe",
+        "lien BUT NOT bail title:roe",
+        "lien % bail title:roe",
+        "lien /s title:roe",
+        "(lien title:roe) OR bail",
+    ] {
+        assert_eq!(understood(text), Err(Problem::OptionalField), "{text}");
+    }
+    for text in ["da(after 2000)", "filed>=2010", "filed:[2010 TO 2020]", "title:(ju(roe))"] {
+        assert_eq!(understood(text), Err(Problem::Field), "{text}");
+    }
+    assert_eq!(understood(&"title:roe ".repeat(17)), Err(Problem::TooManyFields));
+}
+
+proptest! {
+    #[test]
+    fn what_was_understood_is_understood_alike(
+        parts in prop::collection::vec(
+            prop::sample::select(vec!["title:", "ti", "(", ")", "\"", " ", " ", " AND ", " OR ", "roe", "é", "lien", "-", "v."]),
+            0..12,
+        ),
+    ) {
+        if let Ok(Some(first)) = understood(&parts.concat()) {
+            let fields = |text: &str| Fielded::of(text).map(|it| it.map(|it| it.fields));
+            prop_assert_eq!(fields(&first), fields(&parts.concat()), "{}", first);
+        }
+    }
+}
