@@ -39,7 +39,8 @@ pub struct StoreConfig {
     /// One key in this many is in the sample that tells whether a search's matches are few enough to score them all.
     /// It changes answers, so every replica and every later release must have the same value.
     pub sampled_one_in: usize,
-    /// Opening may use this many threads, and a long step of a dense move half as many. With 1, the store starts none.
+    /// Opening, training, building the table of cells and a step of a dense move may each use this many threads.
+    /// With 1, the store starts none.
     pub most_threads: usize,
 }
 
