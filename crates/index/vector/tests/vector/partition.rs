@@ -273,7 +273,7 @@ impl Partition {
 }
 
 impl RowLocator for Partition {
-    fn locate(&self, ids: &[RowId], _: f32, rows: &mut dyn FnMut(usize, u32, u32)) {
+    fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32)) {
         for (place, id) in ids.iter().enumerate() {
             let (segment, row) = self.homes[id.document as usize];
             rows(place, segment, row);

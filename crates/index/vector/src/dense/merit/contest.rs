@@ -25,6 +25,8 @@ use crate::{
 const MOST_PASSED: usize = 1024;
 /// Coarse planes are asked for about this many bytes at a time.
 const ASKED_BYTES: usize = 16 << 10;
+/// Until there is a gate, entries go in batches of this many times the rows that are lacking.
+const FIRST_TIMES: usize = 4;
 const USUAL_ROWS: usize = 384;
 
 /// An entry's row.
@@ -37,14 +39,19 @@ pub struct Entrant {
 
 /// Where entries came from.
 pub trait Source {
-    /// Adds the rows of these entries. It may leave out those that are dead or score less than `gate`.
-    fn find_rows(&mut self, passed: &[Passed], gate: f32, entrants: &mut Vec<Entrant>);
+    /// For each entry, a number that its row's score does not exceed, if that is much quicker to get than the row.
+    fn bounds(&mut self, _passed: &[Passed]) -> Option<&[f32]> {
+        None
+    }
+
+    /// Adds the rows of these entries. It may leave out those that are dead.
+    fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>);
 }
 
 struct Segments<'a>(&'a [&'a DenseSegment]);
 
 impl Source for Segments<'_> {
-    fn find_rows(&mut self, passed: &[Passed], _: f32, entrants: &mut Vec<Entrant>) {
+    fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>) {
         passed.iter().for_each(|own| self.0[own.segment as usize].prefetch_owner(own.entry));
         entrants.extend(passed.iter().map(|&Passed { segment, entry, lead }| Entrant {
             segment,
@@ -181,7 +188,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
     /// Takes all these entries, those of most promise first.
     pub fn enter(&mut self, passed: &mut Vec<Passed>, source: &mut impl Source) -> Result<(), Stopped> {
         let mut batch = if self.leaders.lacking() > 0 {
-            2 * self.leaders.lacking().max(SETTLE_ROWS)
+            FIRST_TIMES * self.leaders.lacking().max(SETTLE_ROWS)
         } else {
             MOST_PASSED
         };
@@ -191,8 +198,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
                 passed.select_nth_unstable_by(first, |a, b| a.lead.total_cmp(&b.lead));
             }
             for some in passed[first..].chunks(2 * MOST_PASSED) {
-                self.sift(some, source);
-                self.settle()?;
+                self.enter_by_bounds(some, source)?;
                 self.collector.check()?;
             }
             passed.truncate(first);
@@ -204,12 +210,37 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         Ok(())
     }
 
+    /// Finds the rows in the order of the source's bounds, if it has any, and only while those reach the gate.
+    fn enter_by_bounds(&mut self, passed: &[Passed], source: &mut impl Source) -> Result<(), Stopped> {
+        let Some(bounds) = source.bounds(passed) else {
+            self.sift(passed, source);
+            return self.settle();
+        };
+        let gate = self.gate();
+        let mut bounded = Vec::with_capacity(passed.len().min(USUAL_ROWS));
+        let hopeful = bounds.iter().zip(passed).filter(|&(&bound, _)| bound >= gate);
+        bounded.extend(hopeful.map(|(bound, &own)| (bound.min(self.promises.promise(own.lead)), own)));
+        let mut batch = SETTLE_ROWS.max(self.leaders.lacking() * 5 / 4);
+        while !bounded.is_empty() {
+            let first = if 2 * bounded.len() > 3 * batch { bounded.len() - batch } else { 0 };
+            if first > 0 {
+                bounded.select_nth_unstable_by(first, |a, b| a.0.total_cmp(&b.0));
+            }
+            self.sift(&Vec::from_iter(bounded.drain(first..).map(|(_, own)| own)), source);
+            self.settle()?;
+            let gate = self.gate();
+            bounded.retain(|&(merit_at_most, _)| merit_at_most >= gate);
+            batch += batch / 2;
+        }
+        Ok(())
+    }
+
     /// Notes the rows that could reach the gate, whatever their fine planes hold.
     fn sift(&mut self, passed: &[Passed], source: &mut impl Source) {
         let gate = self.gate();
         let Self { segments, scorer, entrants, hopeful, .. } = self;
         entrants.clear();
-        source.find_rows(passed, gate, entrants);
+        source.find_rows(passed, entrants);
         if self.gone.iter().any(Option::is_some) {
             let gone = &self.gone;
             entrants.retain(|it| {

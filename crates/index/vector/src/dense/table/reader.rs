@@ -30,9 +30,11 @@ const CROWD: usize = 8192;
 
 /// Finds rows among the segments that are being searched.
 pub trait RowLocator {
-    /// Gives `rows` each id's place among them, its segment's place and its row there. It may skip those that are not visible or
-    /// score less than `gate`.
-    fn locate(&self, ids: &[RowId], gate: f32, rows: &mut dyn FnMut(usize, u32, u32));
+    /// For each id, adds a number that its row's score does not exceed, if that row is visible. It may add none at all.
+    fn bounds(&self, _ids: &[RowId], _bounds: &mut Vec<f32>) {}
+
+    /// Gives `rows` each id's place among them, its segment's place and its row there. It may skip those that are not visible.
+    fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32));
 }
 
 /// The entries that may pass a filter.
@@ -82,6 +84,7 @@ struct Probed<'a> {
 struct Parts<'a> {
     records: Vec<&'a [Record]>,
     ids: Vec<RowId>,
+    bounds: Vec<f32>,
     locator: &'a dyn RowLocator,
 }
 
@@ -90,17 +93,26 @@ impl Parts<'_> {
     fn record(&self, part: u32, entry: u32) -> &Record {
         &self.records[part as usize][entry as usize]
     }
+
+    fn read_ids(&mut self, passed: &[Passed]) {
+        self.ids.clear();
+        self.ids.extend(passed.iter().map(|own| self.records[own.segment as usize][own.entry as usize].id()));
+    }
 }
 
 impl Source for Parts<'_> {
-    fn find_rows(&mut self, passed: &[Passed], gate: f32, entrants: &mut Vec<Entrant>) {
-        let mut ids = std::mem::take(&mut self.ids);
-        ids.clear();
-        ids.extend(passed.iter().map(|own| self.record(own.segment, own.entry).id()));
-        self.locator.locate(&ids, gate, &mut |place, segment, row| {
+    fn bounds(&mut self, passed: &[Passed]) -> Option<&[f32]> {
+        self.read_ids(passed);
+        self.bounds.clear();
+        self.locator.bounds(&self.ids, &mut self.bounds);
+        Some(&self.bounds[..]).filter(|bounds| !bounds.is_empty())
+    }
+
+    fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>) {
+        self.read_ids(passed);
+        self.locator.locate(&self.ids, &mut |place, segment, row| {
             entrants.push(Entrant { segment, row, lead: passed[place].lead })
         });
-        self.ids = ids;
     }
 }
 
@@ -132,7 +144,12 @@ impl<'a> TableReader<'a> {
             step,
             filter,
             kernel: Kernel::best(),
-            parts: Parts { records: Vec::with_capacity(16 * BATCH_CELLS), ids: Vec::new(), locator },
+            parts: Parts {
+                records: Vec::with_capacity(16 * BATCH_CELLS),
+                ids: Vec::with_capacity(MOST_PASSED),
+                bounds: Vec::with_capacity(MOST_PASSED),
+                locator,
+            },
             sketches: Vec::with_capacity(16 * BATCH_CELLS),
             bars: Vec::with_capacity(16 * BATCH_CELLS),
             probed: Vec::with_capacity(BATCH_CELLS),
