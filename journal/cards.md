@@ -71,6 +71,8 @@ At 384 dimensions and 1.5 million documents, under writes:
 | No filter, which is unchanged and shows the noise | 2,686, 2,910, 2,972 | 2,734, 2,692, 2,538 |
 
 **The cost elsewhere.** Searches that still follow links find fewer of them in place. Courts with 10,000 to 30,000 matches showed it: that kind's p99 rose from 4.6-5.0 ms to 7.1-9.9.
+The choice of a way to list rows now counts a link at three times its old cost. In three runs at rest, that took the mean for courts from 914-986 µs to 826-866, and the p99 from 3.8-4.5 ms to 2.5-3.0.
+It was not timed under writes.
 
 ## The roofline, and what failed
 
@@ -80,6 +82,7 @@ three fifths of such a search. Only reading fewer lines would help much. Cards i
 | Idea | Result |
 | --- | --- |
 | Asking for cards 12 or 96 rows early, and not 32 | Within the noise |
+| Asking for lives and cards in bursts of 128 | Connectors 5% and phrases 3-4% cheaper, with the same digests. Kept |
 | Loading a batch's lines in place of prefetching them | Connectors 10% dearer |
 | Asking for a second line of a segment's locator, or loading both | The token stage within the noise |
 

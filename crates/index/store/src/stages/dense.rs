@@ -111,8 +111,8 @@ pub(super) fn search<'a>(
 
     let (matches, rows) =
         (conditions.at_most(), segments.iter().map(|segment| segment.rows() as usize).sum::<usize>());
-    // The copies know nothing of words, and a scan for a rare phrase would test nearly every row.
     let look_up_cost = if may_score_all && deck.is_some() { COLD_LOOK_UP_COST } else { LOOK_UP_COST };
+    // The copies know nothing of words, and a scan for a rare phrase would test nearly every row.
     let is_scan_dearer =
         |passes: usize| matches * look_up_cost < rows * USUAL_PASSES / passes.max(USUAL_PASSES) * TEST_COST;
     if are_few
@@ -126,9 +126,9 @@ pub(super) fn search<'a>(
     let copies = Vec::from_iter(
         dense.snapshot.segments.iter().map(|own| projections.project(own, &sought, at.keyword)),
     );
-    let listing = match cost_of_copies(&copies, &segments, matches) < matches * LOOK_UP_COST {
+    let listing = match cost_of_copies(&copies, &segments, matches) < matches * look_up_cost {
         true => Listing::Copied { through: projections.keyword_through },
-        false => Listing::LookUp { cost: matches * LOOK_UP_COST },
+        false => Listing::LookUp { cost: matches * look_up_cost },
     };
     Dense { copies: &copies, listing: Some(listing), ..collector }.run(&search, &segments)
 }

@@ -14,8 +14,8 @@ use crate::{
     view::{Pass, Verdict, check},
 };
 
-/// A row's life, and then its card, is asked for this many rows early.
-const AHEAD: usize = 32;
+/// Rows' lives, and then their cards, are asked for this many at a time, and one such burst before they are read.
+const BURST: usize = 2 * Card::BATCH;
 /// About 50 µs of reading cards.
 const ROWS_BETWEEN_CHECKS: usize = 8192;
 /// Hopeful rows are tested and scored this many at a time.
@@ -75,15 +75,16 @@ impl Listed<'_, '_> {
         for (place, segment) in reader.begun_keyword_segments().iter().enumerate() {
             let rows = conditions.candidates(place);
             hopeful.reserve(rows.len());
-            rows.iter().take(AHEAD).for_each(|&row| segment.prefetch_row(row));
-            for (step, &row) in rows.iter().enumerate() {
-                if step % ROWS_BETWEEN_CHECKS == ROWS_BETWEEN_CHECKS - 1 {
+            let mut ahead = rows.chunks(BURST);
+            let mut ask_ahead =
+                || ahead.next().unwrap_or_default().iter().for_each(|&row| segment.prefetch_row(row));
+            ask_ahead();
+            for (burst, rows) in (1_usize..).zip(rows.chunks(BURST)) {
+                if (burst * BURST).is_multiple_of(ROWS_BETWEEN_CHECKS) {
                     check(self.stop)?;
                 }
-                if let Some(&later) = rows.get(step + AHEAD) {
-                    segment.prefetch_row(later);
-                }
-                if segment.is_visible(row, reader.view.at.keyword) {
+                ask_ahead();
+                for &row in rows.iter().filter(|&&row| segment.is_visible(row, reader.view.at.keyword)) {
                     let ordinal = segment.ordinal(row);
                     hopeful.push(Hopeful { at_most: f32::INFINITY, ordinal, segment: place as u32, row });
                 }
@@ -98,16 +99,16 @@ impl Listed<'_, '_> {
         let mut cards = [Card::default(); Card::BATCH];
         let mut bounds = [0.0; Card::BATCH];
         let mut too_new = Vec::new();
-        hopeful.iter().take(AHEAD).for_each(|row| self.deck.prefetch(row.ordinal));
+        self.deck.prefetch_all(hopeful.iter().take(BURST).map(|row| row.ordinal));
         for first in (0..hopeful.len()).step_by(Card::BATCH) {
             if first % ROWS_BETWEEN_CHECKS == 0 {
                 check(self.stop)?;
             }
+            if first % BURST == 0 {
+                self.deck.prefetch_all(hopeful.iter().skip(first + BURST).take(BURST).map(|row| row.ordinal));
+            }
             let places = first..hopeful.len().min(first + Card::BATCH);
             for (place, card) in places.clone().zip(&mut cards) {
-                if let Some(later) = hopeful.get(place + AHEAD) {
-                    self.deck.prefetch(later.ordinal);
-                }
                 let from;
                 (*card, from) = self.deck.read(hopeful[place].ordinal);
                 if from > commit {
