@@ -124,6 +124,7 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
             readable.merge(session).merge(seen.terms.restored_at)
         }
     };
+    check_open_through(views, &seen, at).await?;
     let owner = Owner::Key(key.name.clone());
     check_hold_budget(services, &owner).await?;
     let ttl = Duration::from_secs(request.ttl_seconds);
@@ -139,19 +140,23 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
         )),
         error => from_log(error),
     })?;
-    if let Err(refusal) = check_still_open(views, &seen).await {
-        log.release_hold(&hold.id, None, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
-        return Err(refusal);
-    }
     Ok(described((hold, None)))
 }
 
-/// A hold outlasts a closure, so it must not be on a commit from one that began while it was being placed.
-async fn check_still_open(views: &Views, before: &Seen) -> Result<(), ApiError> {
-    let terms = &views.pass_within(SUBMIT_TIMEOUT).await?.terms;
-    match terms.closure.is_none() && terms.restored_at == before.terms.restored_at {
+/// A hold outlasts a closure, so it must not be on a commit from one. That is known once a barrier has reached the
+/// commit and still finds the cluster open. A closure that begins after that has only later commits.
+async fn check_open_through(views: &Views, before: &Seen, at: Commits) -> Result<(), ApiError> {
+    if before.commits().keyword >= at.keyword {
+        return Ok(());
+    }
+    let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
+    if seen.terms.closure.is_some() || seen.terms.restored_at != before.terms.restored_at {
+        return Err(unavailable("the cluster was closed while the hold was being placed; try again"));
+    }
+    seen.check_exists(at, Commits::default())?;
+    match seen.commits().keyword >= at.keyword {
         true => Ok(()),
-        false => Err(unavailable("the cluster was closed while the hold was being placed; try again")),
+        false => Err(unavailable("the keyword commit to be held is still being saved; try again")),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bad_disks;
 mod beyond_the_copies;
+mod closing_holds;
 mod cold_tombstones;
 mod commit_times;
 mod corrections;
