@@ -141,6 +141,41 @@ No author listed the following. They were found by asking the history which file
 
 Nor did anyone read the repairs that the second readers themselves made, which the tables describe.
 
+### The last ten known issues
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+| --- | --- |
+| `corrections::a_batch_without_a_stamp_that_waits_through_a_restart…` | Stricter: it asserted a needless 503, and now order too, with 1 and 3 voters |
+| `…a_correction_that_lay_unread…`, `drains::…outlasts…`, the scripts `correction_refused_at_new_leader`, `at_reads_replay_after_recovery` | Stricter: the same bodies, which must now pass |
+| `corrections::a_held_up_batch_waits_out_any_lag…` | As strict. One batch no longer waits, and a new test says so |
+| `dating::commits_that_are_replayed…` | Stricter |
+| The two stories of unrelated recoveries | As strict, and both must pass. `one_log`'s helpers keep their steps |
+| Three tests moved to `backup::late_writers` | As strict; the one with holds is stricter. `assert_hidden` accepts any error, as before |
+| `backup::veils::an_erasure_leaves_a_cited_revision…` | Stricter |
+| cli `veils`, store `veils::an_erasure_removes…`, `gaps::tests` | As strict for the new rule. The entry is no longer freed, which is a stated cost; a new test has it freed after deletes |
+| sim `erased_veils` | As strict. It newly requires that every correction is kept |
+| Stories' oracle | Stricter for texts and receipts. The ending is **weaker** in one way: after an erasure it delivers every filing's vectors again, so the final comparison can't see vectors that were wrongly lost. Sights during the run still can. It should deliver only those that `vectors_may_be_erased_through` allows |
+| `full_disks` (two tests and the wait), store `erasure::a_file_that_is_replaced_from_memory…` | As strict or stricter. The wait keeps its 100 s |
+| vector `partition.rs` (aba841e2) | A helper follows the new trait; no assertion changed |
+| text `open_bugs.rs`, removed by acc0a13e | Its one expected failure (`410 U.S. 113` matches `93 S. Ct. 705`) is gone. `a_query_can_cite_a_case_in_its_other_forms` seems to replace it; the reader did not check that |
+| f269731e: `revisions_grow_and_the_corpus_keeps_its_size` | Stricter: every edit finds a live document, over 2.5 laps |
+| f269731e: `content_is_the_same_in_every_build` | As strict: the same golden content, and the new document number is pinned |
+| f269731e: verdict | The overall p99 is dropped only under `--overload`, whose own conditions don't judge the calm before it |
+
+It also read the new proofs that a case has no fix.
+
+| Proof | Verdict |
+| --- | --- |
+| Vectors can't be both erased and kept | Sound |
+| Some room is needed | Sound for what it claims. It admits that a whole file's room is this design's need |
+| A stamped batch against one in doubt | The two runs do look alike. But a 503 is safe in both, as the entry admits, so it is a chosen trade-off and no proof |
+| A rival log gains a node | Sound, given that a rightful recovery must admit new nodes without the operator's word |
+| A put under an ended order with no watermark | Sound |
+| "Matching, public, matching" at a restore | The first half is sound. For a writer that sends only its latest put and a current watermark it rests on veils never being withdrawn, which is this design's choice |
+| rivals-at-the-leader.md, "can't lose to a draft" | Was **unsound**: it assumed that a landed put can be seen. Fixed |
+
 ## In 0.3.0
 
 A reviewer who had written none of these changes read each test, checker and model that lost or changed a

@@ -4,13 +4,20 @@ The models that tested 0.4.0's changes saw or reasoned out the following, and ha
 
 ## Possible losses, leaks and wrong answers
 
-- A veil that was exported from a lost history keeps its stamp. If it is imported after one partition has had the log step past it, it could hide a correction in another partition.
+- A cluster's first import of seals, a late writer's old watermark and its put without one could all fall between two barriers of one gateway (40 ms), and not close the cluster.
+- An emptied log node is `ready` before it has copied a parked file. Losing every log node's disk within one copy's time loses the file.
+- A lost history's veil whose stamp lies in a later forced recovery's own step keeps that stamp.
+- Backups don't record the rows that an erasure removed under a veil. After a restore, a late put that had lost to such a row can be stored: older vectors, or an earlier public text under a sparing veil.
+- `restore --seals-from` widens an uncorrected veil, so a later correction under the same revision is superseded there, though the old cluster shows it. This was seen on real processes, and docs/seals.md states it only for imports.
 
-Seven earlier leads of this kind were followed, and all seven were real. Five are fixed, the rival log is fixed where a design can, and one is [a limit](seals-as-facts.md).
+Follow these soon. Of nine earlier leads of this kind, all nine were real.
 
 ## Outages and messages
 
-- A shard that followed two lost recoveries can be ahead of the next one in the log's own numbers, and may need another recovery.
+- While one keyword writer is behind the last import or restore, any writer's new filing in a docket with an ended seal closes the cluster, and again after each `tidemark open`. A backfill could lock analysts out for days.
+- Over a thin link, a shard asks further voters for records that are already on their way. For 510 kB of deletes it was sent 869 to 1,219 kB, so `thin_links::a_restarted_shard_gets_the_deletes_that_it_missed` is near its limit.
+  Holding that back while any voter's reply is arriving did not help.
+- The cold store's filters grow by 0.46 GB of memory a day on a shard at full rate. `seals import --audit-log` keeps all its deletes in memory.
 - A put with no stamp, under a veil of its own revision, may get one needless 503 if the leader changes while it is on its way.
 - A kept copy that meets a forced recovery, or lacks room, still waits to be replaced.
 - Once, just after every node had restarted in the simulation, `/readyz` succeeded and a search with a limit of 1 s was refused as 2.9 s stale. Later commits passed, and no fix was aimed at it.
