@@ -11,7 +11,7 @@ pub(super) const LANES: usize = 16;
 pub(super) type Lanes = [u32; LANES];
 
 /// No text has this many words, so a difference of positions that has wrapped is larger.
-const FAR: u32 = 1 << 30;
+pub(super) const FAR: u32 = 1 << 30;
 
 /// Where a partner must be.
 #[derive(Clone, Copy)]

@@ -11,7 +11,7 @@ use tidemark_text::{Connector, MAX_PHRASE_STEP, Mark, Reach, TermId, Unit};
 use super::{
     batch::{Batch, Mask, ROWS, slots},
     part::Part,
-    partners::{LANES, Layout, Sought},
+    partners::{FAR, LANES, Layout, Sought},
     sieve::Sifted,
 };
 use crate::{Stop, encoding::ones, wide::wide};
@@ -21,6 +21,8 @@ use crate::{Stop, encoding::ones, wide::wide};
 const MOST_COMPARISONS: usize = 1 << 16;
 /// The most positions from one word of a phrase to the next: to the end of its second half if it is broken, and on.
 const MOST_STEP: u32 = 2 * MAX_PHRASE_STEP + 2;
+/// A row that has a word more often than this is unlikely to be dropped at a glance.
+const MOST_ROUGH: usize = 8;
 /// A step that makes more comparisons than this is followed by a look at the clock.
 const LONG_STEP: usize = 1 << 15;
 
@@ -44,8 +46,6 @@ struct Step {
     kept: usize,
     partners: usize,
     sought: Sought,
-    /// Its reach allows for any asides and broken words, so it reads neither. It only spares the next step some rows.
-    is_rough: bool,
 }
 
 /// What the steps so far have left of the sides, in each row of a batch.
@@ -120,14 +120,7 @@ impl Route {
             }
             Shape::Chain(connectors) => from_both_ends(connectors, &sizes, looseness),
         };
-        let first = self.steps[0];
-        if let (Shape::Phrase | Shape::WithinPhrase(_), Reach::Words(words)) =
-            (&self.shape, first.sought.reach)
-        {
-            let sought = Sought { reach: Reach::Words(words * MOST_STEP), ..first.sought };
-            self.steps.insert(0, Step { sought, is_rough: true, ..first });
-        }
-        looseness(&first)
+        looseness(&self.steps[0])
     }
 
     /// Every row that has the phrase or chain passes. Sure are those where no mark had a say.
@@ -141,6 +134,11 @@ impl Route {
         let mut remains = std::mem::take(&mut batch.remains);
         remains.spare.append(&mut remains.sides);
         let mut doubted = 0;
+        if let (Shape::Phrase | Shape::WithinPhrase(_), Reach::Words(words)) =
+            (&self.shape, self.steps[0].sought.reach)
+        {
+            rows = self.roughly(&self.steps[0], words * MOST_STEP, batch, parts, rows);
+        }
         for (number, step) in self.steps.iter().enumerate() {
             if rows == 0 {
                 break;
@@ -153,13 +151,34 @@ impl Route {
                 || self.take(step, is_last, batch, rows, &mut remains),
             );
             rows = sifted.passed;
-            doubted |= if step.is_rough { 0 } else { !sifted.sure };
+            doubted |= !sifted.sure;
             if comparisons > LONG_STEP {
                 stop()?;
             }
         }
         batch.remains = remains;
         Ok(Sifted { passed: rows, sure: rows & !doubted })
+    }
+
+    /// Drops rows where a phrase's step would find no partner however many asides stood between, before those are read.
+    fn roughly(&self, step: &Step, most_gap: u32, batch: &mut Batch, parts: &[Part<'_>], rows: Mask) -> Mask {
+        let [kept, partners] = [step.kept, step.partners].map(|side| &self.sides[side][..]);
+        let resumed = batch.column_of(Mark::Resumed);
+        batch.load(parts, &[kept, partners, &[resumed]].concat(), rows);
+        let with_footnotes = batch.having(resumed, rows);
+        let Sought { least, after, .. } = step.sought;
+        let may_pass = |slot: usize| {
+            let spread = if with_footnotes >> slot & 1 == 1 { FAR } else { most_gap - least };
+            let has_partner = |&own: &u32| {
+                let earliest = if after { own + least } else { own.wrapping_sub(least + spread) };
+                let is_near = |partner: &u32| partner.wrapping_sub(earliest) <= spread;
+                partners.iter().any(|&term| batch.positions(term, slot).iter().any(is_near))
+            };
+            kept.iter()
+                .map(|&term| batch.positions(term, slot))
+                .any(|own| own.len() > MOST_ROUGH || own.iter().any(has_partner))
+        };
+        slots(rows).fold(0, |passed, slot| passed | Mask::from(may_pass(slot)) << slot)
     }
 
     /// Also returns how many comparisons it made.
@@ -281,7 +300,6 @@ struct Layouts<'b> {
 impl<'b> Layouts<'b> {
     fn load(batch: &mut Batch, parts: &[Part<'_>], sides: [&[TermId]; 2], rows: Mask, step: &Step) {
         let marks: &[Mark] = match step.sought.reach {
-            _ if step.is_rough => &[Mark::Resumed],
             Reach::Words(_) => &[Mark::Resumed, Mark::Rejoined, Mark::Aside],
             Reach::Same(unit) => &[Mark::Resumed, Mark::Rejoined, unit.into()],
         };
@@ -289,17 +307,15 @@ impl<'b> Layouts<'b> {
             sides.into_iter().flatten().copied().chain(marks.iter().map(|&mark| batch.column_of(mark)));
         batch.load_each(parts, &Vec::from_iter(columns.map(|column| (column, rows))));
         let with = |mark, other| (batch.column_of(mark), batch.having(batch.column_of(other), rows));
-        let asides = if step.is_rough { (0, 0) } else { with(Mark::Aside, Mark::Rejoined) };
-        batch.load_each(parts, &[with(Mark::Footnotes, Mark::Resumed), asides]);
+        batch.load_each(parts, &[with(Mark::Footnotes, Mark::Resumed), with(Mark::Aside, Mark::Rejoined)]);
     }
 
     #[inline(always)]
     fn new(batch: &'b Batch, rows: Mask, step: &Step) -> Self {
         let having = |mark, rows| batch.having(batch.column_of(mark), rows);
-        let exact_rows = if step.is_rough { 0 } else { rows };
-        let with_rejoined = having(Mark::Rejoined, exact_rows);
+        let with_rejoined = having(Mark::Rejoined, rows);
         let (starts, may_have_asides) = match step.sought.reach {
-            Reach::Words(_) => (None, exact_rows),
+            Reach::Words(_) => (None, rows),
             Reach::Same(unit) => (Some(batch.column_of(unit.into())), with_rejoined),
         };
         let with_asides = having(Mark::Aside, may_have_asides);
@@ -334,7 +350,7 @@ fn around_the_rarest(sizes: &[f32]) -> Vec<Step> {
             before: partners < kept,
             after: partners > kept,
         };
-        Step { kept, partners, sought, is_rough: false }
+        Step { kept, partners, sought }
     };
     order[1..].iter().map(step).collect()
 }
@@ -349,7 +365,7 @@ fn from_both_ends(connectors: &[Connector], sizes: &[f32], looseness: impl Fn(&S
             before: !ordered || partners < kept,
             after: !ordered || partners > kept,
         };
-        Step { kept, partners, sought, is_rough: false }
+        Step { kept, partners, sought }
     };
     let keeping_the_rarer = |left: usize| {
         if sizes[left] <= sizes[left + 1] { step(left, left + 1) } else { step(left + 1, left) }
