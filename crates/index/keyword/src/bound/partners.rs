@@ -65,7 +65,8 @@ struct Gaps {
 }
 
 impl Sought {
-    /// Only the first `count` of `own` are meant. The partners may be in any order.
+    /// Only the first `count` of `own` are meant. The partners may be in any order. If `one_will_do`, and a lane has
+    /// a partner plainly, the marks may be left unread.
     #[inline(always)]
     pub fn find<'p>(
         self,
@@ -73,18 +74,30 @@ impl Sought {
         count: usize,
         partners: impl Iterator<Item = &'p [u32]>,
         layout: &Layout<'_>,
+        one_will_do: bool,
     ) -> Partnered {
         let gaps = self.gaps(own, partners);
         let meant = ((1_u32 << count) - 1) as u16;
-        let found = match self.reach {
-            Reach::Words(words) => layout.within_words(own, &gaps, words.min(FAR)),
-            Reach::Same(_) => layout.within_unit(own, count, &gaps),
+        let (within_reach, unit) = match self.reach {
+            Reach::Words(words) => {
+                (bits(|lane| gaps.before[lane].min(gaps.after[lane]) <= words.min(FAR)), None)
+            }
+            Reach::Same(_) => {
+                let found = layout.within_unit(own, count, &gaps);
+                (found.plainly, Some(found.possibly))
+            }
         };
-        let mut plainly = found.plainly & meant;
+        let mut plainly = within_reach & meant;
         if plainly != 0 && layout.rejoined.len() + layout.resumed.len() > 0 {
             plainly &= !layout.with_a_whole(own, &gaps);
         }
-        Partnered { plainly, possibly: found.possibly & meant }
+        let possibly = match self.reach {
+            Reach::Words(words) if layout.steps() > 0 && !(one_will_do && plainly != 0) => {
+                layout.may_be_within(own, &gaps, words)
+            }
+            _ => unit.unwrap_or(within_reach),
+        };
+        Partnered { plainly, possibly: possibly & meant }
     }
 
     #[inline(always)]
@@ -145,11 +158,7 @@ impl Layout<'_> {
     }
 
     #[inline(always)]
-    fn within_words(&self, own: &Lanes, gaps: &Gaps, words: u32) -> Partnered {
-        let plainly = bits(|lane| gaps.before[lane].min(gaps.after[lane]) <= words);
-        if self.steps() == 0 {
-            return Partnered { plainly, possibly: plainly };
-        }
+    fn may_be_within(&self, own: &Lanes, gaps: &Gaps, words: u32) -> u16 {
         // The positions between a lane and its nearest partner that may count for nothing.
         let mut before = [0; LANES];
         let mut after = [0; LANES];
@@ -179,9 +188,7 @@ impl Layout<'_> {
             after = lanes(|lane| after[lane] + passed(gaps.after[lane], start.wrapping_sub(own[lane])));
         }
         let reaches = |gap: u32, spared: u32| (gap < FAR) & (gap.saturating_sub(spared) <= words);
-        let possibly =
-            bits(|lane| reaches(gaps.before[lane], before[lane]) | reaches(gaps.after[lane], after[lane]));
-        Partnered { plainly, possibly }
+        bits(|lane| reaches(gaps.before[lane], before[lane]) | reaches(gaps.after[lane], after[lane]))
     }
 
     #[inline(always)]

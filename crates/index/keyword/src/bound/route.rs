@@ -234,7 +234,8 @@ impl Route {
                 let all = std::mem::take(&mut count);
                 for first in (0..all).step_by(LANES) {
                     let lanes = *own[first..].first_chunk().expect("it is padded");
-                    let found = step.sought.find(&lanes, LANES.min(all - first), partners(), &layout);
+                    let found =
+                        step.sought.find(&lanes, LANES.min(all - first), partners(), &layout, is_last);
                     if is_last && found.plainly != 0 {
                         (count, is_plain) = (1, true);
                         break;
