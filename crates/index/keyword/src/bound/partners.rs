@@ -162,13 +162,12 @@ impl Layout<'_> {
         // The positions between a lane and its nearest partner that may count for nothing.
         let mut before = [0; LANES];
         let mut after = [0; LANES];
+        // So does a partner that is an aside. It may be in a header between a word's halves, and so stand in for the whole.
         for aside in one_by_one(self.asides) {
-            before = lanes(|lane| {
-                before[lane] + u32::from(own[lane].wrapping_sub(aside + 1) < gaps.before[lane] - 1)
-            });
-            after = lanes(|lane| {
-                after[lane] + u32::from(aside.wrapping_sub(own[lane] + 1) < gaps.after[lane] - 1)
-            });
+            before =
+                lanes(|lane| before[lane] + u32::from(own[lane].wrapping_sub(aside + 1) < gaps.before[lane]));
+            after =
+                lanes(|lane| after[lane] + u32::from(aside.wrapping_sub(own[lane] + 1) < gaps.after[lane]));
         }
         // A broken word takes three positions, and either end may be one of them.
         for whole in one_by_one(self.rejoined) {

@@ -154,6 +154,12 @@ fn printed_text(random: &mut StdRng) -> String {
         (" bail-\n*7 ment ", 2),
         (" bail-\n\n*7\n\nment ", 1),
         (" b[ai]l ", 1),
+        (" of ", 3),
+        // A header's words may be the query's too.
+        ("\n\u{c}Page 5 of 700\n", 1),
+        (" o-\n\u{c}Page 5 of 700\nf ", 2),
+        (" of-\n\u{c}Page 5 of 700\nment ", 1),
+        (" bail-\n\u{c}Page 5 of 700\nof-\nment ", 1),
         (" §§ 1-16 ", 1),
     ];
     let run = |random: &mut StdRng, most: usize| {
@@ -164,7 +170,10 @@ fn printed_text(random: &mut StdRng) -> String {
     let mut text = String::new();
     for page in 1..random.random_range(1..5) {
         let [before, after, note] = [(); 3].map(|()| random.random_range(0..5));
-        let (end, resumed) = *[("", ""), (" lien", "oath "), (" bail-", "ment ")].choose(random).unwrap();
+        let (end, resumed) =
+            *[("", ""), (" lien", "oath "), (" bail-", "ment "), (" o-", "Page 5 of 700\nf ")]
+                .choose(random)
+                .unwrap();
         let body = format!("{},{page} {}{end}", run(random, before), run(random, after));
         text += &format!("{body}\n{page} See {}.\n\u{c}{resumed}", run(random, note));
     }
@@ -197,7 +206,8 @@ fn phrases_and_chains_match_printed_pages_as_their_texts_do() {
         "deed NOT (_ c _)",
         "(_ c _) OR \"w w\"",
     ];
-    let words = ["bail", "lien", "oath", "writ", "bailment", "ment", "deed", "the", "see"];
+    let words =
+        ["bail", "lien", "oath", "writ", "bailment", "ment", "deed", "the", "see", "of", "of", "page", "5"];
     let connectors = ["/1", "/2", "/4", "+1", "+3", "/s", "/s", "+s", "/p"];
     for _ in 0..250 {
         let shape = shapes.choose(random).unwrap();
