@@ -8,6 +8,7 @@ use tidemark_api::{
 };
 use tidemark_check::Failure;
 use tidemark_core::Index;
+use tidemark_gateway::Caller;
 use tidemark_gateway::{Gateway, keys::Key};
 use tidemark_wire::Address;
 use tokio::sync::oneshot;
@@ -63,7 +64,7 @@ impl tidemark_check::Gateway for Client {
     }
 
     async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, Failure> {
-        self.call(|gateway| async move { gateway.read(index, request).await }).await
+        self.call(|gateway| async move { gateway.read(Caller::Operator, index, request).await }).await
     }
 
     async fn document(&self, id: &str, session: Session) -> Result<DocumentResponse, Failure> {
@@ -72,7 +73,10 @@ impl tidemark_check::Gateway for Client {
     }
 
     async fn missing(&self, index: Index) -> Result<MissingResponse, Failure> {
-        self.call(|gateway| async move { gateway.missing(index, MissingQuery::default()).await }).await
+        self.call(
+            |gateway| async move { gateway.missing(Caller::Operator, index, MissingQuery::default()).await },
+        )
+        .await
     }
 
     async fn place_hold(&self, request: HoldRequest) -> Result<Hold, Failure> {

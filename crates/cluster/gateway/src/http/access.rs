@@ -9,7 +9,7 @@ use std::{net::IpAddr, sync::Arc};
 
 use arc_swap::ArcSwap;
 use axum::http::{HeaderMap, Uri, header, uri::Authority};
-use tidemark_api::{ApiError, ErrorCode, ReadResponse};
+use tidemark_api::{ApiError, ErrorCode};
 
 use crate::keys::{Key, Keys, Role};
 
@@ -64,18 +64,6 @@ impl Access {
         let needed = roles.iter().map(Role::to_string).collect::<Vec<_>>().join(" or ");
         Err(ApiError::new(ErrorCode::Forbidden, format!("the key {:?} lacks the role {needed}", key.name)))
     }
-}
-
-/// That a filing was sealed or redacted may itself be secret. So to a key that may only search, a sealed id reads like
-/// an unknown one.
-pub(super) fn as_shown_to(key: &Key, mut response: ReadResponse) -> ReadResponse {
-    for document in response.documents.iter_mut().filter(|_| key.may_only_search()) {
-        let is_shown = document.text.is_some() || document.vector.is_some() || document.tokens.is_some();
-        document.revision = document.revision.filter(|_| is_shown);
-        document.deleted_revision = None;
-        document.veiled = false;
-    }
-    response
 }
 
 fn names_loopback(host: &str) -> bool {

@@ -25,16 +25,11 @@ use utoipa::{
 };
 
 use super::{
-    access::{Access, as_shown_to},
+    access::Access,
     console, erasure, fields, lost_batches, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
 };
-use crate::{
-    error::not_found,
-    gateway::Gateway,
-    ingest::Head,
-    keys::{Key, Role},
-};
+use crate::{error::not_found, gateway::Gateway, ingest::Head, keys::Role, routes::reading::Caller};
 
 /// A read of more ids is a bulk read.
 const FEW_IDS: usize = 2;
@@ -198,28 +193,23 @@ async fn write(State(service): Shared, Path(index): Path<String>, request: Reque
 async fn read(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
     let (key, read, _room) = service.query(request).await?;
-    service.answer(service.closed_to_analysts(&key, service.read_json(index, read, &key)).await?)
+    service.answer(service.read_json(Caller::of(&key), index, read).await?)
 }
 
 impl Service {
-    /// Imports and seals need some reads, so a key that may write gets them from a closed cluster too.
-    async fn closed_to_analysts<T>(
+    async fn read_json(
         &self,
-        key: &Key,
-        call: impl Future<Output = Result<T, ApiError>>,
-    ) -> Result<T, ApiError> {
-        if key.may_only_search() { self.gateway.unless_closed(call).await } else { call.await }
-    }
-
-    async fn read_json(&self, index: Index, read: api::ReadRequest, key: &Key) -> Result<Vec<u8>, ApiError> {
+        caller: Caller,
+        index: Index,
+        read: api::ReadRequest,
+    ) -> Result<Vec<u8>, ApiError> {
         if read.ids.len() <= FEW_IDS {
-            return Ok(to_json(&as_shown_to(key, self.gateway.read(index, read).await?)));
+            return Ok(to_json(&self.gateway.read(caller, index, read).await?));
         }
         let _turn = tokio::time::timeout(crate::view::READ_TIMEOUT, self.bulk_reads.acquire())
             .await
             .map_err(|_| crate::error::overloaded("too many reads are waiting"))?;
-        let (response, judged) = self.gateway.read_to_encode(index, read).await?;
-        let response = as_shown_to(key, response);
+        let (response, judged) = self.gateway.read_to_encode(caller, index, read).await?;
         // A staleness limit holds when the answer is sent, so such an answer waits for no thread.
         let encode = move || to_json(&response);
         let json = if judged.is_some() { encode() } else { self.off_thread(encode).await? };
@@ -234,7 +224,7 @@ impl Service {
 )]
 async fn list(State(service): Shared, request: Request) -> Answer {
     let (key, list, _room) = service.query(request).await?;
-    service.answer(to_json(&service.closed_to_analysts(&key, service.gateway.list(list)).await?))
+    service.answer(to_json(&service.gateway.list(Caller::of(&key), list).await?))
 }
 
 /// Lists the documents that another index holds and this one has not received, oldest first.
@@ -250,7 +240,7 @@ async fn missing(
 ) -> Answer {
     let index = index_named(&index)?;
     let key = service.allow(&request, &[Role::Search, Role::Write(index)])?;
-    service.answer(to_json(&service.closed_to_analysts(&key, service.gateway.missing(index, query)).await?))
+    service.answer(to_json(&service.gateway.missing(Caller::of(&key), index, query).await?))
 }
 
 /// Stops the documents that an index has lacked since some time or earlier from counting as staleness.

@@ -11,10 +11,7 @@ use std::{
 
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, DocKey, Index, PutStamp, Veil, record::Put};
-use tidemark_wire::{
-    log::Arrival,
-    shard::{ExportPuts, GetStandings},
-};
+use tidemark_wire::{log::Arrival, shard::ExportPuts};
 
 use super::queue::SUBMIT_TIMEOUT;
 use crate::{
@@ -104,8 +101,7 @@ async fn copies_unless_rivalled(
 ) -> Result<Option<Copies>, ApiError> {
     let attempts = views.pinned(wanted, |pin| async move {
         let view = pin.view().await?;
-        let standings =
-            pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
+        let standings = pin.standings(view, puts.iter().map(|put| put.key)).await?;
         let mut put_meanwhile = Vec::new();
         let mut copies = Copies::new();
         for (put, now) in puts.iter().zip(standings) {

@@ -52,7 +52,7 @@ impl Views {
         self.check_closure(|_| true)
     }
 
-    fn check_closure(&self, matters: fn(&ReadTerms) -> bool) -> Result<(), ApiError> {
+    pub(super) fn check_closure(&self, matters: impl Fn(&ReadTerms) -> bool) -> Result<(), ApiError> {
         let seen = self.barriers.seen().filter(|seen| matters(&seen.terms));
         let closed = seen.and_then(|seen| Some(described(seen.terms.closure?, seen.whole_by_clock)));
         closed.map_or(Ok(()), |closed| Err(unavailable(closed.message)))
@@ -60,43 +60,6 @@ impl Views {
 }
 
 impl Gateway {
-    /// Makes a call that passes a barrier, and returns its answer only if the cluster was open throughout.
-    pub(crate) async fn unless_closed<T>(
-        &self,
-        call: impl Future<Output = Result<T, ApiError>>,
-    ) -> Result<T, ApiError> {
-        self.unless(|_| true, call).await
-    }
-
-    /// The same for a call that shows no row of an index, so that the writers need not have caught up.
-    pub(crate) async fn unless_seals_are_missing<T>(
-        &self,
-        call: impl Future<Output = Result<T, ApiError>>,
-    ) -> Result<T, ApiError> {
-        self.unless(ReadTerms::may_lack_seals, call).await
-    }
-
-    async fn unless<T>(
-        &self,
-        matters: fn(&ReadTerms) -> bool,
-        call: impl Future<Output = Result<T, ApiError>>,
-    ) -> Result<T, ApiError> {
-        let views = &self.services()?.views;
-        // The latest barrier may be from just before the opening.
-        if views.barriers.seen().is_none_or(|seen| seen.terms.closure.is_some()) {
-            Box::pin(views.pass_within(READ_TIMEOUT)).await?;
-            views.check_closure(matters)?;
-        }
-        let era = views.era();
-        let answer = call.await;
-        // The call's own barrier may have been the first to show a closure, which a later one may have ended.
-        views.check_closure(matters)?;
-        if views.era() != era {
-            return Err(unavailable("the cluster has just been recovered; try again"));
-        }
-        answer
-    }
-
     /// Says that the seal rules which stand are all meant to.
     pub async fn confirm_rules(&self, OpenRequest { since }: OpenRequest) -> Result<(), ApiError> {
         let audit = Audit::begin("confirm the seal rules", format!("closed since {since}"));

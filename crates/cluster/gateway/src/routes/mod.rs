@@ -10,6 +10,7 @@ mod metrics;
 mod nodes;
 mod read;
 pub(crate) mod readiness;
+pub(crate) mod reading;
 mod seal_transfer;
 mod search;
 mod status;

@@ -10,6 +10,7 @@ use tidemark_core::{
 };
 use tidemark_wire::shard::{Content, Fetched, Held, Missing, Prepare};
 
+use super::reading::{Caller, Reading};
 use crate::{
     error::{check_at_most, not_found},
     gateway::Gateway,
@@ -22,14 +23,20 @@ use crate::{
 const MISSING_PAGE: usize = 1000;
 
 impl Gateway {
-    pub async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
-        let (response, judged) = self.read_to_encode(index, request).await?;
+    pub async fn read(
+        &self,
+        caller: Caller,
+        index: Index,
+        request: ReadRequest,
+    ) -> Result<ReadResponse, ApiError> {
+        let (response, judged) = self.read_to_encode(caller, index, request).await?;
         self.check_fresh(judged).map(|()| response)
     }
 
     /// For a caller with more work to do on the answer, which ends with [`Self::check_fresh`].
     pub(crate) async fn read_to_encode(
         &self,
+        caller: Caller,
         index: Index,
         request: ReadRequest,
     ) -> Result<(ReadResponse, Option<Judged>), ApiError> {
@@ -40,7 +47,9 @@ impl Gateway {
             *kept = judged;
             Ok((index, response))
         });
-        Ok((response.await?.1, judged))
+        let (_, mut response) = self.reading(Reading::Index(caller), response).await?;
+        caller.hide_seals(&mut response);
+        Ok((response, judged))
     }
 
     /// Refuses a read that has passed its limit since it was judged.
@@ -52,13 +61,19 @@ impl Gateway {
 
     pub async fn document(&self, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
         let views = &self.services()?.views;
-        self.unless_closed(views.numbered(query, |query| document(views, id, query))).await
+        self.reading(Reading::Filings, views.numbered(query, |query| document(views, id, query))).await
     }
 
     /// Each page is of the newest readable commits, so a long listing never expires.
-    pub async fn missing(&self, index: Index, query: MissingQuery) -> Result<MissingResponse, ApiError> {
+    pub async fn missing(
+        &self,
+        caller: Caller,
+        index: Index,
+        query: MissingQuery,
+    ) -> Result<MissingResponse, ApiError> {
         let Services { cluster, views, .. } = self.services()?;
-        views.numbered(query, |query| missing(views, *cluster, index, query)).await
+        let page = views.numbered(query, |query| missing(views, *cluster, index, query));
+        self.reading(Reading::Index(caller), page).await
     }
 }
 

@@ -10,10 +10,7 @@ use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
 use tidemark_core::{CommitStamp, Commits, Index, PutStamp, PutVersion, record::Put};
 use tidemark_log::{LogError, Submission};
-use tidemark_wire::{
-    log::Rejection,
-    shard::{GetStandings, Standing},
-};
+use tidemark_wire::{log::Rejection, shard::Standing};
 use tokio::time::Instant;
 
 use super::landing;
@@ -203,8 +200,7 @@ async fn superseded(
         &BTreeMap::from_iter(puts.iter().filter(|it| it.stamp > put_stamp).map(|it| (it.key, it.stamp)));
     let lost = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
-        let standings =
-            pin.ask_by_key(puts.iter().map(|put| put.key), |keys| GetStandings { view, keys }).await?;
+        let standings = pin.standings(view, puts.iter().map(|put| put.key)).await?;
         let (mut lost, mut tied) = (BTreeSet::new(), Vec::new());
         for (put, now) in puts.iter().zip(standings) {
             let put_stamp = raised.get(&put.key).copied().unwrap_or(put_stamp);

@@ -14,6 +14,7 @@ use crate::{
     error::from_log,
     gateway::Gateway,
     ranking::{Cursors, checked_filter},
+    routes::reading::{Caller, Reading},
     services::Services,
     view::{READ_TIMEOUT, Wanted},
 };
@@ -42,7 +43,11 @@ pub fn described(listed: Listed, writers_are_behind: bool) -> ListedDocument {
 }
 
 impl Gateway {
-    pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
+    pub async fn list(&self, caller: Caller, request: ListRequest) -> Result<ListResponse, ApiError> {
+        self.reading(Reading::Index(caller), self.list_page(request)).await
+    }
+
+    async fn list_page(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
         let services = self.services()?;
         let ListRequest { filter, past_revisions, in_doubt, cursor } = request;
         services.check_unless_a_rules(&filter.0).await?;

@@ -13,7 +13,7 @@ use tidemark_api::ApiError;
 use tidemark_core::{CommitStamp, DocKey, Index, PutVersion, Timestamp, record::Put};
 use tidemark_log::Submission;
 use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
-use tidemark_wire::shard::{GetStandings, Standing};
+use tidemark_wire::shard::Standing;
 use tokio::time::Instant;
 
 use super::{RULES_IN_DOUBT, soon};
@@ -203,7 +203,7 @@ impl Services {
             wanted.session.keyword = self.views.acknowledged().await?.keyword;
             let standings = self.views.pinned(&wanted, |pin| async move {
                 let view = pin.view().await?;
-                pin.ask_by_key(keys.iter().copied(), |keys| GetStandings { view, keys }).await
+                pin.standings(view, keys.iter().copied()).await
             });
             standings.await
         };

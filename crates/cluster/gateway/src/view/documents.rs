@@ -6,7 +6,9 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, Fields};
 use tidemark_core::{Commits, DocKey, Index, PerIndex, View};
-use tidemark_wire::shard::{Content, Fetched, GapsWanted, GetDocument, GetGaps, Held, Read, ShardCall};
+use tidemark_wire::shard::{
+    Content, Fetched, GapsWanted, GetDocument, GetGaps, GetStandings, Held, Read, ShardCall, Standing,
+};
 use tokio::time::timeout_at;
 
 use super::{
@@ -16,6 +18,15 @@ use super::{
 use crate::{error::overloaded, staleness::Evidence};
 
 impl Pin<'_> {
+    /// How far each key is sealed, and which revisions of it the indexes hold.
+    pub async fn standings(
+        &self,
+        view: View,
+        keys: impl Iterator<Item = DocKey>,
+    ) -> Result<Vec<Standing>, Failure> {
+        self.ask_by_key(keys, |keys| GetStandings { view, keys }).await
+    }
+
     /// What one index holds of each key. With `seals`, the content too.
     pub async fn read(
         &self,

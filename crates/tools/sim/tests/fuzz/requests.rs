@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use tidemark_api::{ApiError, ErrorCode, MissingQuery, SearchRequest, parse_request};
 use tidemark_check::Gateway as _;
 use tidemark_core::Index;
-use tidemark_gateway::Gateway;
+use tidemark_gateway::{Caller, Gateway};
 use tidemark_sim::{Cluster, Shape, filings};
 use tidemark_text::{Query, Syntax, snippet};
 use tokio::time::Duration;
@@ -53,13 +53,14 @@ async fn send(gateway: Gateway, route: Route, body: Vec<u8>) -> Result<(), ApiEr
     match route {
         Route::Search => gateway.search(parse_request(&body)?).await.map(drop),
         Route::Write(index) => gateway.write_json(index, body.into()).await.map(drop),
-        Route::Read(index) => gateway.read(index, parse_request(&body)?).await.map(drop),
+        Route::Read(index) => gateway.read(Caller::Operator, index, parse_request(&body)?).await.map(drop),
         Route::Hold => {
             gateway.place_hold(&tidemark_gateway::keys::Key::local(), parse_request(&body)?).await.map(drop)
         }
-        Route::Missing => {
-            gateway.missing(Index::Token, parse_request::<MissingQuery>(&body)?).await.map(drop)
-        }
+        Route::Missing => gateway
+            .missing(Caller::Operator, Index::Token, parse_request::<MissingQuery>(&body)?)
+            .await
+            .map(drop),
     }
 }
 

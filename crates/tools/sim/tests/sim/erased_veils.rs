@@ -7,6 +7,7 @@ use serde_json::{from_value, json};
 use tidemark_api::{MissingQuery, Op, ReadRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
+use tidemark_gateway::Caller;
 use tidemark_sim::{Client, Shape, block_on, filings};
 use tokio::time::sleep;
 
@@ -55,7 +56,8 @@ fn a_correction_that_races_an_erasure_is_kept_and_has_its_vectors_or_is_listed_a
             assert!((1..FILINGS.count()).contains(&lacked.len()), "the erasure missed the race");
             // These were saved before the erasure began.
             assert!((0..5).all(|number| !lacked.contains(&filings::id(number))));
-            let list = client.call(|it| async move { it.missing(index, MissingQuery::default()).await });
+            let list = client
+                .call(|it| async move { it.missing(Caller::Operator, index, MissingQuery::default()).await });
             assert_eq!(
                 BTreeSet::from_iter(list.await.unwrap().documents.into_iter().map(|it| it.id)),
                 lacked

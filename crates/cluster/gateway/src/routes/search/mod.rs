@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use attempt::Attempt;
 
+use super::reading::Reading;
 use crate::{
     encoder,
     fanout::Admitted,
@@ -56,7 +57,7 @@ impl Gateway {
             let era = views.era();
             Ok((views.numbered(request, |request| self.plan_and_search(request)).await?, era))
         };
-        let (answer, era) = self.unless_closed(search).await?;
+        let (answer, era) = self.reading(Reading::Filings, search).await?;
         match issuer {
             Some(issuer) => Box::pin(issuer.issue(self.env(), answer, era)).await,
             None => Ok(answer),

@@ -6,7 +6,7 @@ use futures::future::try_join;
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
 use tidemark_core::{Commit, CommitStamp, DocKey, Index, PerIndex, PutStamp, PutVersion, Timestamp};
 use tidemark_seals::{Citation, Orders, Row, Seals, Source};
-use tidemark_wire::shard::{Fetch, Fetched, GetStandings, Standing};
+use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
 
 use super::{
@@ -17,6 +17,7 @@ use crate::{
     error::overloaded,
     gateway::Gateway,
     heavy::off_thread,
+    routes::reading::Reading,
     services::Services,
     view::{READ_TIMEOUT, Wanted},
 };
@@ -78,7 +79,7 @@ impl Case {
 
 impl Gateway {
     pub async fn open_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
-        self.unless_seals_are_missing(self.sort_out_receipt(request)).await
+        self.reading(Reading::Receipt, self.sort_out_receipt(request)).await
     }
 
     async fn sort_out_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
@@ -92,7 +93,7 @@ impl Gateway {
         let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
         let standings = views.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
-            pin.ask_by_key(keys.iter().copied(), |keys| GetStandings { view, keys }).await
+            pin.standings(view, keys.iter().copied()).await
         });
         let (standings, orders) = try_join(standings, services.seal_orders(wanted.deadline)).await?;
         let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
