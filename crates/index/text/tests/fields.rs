@@ -31,6 +31,26 @@ fn a_field_is_taken_out_with_the_and_that_joins_it() {
 }
 
 #[test]
+fn operators_in_lower_case_are_read_as_they_are_beside_a_quote() {
+    for (text, expected) in [
+        ("ti(roe) and lien and bail", "ti(roe) AND lien AND bail"),
+        ("lien and title:muñoz and bail", "title:(muñoz) AND lien AND bail"),
+        ("ti(roe) & ju(white) & lien or bail", "ti(roe) AND judges:(white) AND lien OR bail"),
+        ("ti(roe) and lien but not bail", "ti(roe) AND lien AND NOT bail"),
+        ("ti(roe) and lien and not bail", "ti(roe) AND lien AND NOT bail"),
+        ("ti(roe) search and seizure", "ti(roe) search and seizure"),
+    ] {
+        assert_eq!(understood(text), Ok(Some(expected.into())), "{text}");
+        assert_eq!(understood(expected), Ok(Some(expected.into())));
+    }
+    // As words, these would find the very filings that they exclude.
+    for text in ["ti(roe) but not lien", "title:roe and not lien", "ti(roe) not lien", "lien Not ti(roe)"] {
+        assert!(understood(text).is_err(), "{text}");
+    }
+    assert_eq!(understood("lien Or ti(roe)"), Err(Problem::OptionalField));
+}
+
+#[test]
 fn a_field_that_a_hit_need_not_meet_is_refused() {
     for text in [
         "lien OR title:roe",

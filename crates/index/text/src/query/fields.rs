@@ -4,7 +4,9 @@
 
 use super::{
     Problem, Query, QueryError, Syntax,
-    lexer::{is_quote, last_stretch},
+    lexer::{Token, is_quote, last_stretch},
+    reading,
+    terms::Terms,
 };
 use crate::CaseName;
 
@@ -39,13 +41,8 @@ pub struct Fielded {
 impl Fielded {
     /// For a text in the legal syntax. Nothing, if it has no condition on a field.
     pub fn of(text: &str) -> Result<Option<Self>, QueryError> {
-        let mut fielded = Self { fields: Vec::new(), rest: text.to_owned() };
-        // The lexer refuses a field wherever it sees one, which finds it.
-        while let Err(error) = Query::parse(&fielded.rest, Syntax::Legal) {
-            if error.problem != Problem::Field {
-                break;
-            }
-            let start = fielded.rest.char_indices().nth(error.character - 1).map_or(0, |(at, _)| at);
+        let mut fielded = Self { fields: Vec::new(), rest: with_operators_in_capitals(text)? };
+        while let Some((start, error)) = first_field(&fielded.rest) {
             fielded.take(start).map_err(|problem| QueryError { problem, ..error })?;
         }
         Ok((!fielded.fields.is_empty()).then_some(fielded))
@@ -86,8 +83,59 @@ impl Fielded {
             FieldName::Citation => format!("ci({text})"),
         });
         let rest = Some(rest.trim().to_owned()).filter(|rest| !rest.is_empty());
-        Vec::from_iter(written.chain(rest)).join(" AND ")
+        let parts = Vec::from_iter(written.chain(rest));
+        let joined = parts.join(" AND ");
+        // An `AND` before `search and seizure` would make an operator of its `and`.
+        if with_operators_in_capitals(&joined).is_ok_and(|again| again == joined) {
+            joined
+        } else {
+            parts.join(" ")
+        }
     }
+}
+
+/// The lexer refuses a field wherever it sees one, which finds its offset.
+fn first_field(text: &str) -> Option<(usize, QueryError)> {
+    let error = Query::parse(text, Syntax::Legal).err().filter(|error| error.problem == Problem::Field)?;
+    Some((offset_of(&error, text), error))
+}
+
+fn offset_of(error: &QueryError, text: &str) -> usize {
+    text.char_indices().nth(error.character - 1).map_or(0, |(at, _)| at)
+}
+
+/// Whether a word in lower case is an operator depends on the whole query, so it is decided before the fields are taken out,
+/// with a quote in the place of each. The rest of `ti(roe) and lien and bail` would be three loose words.
+fn with_operators_in_capitals(text: &str) -> Result<String, QueryError> {
+    const QUOTE: &str = "\"x\"";
+    let mut quoted = text.to_owned();
+    for _ in 0..MAX_FIELD_QUERIES {
+        let Some((start, _)) = first_field(&quoted) else { break };
+        let Some((_, value)) = name_and_value(&quoted[start..]) else { break };
+        let Some(length) = value_length(value) else { break };
+        let field = start..quoted.len() - value.len() + length;
+        quoted.replace_range(field.clone(), &format!("{QUOTE:0$.0$}", field.len()));
+    }
+    let mut spelled = text.to_owned();
+    if quoted == text {
+        return Ok(spelled);
+    }
+    let tokens = match reading::read(&quoted, Terms::default()) {
+        Ok(reading) => reading.tokens,
+        Err(error) if error.problem == Problem::UnclearExclusion => {
+            return Err(QueryError::new(text, offset_of(&error, &quoted), error.problem));
+        }
+        // The fields or the rest have the same fault.
+        Err(_) => Vec::new(),
+    };
+    for pair in tokens.windows(2) {
+        if let [(at, Token::And | Token::Or | Token::Not | Token::ButNot), (next, _)] = pair
+            && let Some(operator) = spelled.get_mut(*at..*next)
+        {
+            operator.make_ascii_uppercase();
+        }
+    }
+    Ok(spelled)
 }
 
 /// The field that `text` begins with, and all that follows its name.
