@@ -265,3 +265,15 @@ async fn a_field_in_the_text_binds_every_stage_and_count() {
     let session = cluster.load(&[Filing::ranked(1)]).await;
     assert_eq!(ids(&search("filed:1966", json!({"session": session})).await.unwrap()), ["opinion"]);
 }
+
+#[tokio::test]
+async fn a_search_of_a_field_that_no_filing_has_says_so() {
+    let cluster = Cluster::start().await;
+    let now = json!({"session": cluster.load(&filings()).await});
+    for text in ["ju(scalia)", "ju(scalia) privacy"] {
+        let warnings = &legal(&cluster, text, now.clone()).await["warnings"];
+        assert_eq!([&warnings[0]["code"], &warnings[0]["field"]], ["unknown_field", "judges"], "{text}");
+    }
+    let answer = legal(&cluster, "ti(miranda)", now).await;
+    assert_eq!((&answer["hits"], answer.get("warnings")), (&json!([]), None));
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{Hit, SearchResponse, Session, Snippet, Stages, Warning};
-use tidemark_core::{DocKey, Index, PerIndex, View};
+use tidemark_core::{DocKey, Filter, Index, PerIndex, View};
 use tidemark_text::{Query, Statistics};
 use tidemark_wire::shard::{
     DenseStage, Fetch, Fetched, GapsWanted, Gather, GatherHits, Gathered, KeywordStage, Prepare, Prepared,
@@ -77,7 +77,7 @@ impl Attempt<'_> {
         // Neither a wait nor a refusal needs any gathering.
         pin.stages(&evidence, &Index::ALL).await?;
         let Applied { filter, legal, warning } = self.apply_roles().await?;
-        let gather = Gather { gaps: pin.gaps_wanted(), filter, ..gather };
+        let gather = Gather { gaps: pin.gaps_wanted(), filter: filter.clone(), ..gather };
 
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
@@ -97,7 +97,7 @@ impl Attempt<'_> {
 
         let (hits, offset) = self.page(view, &ranking, first.offset as usize, at_hand).await?;
         end_step("fetch");
-        let mut warnings = self.warnings(view, &hits).await;
+        let mut warnings = self.warnings(view, &filter, &hits).await;
         warnings.extend(warning);
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
@@ -121,8 +121,8 @@ impl Attempt<'_> {
     }
 
     /// A search that finds something pays nothing for these.
-    pub(super) async fn warnings(&self, view: View, hits: &[Hit]) -> Vec<Warning> {
-        if hits.is_empty() { Box::pin(self.warnings_about_filter(view)).await } else { Vec::new() }
+    pub(super) async fn warnings(&self, view: View, filter: &Filter, hits: &[Hit]) -> Vec<Warning> {
+        if hits.is_empty() { Box::pin(self.warnings_about_filter(view, filter)).await } else { Vec::new() }
     }
 
     /// For a question that one partition can answer. It changes with the commits, which spreads the load.

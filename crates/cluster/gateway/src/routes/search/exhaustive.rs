@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Direction, SearchResponse};
-use tidemark_core::{Index, PerIndex, View, limits::MAX_VALUE_BYTES};
+use tidemark_core::{Filter, Index, PerIndex, View, limits::MAX_VALUE_BYTES};
 use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection};
 
 use super::{
@@ -44,7 +44,7 @@ impl Attempt<'_> {
         // The plan has refused any text without words but one that asks for everything.
         let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
         let count = Count {
-            selection: Selection { view, keyword, further, filter, same_revision },
+            selection: Selection { view, keyword, further, filter: filter.clone(), same_revision },
             facets: fields.iter().map(from_start).collect(),
             facet_bytes: (FACET_BYTES / usize::from(pin.partitions()) / fields.len().max(1)) as u32,
             page: wanted.sort.as_ref().map(|(field, direction)| PageWanted {
@@ -59,7 +59,7 @@ impl Attempt<'_> {
         let facets = self.facets(count, take_facets(&mut replies)).await?;
         let total = wanted.total.then(|| replies.iter().map(|reply| reply.total).sum());
         let mut response = match wanted.sort {
-            Some(_) => self.sorted_page(view, replies, evidence).await?,
+            Some(_) => self.sorted_page(view, &filter, replies, evidence).await?,
             None => self.run().await?,
         };
         response.total = total;
@@ -114,6 +114,7 @@ impl Attempt<'_> {
     async fn sorted_page(
         &self,
         view: View,
+        filter: &Filter,
         replies: Vec<Counted>,
         mut evidence: Evidence,
     ) -> Result<SearchResponse, Failure> {
@@ -128,7 +129,7 @@ impl Attempt<'_> {
             .then(|| plan.cursors.write(&(Place { view, offset: 0 }, &places[plan.limit - 1])));
         let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(|(_, key)| Ranked::of(key)));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
-        let warnings = self.warnings(view, &hits).await;
+        let warnings = self.warnings(view, filter, &hits).await;
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         Ok(SearchResponse { cursor, warnings, ..answer(hits, stages, view) })
     }

@@ -34,16 +34,21 @@ const QUOTED_CHARACTERS: usize = 80;
 
 impl Attempt<'_> {
     /// For a page with no hits. It never fails, since the answer is right without it.
-    pub(super) async fn warnings_about_filter(&self, view: View) -> Vec<Warning> {
+    /// `applied` is the request's filter with the conditions on fields in its text.
+    pub(super) async fn warnings_about_filter(&self, view: View, applied: &Filter) -> Vec<Warning> {
         let plan = self.plan;
-        if plan.filter.0.is_empty() || plan.resume.is_some() {
+        if applied.0.is_empty() || plan.resume.is_some() {
             return Vec::new();
         }
         // The wait must take the answer neither past its deadline nor far towards its limit on staleness.
         let of_staleness = plan.wanted.max_staleness_ms.map_or(MOST_TIME, |ms| Duration::from_millis(ms / 4));
         let allowed = ((plan.wanted.deadline - Instant::now()) / 2).min(of_staleness).min(MOST_TIME);
         let mut warnings = Vec::new();
-        if !matches!(timeout(allowed, self.check_each_field(view, &mut warnings)).await, Ok(Ok(()))) {
+        let check = async {
+            self.check_each_field(view, &mut warnings).await?;
+            self.check_searched_fields(view, applied, &mut warnings).await
+        };
+        if !matches!(timeout(allowed, check).await, Ok(Ok(()))) {
             warnings.push(Warning {
                 code: WarningCode::FilterUnchecked,
                 field: None,
@@ -58,13 +63,35 @@ impl Attempt<'_> {
 
     async fn check_each_field(&self, view: View, warnings: &mut Vec<Warning>) -> Result<(), Failure> {
         // Most searches with no hits have a sound filter, and this one call to one partition shows it.
-        if self.any_passes(view, self.plan.filter.clone()).await? {
+        if self.plan.filter.0.is_empty() || self.any_passes(view, self.plan.filter.clone()).await? {
             return Ok(());
         }
         let fields = Vec::from_iter(self.plan.filter.0.chunk_by(|a, b| a.0 == b.0));
         for &conditions in &fields {
             if fields.len() == 1 || !self.any_passes(view, Arc::new(Filter(conditions.to_vec()))).await? {
                 warnings.push(self.explain(view, conditions).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// A field is searchable whether or not any filing has it, so `ju(scalia)` alone would suggest that he wrote nothing.
+    async fn check_searched_fields(
+        &self,
+        view: View,
+        applied: &Filter,
+        warnings: &mut Vec<Warning>,
+    ) -> Result<(), Failure> {
+        let searched = applied.0.iter().filter(|(_, condition)| matches!(condition, Condition::Words(_)));
+        let fields = BTreeSet::from_iter(searched.map(|(field, _)| field));
+        if fields.is_empty() {
+            return Ok(());
+        }
+        let names = Vec::from_iter(self.sample_fields(view).await?.into_keys());
+        for field in fields.into_iter().filter(|field| !names.contains(field)) {
+            let is_known = warnings.iter().any(|warning| warning.field.as_ref() == Some(field));
+            if !is_known && self.common_values(view, field, Filter::default()).await?.is_empty() {
+                warnings.push(unknown_field(field, &names));
             }
         }
         Ok(())
@@ -126,13 +153,7 @@ impl Attempt<'_> {
             return Ok(warning(WarningCode::UnmatchedValue, message));
         }
 
-        let names = Vec::from_iter(sample.into_keys());
-        let advice = match &differing_in_case(&names, std::slice::from_ref(field))[..] {
-            [] if names.is_empty() => String::new(),
-            [] => format!(" Filings have fields such as {}.", listed(&names, FIELD_NAMES)),
-            alike => format!(" Letter case matters: filings have {}.", listed(alike, EXAMPLES)),
-        };
-        Ok(warning(WarningCode::UnknownField, format!("No filing has the field {}.{advice}", quoted(field))))
+        Ok(unknown_field(field, &Vec::from_iter(sample.into_keys())))
     }
 
     /// Some values that the field has in filings that pass `filter`, the commonest first. None only if it has none.
@@ -167,6 +188,17 @@ impl Attempt<'_> {
         }
         Ok(sample)
     }
+}
+
+/// `names` are those of some fields that filings have.
+fn unknown_field(field: &String, names: &[String]) -> Warning {
+    let advice = match &differing_in_case(names, std::slice::from_ref(field))[..] {
+        [] if names.is_empty() => String::new(),
+        [] => format!(" Filings have fields such as {}.", listed(names, FIELD_NAMES)),
+        alike => format!(" Letter case matters: filings have {}.", listed(alike, EXAMPLES)),
+    };
+    let message = format!("No filing has the field {}.{advice}", quoted(field));
+    Warning { code: WarningCode::UnknownField, field: Some(field.clone()), message }
 }
 
 fn count(view: View, filter: Arc<Filter>) -> Count {
