@@ -82,6 +82,20 @@ Under 15,000 writes a second, before the last of those, side by side for 60 s, o
 
 **That is 1.5 to 2.2 times, where the prototype promised 3.9. The budget of 0.9 ms is not met.**
 
+## Hard cases and small indexes
+
+One shard had 500,000 real documents, 2,000 writes and 120 searches a second. 0.4.0 ran beside it, once for each case, at load averages of 150 to 1,200. No checked answer broke a promise.
+
+| Case | Dense CPU a search, µs: 0.4.0 | Version 6 | Its lowest recall in 10 s, on a few answers |
+| --- | --- | --- | --- |
+| Drift | 1,979 | 1,542 | 0.955 |
+| Dump | 1,918 | 1,600 | 0.980 |
+| Mass seal | 8,157 | 3,597 | 0.950 |
+
+At 200,000 stand-in rows and at rest, the table gains nothing over the segments: 328 µs against 334. One idle cluster of that size had a recall of 0.973, but 0.945 over its six checks of fresh queries.
+
+The benchmark's searches at rest used not to reach the table, since their view was one commit older than it. The figures here are from `--dense-only` and from runs under writes.
+
 ## The roofline
 
 An unfiltered search scans 270 cells: 47,000 lines of columns, 3,400 cards, and about 650 rows that take four to seven lines each. That is 55,000 lines, or 270 µs at the 5 ns that a prefetched line takes in huge pages.

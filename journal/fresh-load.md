@@ -6,7 +6,7 @@ and had not recovered three minutes later.
 **Method.** `benchmarks/fresh-load.sh` with one shard on four cores of an Intel Xeon, short stand-in texts and 3,000 writes a second.
 Builds used the `sim` profile. Two million documents show the fault; 300,000 were tried only at low rates. Other work held the machine's
 load average between 55 and 600, so the shard had two or three cores, and **times can differ twofold between runs**. The order of
-the directives is the firmer evidence. [On a quiet machine](#on-a-quiet-machine) the first changes left the collapse as it was, and [a bound](#a-bound) ended it.
+the directives is the firmer evidence. [On a quiet machine](#on-a-quiet-machine) the first changes left the collapse as it was, and [a bound](#a-bound) ended it at the sizes that we measured.
 
 ## Causes
 
@@ -105,3 +105,17 @@ Each codebook now has a capacity, and dense puts are refused while the index has
 - **Three quarters of the cores, above searches, was wrong once the cost had a bound.** One thread outranks searches, and its helpers rank below everything.
   They get the cores when puts wait.
 - **Long steps of a move held up writes** for 1.2 to 1.6 s after a load of 1.5 million. They are now long only while puts wait anyway.
+
+### What the bound gave
+
+An early build ran three times on the quiet machine. [The figures](../docs/performance.md#right-after-a-bulk-load) show no collapse up to 2.5 million documents, but
+**the goal of a p99 under 200 ms in every 10 s is not shown.**
+
+- At 2.5 million real documents, recall was 0.959 to 0.994, but four windows of six had a p99 over 200 ms. Eight cores were about full at that rate.
+- 265,000 stand-in documents left 509 searches missed in the first 10 s. As many real ones left none.
+- At 5 million, the runs' time limit cut off the searches.
+- Loads took three to four times as long. We suspect that the helpers' threads shared one core.
+
+Two corrections followed: rows that wait to be applied count, and helpers are placed on cores. Neither has been timed on a quiet machine.
+On the busy one, two million documents then loaded in 32 s, with a p99 of 14 to 18 ms after it.
+With the table of cells and a load average near 200, four million took 88 s. An answer then cost 0.85 ms of dense CPU, yet half of the searches were missed.

@@ -96,7 +96,13 @@ impl Bench {
             self.search(&query);
         }
         // Upkeep prepares for the kinds of search that it has seen.
-        while self.store.maintain(Index::Keyword, Tier::Disk).unwrap() {}
+        // The table of cells serves from the commit at which it is built, and views trail by one.
+        for index in [Index::Keyword, Index::Dense] {
+            while self.store.maintain(index, Tier::Disk).unwrap() {}
+        }
+        for index in [Index::Keyword, Index::Dense] {
+            self.commit(index, Vec::new(), Default::default());
+        }
         self.timings.lock().clear();
         let texts = self.options.texts.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
         let mut texts =
@@ -115,6 +121,7 @@ impl Bench {
             }
         }
         self.report("Searched at rest", 1);
+        println!("searches by the table of cells, with the warm-up: {}", self.store.searches_by_table());
         println!("digests: keyword {:016x}, dense {:016x}", digests[0].finish(), digests[1].finish());
     }
 }
