@@ -62,11 +62,38 @@ One thread saves a quarter, but a fixed number won't do: it caps a gateway at ab
 | **Two runtimes, between which tasks move** | Uses only tokio's stable interface, and serves all three roles |
 
 The first thresholds were wrong. They left one thread at two thirds of a core, and returned below the same figure. But the wide runtime needs 1.4 times the CPU for the same work, so a
-gateway that had once gone wide stayed there.
+gateway that had once gone wide stayed there. They are now 85%, and 1.4 times that. **The new thresholds have not been timed on a quiet machine**, so the gain that we expect, that of the rows for one thread, is not proven.
+On a machine with four times more work than cores, the allocator and the runtimes together saved a gateway nothing at 800 searches a second (550 and 608 against 558 and 608), and the shards' task threads 23 and 16%.
+Medians were 84 and 24 ms against 58 and 22. A third pair missed its searches on both sides. Under writes alone the gateway took 6% less and the log nodes 3%, once.
 
 **The price.** Sockets stay with the narrow runtime, because [dating a request](../crates/cluster/gateway/src/http/dating.rs) rests on one queue of the kernel's reports. So on the wide runtime each packet wakes two
 threads, and a gateway takes about a tenth more CPU than it did. Waking time includes waiting for a core, so nodes on a crowded machine go wide early. That is on purpose: there, a single thread saturated at a quarter of a core.
 A task that runs for long without yielding holds up its node's others. It mostly did before, since tokio's spare workers do not look at the sockets while the worker that last did is busy.
+
+## Profile-guided optimisation
+
+`scripts/build-guided` trains on both workloads, at seed 7919, with thin LTO and one codegen unit. It was timed at seed 11, beside the plain release build of `2a2edf87`, with 300,000-400,000 real-text documents,
+400 searches and 4,000 writes a second. The guided build was of `a94b78a8`, which has fixes of bugs and refactorings since then, and neither change above. The machine was crowded. CPU µs, in three runs:
+
+| | Release | Guided |
+| --- | --- | --- |
+| A search | 3,114, 3,144, 3,258 | 2,810, 2,865, 2,843 |
+| Its keyword stage | 915, 1,034, 883 | 830, 868, 794 |
+| Its dense stage | 935, 957, 895 | 854, 875, 811 |
+| Its token stage and fetch | 341, 350, 345 | 299, 299, 297 |
+| A write, in all roles | 103, 109, 102 | 89, 90, 91 |
+
+In the third run, `bench kinds` came after 25 s of rest, and each kind of search was 11-21% cheaper. In the first two it came after 4 s. There plain words, which go first, were 11 and 55% dearer, and paragraphs once 27%. We put that down to
+the upkeep after the load, but did not prove it. The hard cases and long filings were not timed.
+
+Code that never ran must not count as cold, or another processor's kernels would be compiled for size. So the profile is merged with `--sparse`, and `-pgso=false` is set. That was not timed on such a processor.
+Fat LTO was not tried, since its one thread would take most of each build. A profile from the stand-in alone was built, but its comparison was spoilt: by a slip, all three load generators drove one cluster.
+The stand-in has no citations, roots or paragraphs, so without real text the package is built with no profile.
+
+## What is left
+
+The goals were not shown to be met. A search's share of the gateway is about 330 µs on this machine, against a floor of perhaps 100. The allocator saves 5%, a profile about 10%, and one thread up to 25%; they were not timed together.
+A query with connectors is parsed twice, to check that its reading parses the same, and each shard decodes it for each round. Shards' applying was not touched.
 
 ## Left alone
 
@@ -74,3 +101,5 @@ A task that runs for long without yielding holds up its node's others. It mostly
 | --- | --- |
 | The program's code in huge pages | 5% less for the gateway and 2% for shards, in one run, which is within the noise |
 | A shard's main future on the narrow thread | Not built. It would save about 1% of a core, but closing a store would then hold up every call |
+| [Periodic checks that wake together](shared-beats.patch) | An idle shard woke 380 times a second in place of 425, for the same CPU. With a thread for each core it had been 500-640. Most of the rest follows the 24 commits a second of idle indexes, each of which passes through several lanes |
+| Submissions 20 ms apart, not 10, once writers share them | Log nodes took 3% less, and the median acknowledgement 6 ms more, in one run on a crowded machine |
