@@ -119,7 +119,8 @@ impl Bench {
             for index in Index::ALL {
                 scope.spawn(move || self.checkpoint(index, is_done));
                 for tier in [Tier::Disk, Tier::NewFiles] {
-                    scope.spawn(move || self.compact(index, tier, is_done));
+                    let named = thread::Builder::new().name(format!("merge-{index}"));
+                    named.spawn_scoped(scope, move || self.compact(index, tier, is_done)).unwrap();
                 }
             }
             thread::scope(|writers| {
@@ -136,7 +137,8 @@ impl Bench {
         let mut last = Instant::now();
         while !is_done.load(Relaxed) {
             thread::sleep(Duration::from_millis(50));
-            if last.elapsed() > CHECKPOINT_PERIOD || self.store.unsaved_bytes(index) > CHECKPOINT_BYTES {
+            let period = CHECKPOINT_PERIOD / self.options.haste as u32;
+            if last.elapsed() > period || self.store.unsaved_bytes(index) > CHECKPOINT_BYTES {
                 last = Instant::now();
                 self.time(format!("{index} checkpoint"), || self.store.checkpoint(index).unwrap());
             }

@@ -15,7 +15,7 @@ pub struct Options {
     /// How long to search under writes, which are in proportion to the documents. With 0, the store stays as it is
     #[arg(long, default_value_t = 0)]
     pub seconds: u64,
-    /// Under writes, run this many times as fast: so many times the writes a second, and a retention that much shorter
+    /// Under writes, run this many times as fast: so many times the writes a second, with retention and checkpoints to match
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
     pub haste: u64,
     /// How many searches to make at rest
