@@ -14,6 +14,8 @@ pub trait IndexFormat: Format {
     const INDEX: Index;
     /// While nobody searches, a row is merged only into a segment this many times the size of its own.
     const GROWTH: u64;
+    /// The same for the files of a large store.
+    const LARGE_GROWTH: u64 = Self::GROWTH;
     /// Sections of which a search reads only a few scattered rows. They are the first to be left out of memory.
     const COLD_SECTIONS: &[&str];
     /// Merging this many bytes takes as long as one more segment adds to a search.
@@ -138,7 +140,7 @@ fn index_fields_again(text: &KeywordSegment) -> Result<FieldsSegment, Damaged> {
 
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
-    const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vers", "s.ids"];
+    const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vcols", "s.vers", "s.ids"];
     const GROWTH: u64 = 7;
     const VISIT_BYTES: u64 = 2000;
 
@@ -161,7 +163,7 @@ impl IndexFormat for KeywordFormat {
 
 impl IndexFormat for DenseSegment {
     const INDEX: Index = Index::Dense;
-    const COLD_SECTIONS: &[&str] = &["s.keys", "s.vers", "s.ids", "s.idends"];
+    const COLD_SECTIONS: &[&str] = &["s.keys", "s.vcols", "s.vers", "s.ids", "s.idends"];
     /// Rows are small, and each segment adds to the cost of every probe.
     const GROWTH: u64 = 3;
     const VISIT_BYTES: u64 = 1000;
@@ -177,9 +179,11 @@ impl IndexFormat for DenseSegment {
 
 impl IndexFormat for TokenSegment {
     const INDEX: Index = Index::Token;
-    const COLD_SECTIONS: &[&str] = &["t.data", "s.keys", "s.vers", "s.ids", "s.idends"];
+    const COLD_SECTIONS: &[&str] = &["t.data", "s.keys", "s.vcols", "s.vers", "s.ids", "s.idends"];
     /// Rows are only looked up, which takes no longer with more segments.
     const GROWTH: u64 = 8;
+    /// It spares each row one or two rewritings, for twice as many files: see `journal/bytes-of-a-write.md`.
+    const LARGE_GROWTH: u64 = 32;
     const VISIT_BYTES: u64 = 0;
 
     fn read(&self, row: u32) -> Content {

@@ -26,6 +26,8 @@ use crate::{
 /// Replaced files take up room until the searches that hold them end, and the next call lets go of them.
 /// After a merge this large, that should happen before another begins.
 const PAUSE_AFTER_BYTES: u64 = 64 << 20;
+/// A smaller store has so little to rewrite that it is better off with few files.
+const LARGE_STORE_BYTES: u64 = 1 << 30;
 
 pub struct Compacting<F> {
     /// They are kept until no search has them, since freeing a large one would stall that search.
@@ -55,7 +57,16 @@ impl<F: IndexFormat> IndexStore<F> {
         let weights = self.weigh(&snapshot, files, &snapshot.retention.keeping(checkpointed));
         let space = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
         let cap_bytes = self.cap_bytes(store_bytes, space.total_bytes);
-        Ok(policy::backlog(&weights, F::GROWTH, cap_bytes, self.config.max_garbage_percent))
+        Ok(policy::backlog(
+            &weights,
+            Self::file_growth(store_bytes),
+            cap_bytes,
+            self.config.max_garbage_percent,
+        ))
+    }
+
+    fn file_growth(store_bytes: u64) -> u64 {
+        if store_bytes >= LARGE_STORE_BYTES { F::LARGE_GROWTH } else { F::GROWTH }
     }
 
     /// The size that files should not grow past.
@@ -133,12 +144,13 @@ impl<F: IndexFormat> IndexStore<F> {
             (&weights[first..], self.config);
         let Space { free_bytes, total_bytes } = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
         let cap_bytes = self.cap_bytes(store_bytes, total_bytes);
+        let growth = Self::file_growth(store_bytes);
         let turn = self.large_merge_turn.try_lock();
         let run = match turn {
-            Some(_) => policy::on_disk(weights, F::GROWTH, cap_bytes, free_bytes, max_garbage_percent),
+            Some(_) => policy::on_disk(weights, growth, cap_bytes, free_bytes, max_garbage_percent),
             None => policy::meanwhile(
                 weights,
-                F::GROWTH,
+                growth,
                 cap_bytes.min(large_merge_bytes),
                 free_bytes,
                 max_garbage_percent,

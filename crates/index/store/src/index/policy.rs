@@ -68,10 +68,10 @@ pub fn in_memory(weights: &[Weight], most_growth: u64, cap_bytes: u64) -> Option
 
 /// The files that are due to be merged for their sizes, into one of at most `limit` bytes.
 fn by_size(weights: &[Weight], most_growth: u64, cap_bytes: u64, limit: u64) -> Option<Range<usize>> {
-    // A file that ends up near the cap is not merged again, so a third of the growth, or 1.5, will do for that step.
+    // A file that ends up near the cap is not merged again, so a third of the growth, from 1.5 to 3, will do for that step.
     let grows = |output: f64, largest: f64, growth: f64| {
         let is_last = output > cap_bytes as f64 / 2.0;
-        output >= largest * if is_last { (growth / 3.0).max(1.5).min(growth) } else { growth }
+        output >= largest * if is_last { (growth / 3.0).clamp(1.5, 3.0).min(growth) } else { growth }
     };
     longest_run(weights, most_growth, limit, grows)
 }

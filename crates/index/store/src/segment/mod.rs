@@ -5,9 +5,11 @@
 
 mod alive;
 mod catalog;
+mod columns;
 mod commit_list;
 mod gone;
 mod locator;
+mod versions;
 mod write;
 
 use std::{

@@ -50,7 +50,8 @@ pub fn build<F: Format>(
     let mut out = SectionWriter::new(&mut bytes);
     let order = F::build(&contents, &mut out)?;
     let ordered = order.iter().map(|&place| &rows[place as usize]);
-    let (keys, ids) = (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| &row.put.id[..]));
+    let (keys, ids) =
+        (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
     Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
     let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
     TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
@@ -134,8 +135,9 @@ impl<'a, F: Format> Merge<'a, F> {
         let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;
         let rows = || self.origins.iter().map(|origin| (origin.segment as usize, origin.row));
         let keys = rows().map(|(input, row)| self.inputs[input].catalog.key(row));
-        let id =
-            |(input, row)| if self.blanks.has(input, row) { "" } else { self.inputs[input].catalog.id(row) };
+        let id = |(input, row)| {
+            if self.blanks.has(input, row) { &[] } else { self.inputs[input].catalog.id_bytes(row) }
+        };
         let ids = rows().map(id);
         let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };

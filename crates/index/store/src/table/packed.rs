@@ -14,6 +14,11 @@ macro_rules! packed {
 
         impl $name {
             #[inline]
+            pub fn checked(value: u64) -> Option<Self> {
+                (value < 1 << (8 * $bytes)).then(|| $value(value as _).into())
+            }
+
+            #[inline]
             pub fn get(self) -> $value {
                 let mut wide = [0; 8];
                 wide[..$bytes].copy_from_slice(&self.0);
@@ -29,10 +34,7 @@ macro_rules! packed {
 
         impl<'de> Deserialize<'de> for $name {
             fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-                match u64::deserialize(from)? {
-                    value if value < 1 << (8 * $bytes) => Ok($value(value as _).into()),
-                    _ => Err(D::Error::custom("it is out of range")),
-                }
+                Self::checked(u64::deserialize(from)?).ok_or_else(|| D::Error::custom("it is out of range"))
             }
         }
 

@@ -45,7 +45,7 @@ impl Arrival {
 
 type Arrivals = SmallVec<[Arrival; 4]>;
 
-/// The part of a version that has a fixed size. Segment files store it as it is.
+/// The part of a version that has a fixed size. Earlier segment files store it as it is.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct FixedVersion {
@@ -56,6 +56,33 @@ pub struct FixedVersion {
     /// The first arrival since which the index has held the document without a break, with [`HAS_BOUNDS`].
     first_revision: PackedRevision,
     first_time: PackedTime,
+}
+
+impl FixedVersion {
+    /// Its fields, in order.
+    #[inline]
+    pub fn to_numbers(self) -> [u64; 5] {
+        let Self { revision, born, time, first_revision, first_time } = self;
+        [
+            revision.get().0,
+            born.get().0,
+            time.get().0 as u64,
+            first_revision.get().0,
+            first_time.get().0 as u64,
+        ]
+    }
+
+    /// Gives nothing if a number is out of range.
+    #[inline]
+    pub fn from_numbers([revision, born, time, first_revision, first_time]: [u64; 5]) -> Option<Self> {
+        Some(Self {
+            revision: PackedRevision::checked(revision)?,
+            born: PackedCommit::checked(born)?,
+            time: PackedTime::checked(time)?,
+            first_revision: PackedRevision::checked(first_revision)?,
+            first_time: PackedTime::checked(first_time)?,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default)]

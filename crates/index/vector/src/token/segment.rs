@@ -22,6 +22,9 @@ const BOUNDS: &str = "t.bounds";
 /// The rows whose vectors are all zeros. A file of version 1 lacks it, and opening goes through the contents.
 const BLANK: &str = "t.blank";
 
+/// A merge reads no more at once, so that what it has read is verified while it is still in memory.
+const COPY_BYTES: usize = 64 << 10;
+
 pub struct TokenSegment {
     contents: Paged,
     bounds: Paged,
@@ -71,17 +74,8 @@ fn is_blank(content: &[u8]) -> bool {
     Document::read(content).is_some_and(|document| document.is_blank())
 }
 
-fn write<'a>(contents: impl Iterator<Item = &'a [u8]>, out: &mut SectionWriter<'_>) -> io::Result<()> {
-    let (mut bounds, mut end, mut blank) = (vec![U64::ZERO], 0, Vec::new());
-    out.begin(CONTENTS)?;
-    for (row, content) in (0..).zip(contents) {
-        if is_blank(content) {
-            blank.push(U32::new(row));
-        }
-        out.write_all(content)?;
-        end += content.len() as u64;
-        bounds.push(end.into());
-    }
+/// Ends a segment whose contents have been written.
+fn write_lists(bounds: &[U64], blank: &[U32], out: &mut SectionWriter<'_>) -> io::Result<()> {
     out.section(BOUNDS, bounds.as_bytes())?;
     out.section(BLANK, blank.as_bytes())
 }
@@ -91,16 +85,43 @@ impl Format for TokenSegment {
         if contents.iter().any(|content| Document::read(content).is_none()) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, Damaged::Malformed("token content")));
         }
-        write(contents.iter().map(|content| &content[..]), out)?;
+        let mut bounds = vec![U64::ZERO];
+        let mut blank = Vec::new();
+        out.begin(CONTENTS)?;
+        for (row, content) in contents.iter().enumerate() {
+            if is_blank(content) {
+                blank.push(U32::new(row as u32));
+            }
+            out.write_all(content)?;
+            bounds.push(bounds[row] + content.len() as u64);
+        }
+        write_lists(&bounds, &blank, out)?;
         Ok((0..contents.len() as u32).collect())
     }
 
     fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
-        let origins: Vec<Origin> = (0..)
-            .zip(inputs)
-            .flat_map(|(segment, (_, rows))| rows.iter().map(move |&row| Origin { segment, row }))
-            .collect();
-        write(origins.iter().map(|origin| inputs[origin.segment as usize].0.bytes(origin.row)), out)?;
+        let mut origins = Vec::with_capacity(inputs.iter().map(|(_, rows)| rows.len()).sum());
+        let mut bounds = vec![U64::ZERO];
+        let mut blank = Vec::new();
+        out.begin(CONTENTS)?;
+        for (segment, &(input, rows)) in (0..).zip(inputs) {
+            // Neighbouring rows are copied together, which checksums them sooner.
+            for run in rows.chunk_by(|row, next| row + 1 == *next) {
+                let own: &[U64] = input.bounds.entries(run[0] as usize..run[0] as usize + run.len() + 1);
+                for (&row, span) in run.iter().zip(own.windows(2)) {
+                    if input.blank.contains(row as usize) {
+                        blank.push(U32::new(origins.len() as u32));
+                    }
+                    bounds.push(bounds[origins.len()] + span[1].get().saturating_sub(span[0].get()));
+                    origins.push(Origin { segment, row });
+                }
+                let [start, end] = [0, run.len()].map(|place| own[place].get() as usize);
+                for start in (start..end).step_by(COPY_BYTES) {
+                    out.write_all(input.contents.read(start..end.min(start + COPY_BYTES)))?;
+                }
+            }
+        }
+        write_lists(&bounds, &blank, out)?;
         Ok(origins)
     }
 

@@ -1,0 +1,77 @@
+//! Short runs of integers, each stored as its excess over the run's least, in as many bits as the greatest needs.
+//!
+//! A column is that width in one byte, the least value in eight, and then the bits. An empty column takes nothing.
+
+/// Appends a column.
+pub fn pack(values: &[u64], out: &mut Vec<u8>) {
+    let Some(&least) = values.iter().min() else { return };
+    let width = u64::BITS - values.iter().fold(0, |all, value| all | (value - least)).leading_zeros();
+    out.push(width as u8);
+    out.extend(least.to_le_bytes());
+    let mut pending = 0_u128;
+    let mut pending_bits = 0;
+    for value in values {
+        pending |= u128::from(value - least) << pending_bits;
+        pending_bits += width;
+        if pending_bits >= u64::BITS {
+            out.extend((pending as u64).to_le_bytes());
+            pending >>= u64::BITS;
+            pending_bits -= u64::BITS;
+        }
+    }
+    out.extend(&pending.to_le_bytes()[..pending_bits.div_ceil(8) as usize]);
+}
+
+/// Takes a column of `values.len()` off the front of `bytes`. Gives nothing if it is malformed.
+pub fn unpack(bytes: &mut &[u8], values: &mut [u64]) -> Option<()> {
+    if values.is_empty() {
+        return Some(());
+    }
+    let (&width, rest) = bytes.split_first().filter(|(width, _)| u32::from(**width) <= u64::BITS)?;
+    let (least, rest) = rest.split_first_chunk()?;
+    let width = usize::from(width);
+    *bytes = rest.get((values.len() * width).div_ceil(8)..)?;
+    let mask = ((1_u128 << width) - 1) as u64;
+    for (place, value) in values.iter_mut().enumerate() {
+        let start = place * width;
+        let excess = (window(&rest[start / 8..]) >> (start % 8)) as u64 & mask;
+        *value = u64::from_le_bytes(*least).wrapping_add(excess);
+    }
+    Some(())
+}
+
+/// The first 16 bytes, or all of them if there are fewer.
+#[inline(always)]
+fn window(bytes: &[u8]) -> u128 {
+    match bytes.first_chunk() {
+        Some(&whole) => u128::from_le_bytes(whole),
+        None => bytes.iter().rev().fold(0, |window, &byte| window << 8 | u128::from(byte)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_of_every_width_and_length_read_back_and_a_cut_one_is_refused() {
+        for width in 0..=64 {
+            for length in [0, 1, 2, 7, 8, 9, 128] {
+                let mask = ((1_u128 << width) - 1) as u64;
+                let value = |place: u64| !mask | place.wrapping_mul(0x9e37_79b9_7f4a_7c15) & mask;
+                let values = Vec::from_iter((0..length).map(value));
+                let mut bytes = Vec::new();
+                pack(&values, &mut bytes);
+                assert!(bytes.len() <= 9 + (values.len() * width).div_ceil(8));
+
+                let mut read = vec![0; values.len()];
+                let mut rest = &bytes[..];
+                assert_eq!(unpack(&mut rest, &mut read), Some(()));
+                assert_eq!((&read, rest.len()), (&values, 0));
+                if let Some((_, mut cut)) = bytes.split_last() {
+                    assert_eq!(unpack(&mut cut, &mut read), None);
+                }
+            }
+        }
+    }
+}
