@@ -176,6 +176,25 @@ It also read the new proofs that a case has no fix.
 | "Matching, public, matching" at a restore | The first half is sound. For a writer that sends only its latest put and a current watermark it rests on veils never being withdrawn, which is this design's choice |
 | rivals-at-the-leader.md, "can't lose to a draft" | Was **unsound**: it assumed that a landed put can be seen. Fixed |
 
+### Speed, cold tombstones and the legal ranking
+
+Two more models that wrote none of these changes read them.
+
+| Test | Verdict |
+| --- | --- |
+| store crashes.rs: lists the cold store's folder; the "newer" manifest is 5 | Sound, and stricter |
+| store retention.rs `repeated_deletes_leave_one_tombstone…` | Sound. It counts the cold store's tombstones of all three indexes: 3 x 50 |
+| store history.rs, random.rs, stress.rs: `sampled_one_in`; random.rs gains Turnover | Sound. The earlier cases keep their seeds, steps and ten required paths |
+| vector bulk_load.rs `the_strays_of_a_load…` | Sound. "No small codebook" is now asserted at 167,000 rows, not 267,000, since an urgent codebook is due past 180,224 on purpose |
+| vector training.rs `a_large_index_with_no_cells…` | Sound, but narrower. It still wants eight usual steps, now at 25,000 rows, past the brake. It no longer covers an urgent move short of the brake |
+| vector partition.rs, kernel/tests.rs; keyword support.rs; cli backup/age.rs; the harnesses' `token_bits` | They follow new signatures. No assertion is weaker |
+| check refusals.rs: the "newer" history is 5 | Sound |
+| keyword bound.rs | Only additions. Its pages had no headers until bcad33dd, which is how the miss got in |
+| fields words.rs; sim lost_recoveries.rs (helpers extracted) | Sound; the first is stricter |
+| python conftest.py: `--date-field unused` | Weaker in reach: no cluster that this helper starts has the default date field |
+| The script `words_outrank_a_citation` | It now asks for the legal ranking. A request that does not is ordered as before |
+| text `open_bugs.rs`, deleted | No objection. It asked that a citation match a bare parallel one, which [nothing can know](legal-ranking.md). `cluster::ranking` tests the case in which the corpus links the two |
+
 ## In 0.3.0
 
 A reviewer who had written none of these changes read each test, checker and model that lost or changed a

@@ -9,6 +9,7 @@ The models that tested 0.4.0's changes saw or reasoned out the following, and ha
 - A lost history's veil whose stamp lies in a later forced recovery's own step keeps that stamp.
 - Backups don't record the rows that an erasure removed under a veil. After a restore, a late put that had lost to such a row can be stored: older vectors, or an earlier public text under a sparing veil.
 - `restore --seals-from` widens an uncorrected veil, so a later correction under the same revision is superseded there, though the old cluster shows it. This was seen on real processes, and docs/seals.md states it only for imports.
+- Pages after a seal keep the first page's ranking, so they may list a filing as `has_parallel_citation` that only the sealed case linked to the query. docs/ranking.md says so.
 
 Follow these soon. Of nine earlier leads of this kind, all nine were real.
 
@@ -24,8 +25,21 @@ Follow these soon. Of nine earlier leads of this kind, all nine were real.
 - With no majority, the status showed a running voter as `down`. After a batch is given up, the closure's message names other causes.
 - Writes between sites 80 ms apart took 529 ms, against 387 before, in one run of a debug build on a busy machine.
 
+## Speed
+
+- A gateway that needs more than one thread takes about a tenth more CPU than it did. The final thresholds for switching were not timed on a quiet machine.
+- The table of cells has not been timed above 64 dimensions, and cards don't exist there.
+- A merge of tiled keyword rows goes to and fro in its inputs' texts, which may hurt when memory is short.
+- After a restart, a field's first search builds its index of words and can't be stopped. That took 30 ms for 64,068 titles.
+- The legal ranking takes 62% more CPU than a plain search, against a goal of 15%.
+- `scripts/package` has not been run from end to end with profile-guided optimisation.
+
 ## Gaps in the tests
 
+- Comparing answers with an earlier release's, on real opinions littered with page headers and footnotes, found a wrong answer that no property test had. That comparison is not in the suite.
+  `bound/partners.rs`, where the fault was, has had no second reader.
+- Packed versions in segments, the one gate for reads and the allocator's cache have had no tester. Nor has a partition of over 400,000 rows.
+- The stories' ending delivers all vectors again after an erasure, so it can't see vectors that were wrongly lost.
 - The simulated stories [miss four of twelve](simulated-stories.md) fixes that were taken out, and draw no restore.
 - Nothing tests a leader's death while an erasure has filings reserved, or an erasure or a forced recovery during a resplit.
 - The sixth rules for words were not tried on courts' own PDF files. Erasing on a full disk, the trainer's changes and the testers' own fixes have had no tester.
