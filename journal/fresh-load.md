@@ -119,3 +119,4 @@ An early build ran three times on the quiet machine. [The figures](../docs/perfo
 Two corrections followed: rows that wait to be applied count, and helpers are placed on cores. Neither has been timed on a quiet machine.
 On the busy one, two million documents then loaded in 32 s, with a p99 of 14 to 18 ms after it.
 With the table of cells and a load average near 200, four million took 88 s. An answer then cost 0.85 ms of dense CPU, yet half of the searches were missed.
+Once other work had nearly stopped, the same command loaded them in 31 s. In that one run, on the stand-in, no search was missed. Each 10 s had a p99 of 32 to 38 ms and a recall of 0.965 to 0.980.
