@@ -69,6 +69,12 @@ The leader then rightly turned the draft away. But the shards showed no put sinc
 
 `a_correction_that_lay_unread_and_restores_the_text_before_its_draft_wins` failed without this.
 
+## No allowance after a long wait
+The design above gave every batch 20 ms of allowance. 2a2edf87 gave none to one that had waited 100 ms. So a draft that waited for its connection could now undo a correction
+that was sent a few milliseconds after it. `limits::a_batch_that_waited_for_its_connection…` failed in 47 of 96 runs, once the gateway accepted connections quickly enough.
+
+The two count as simultaneous, so our first guess was that the test was wrong. But 2a2edf87 passed 24 of 24 at the same pace. A batch that may have waited 100 ms again has no allowance.
+
 ## Limits
 **A stamped batch against one in doubt.** Take two runs. In both, a batch U without a stamp lies unread from time 0 to 3, and is saved. A batch S takes its stamp at time 2, and arrives at time 4.
 

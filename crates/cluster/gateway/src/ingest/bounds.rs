@@ -13,6 +13,8 @@ use crate::view::Views;
 
 /// Requests that come closer together than this may take either order.
 pub const SIMULTANEOUS: Duration = Duration::from_millis(20);
+/// A request that may have lain unread for this long is dated without that allowance.
+const LONG_WAIT: Duration = Duration::from_millis(100);
 /// The voters are asked again unless they date an instant to within this, since one call may just have been slow.
 const TIGHT: Duration = Duration::from_millis(10);
 /// A second answer that is this exact will do.
@@ -37,15 +39,24 @@ pub struct Bounds {
     pub earlier_through: Commit,
 }
 
+/// What was saved by this instant counts as sent before the request. The allowance spares a correction that follows its
+/// draft at once, on a busy gateway. After a long wait it would only let an abandoned draft undo a prompt correction.
+pub fn counts_as_earlier_until(Head { earliest, read }: Head) -> Instant {
+    match read.instant - earliest.instant < LONG_WAIT {
+        true => earliest.instant + SIMULTANEOUS,
+        false => earliest.instant,
+    }
+}
+
 fn stamp(index: Index, dating: &Dating, LogTime { commit, age }: LogTime) -> PutStamp {
     PutStamp::steps_after(dating.terms.numbering.outer(index, commit), age.div_duration_f64(STEP) as u64)
 }
 
 impl Bounds {
     /// The commit `known` is known by other means to be no later than the request.
-    pub fn of(index: Index, Head { earliest, read }: Head, dating: &Dating, known: Commit) -> Self {
-        let at_most = dating.at_most(read.instant);
-        let soon_after = earliest.instant + SIMULTANEOUS;
+    pub fn of(index: Index, head: Head, dating: &Dating, known: Commit) -> Self {
+        let at_most = dating.at_most(head.read.instant);
+        let soon_after = counts_as_earlier_until(head);
         Self {
             low: dating.at_least(soon_after).map_or(PutStamp::ZERO, |time| stamp(index, dating, time)),
             high: stamp(index, dating, at_most),

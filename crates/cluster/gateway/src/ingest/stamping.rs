@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::{
     arrival::{Head, Moment},
-    bounds::{Bounds, Dater, SIMULTANEOUS},
+    bounds::{Bounds, Dater, SIMULTANEOUS, counts_as_earlier_until},
     pulse::Pulse,
     queue::SUBMIT_TIMEOUT,
     rivals::held_up,
@@ -133,7 +133,7 @@ impl Stamper {
         Upload { head, ended, known }: Upload,
         revisions: RevisionHashes,
     ) -> Result<(PutStamp, Arrival), ApiError> {
-        let known_here = self.known_by(index, head.earliest.instant + SIMULTANEOUS);
+        let known_here = self.known_by(index, counts_as_earlier_until(head));
         let dating = self.daters[index].date(head).await?;
         let now = Moment::now(&self.env);
         if now.since(head.earliest) >= now.instant - head.earliest.instant + LEAST_SUSPENSION {
