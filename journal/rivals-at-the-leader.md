@@ -75,6 +75,9 @@ that was sent a few milliseconds after it. `limits::a_batch_that_waited_for_its_
 
 The two count as simultaneous, so our first guess was that the test was wrong. But 2a2edf87 passed 24 of 24 at the same pace. A batch that may have waited 100 ms again has no allowance.
 
+The draft then won in none of 264 runs. The test's other correction failed to land in 2 of 192, as it did with 2a2edf87. By reading, it is refused when the last probe before the queue began
+is older than its own draft. A probe for each acknowledgement might end that.
+
 ## Limits
 **A stamped batch against one in doubt.** Take two runs. In both, a batch U without a stamp lies unread from time 0 to 3, and is saved. A batch S takes its stamp at time 2, and arrives at time 4.
 
