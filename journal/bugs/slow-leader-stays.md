@@ -24,4 +24,9 @@ the sending of its heartbeat, which on such a link is often longer ago. The limi
 On real processes it then still stayed at 400 ms, though not at 200: its lease lapsed every second or so, and each lapse began the count of 2 s again.
 A fixed limit on the time of a commit was dropped before any code, since it can't tell a slow leader from a slow cluster.
 
+**It came back: the leader won its own succession.** After unrelated changes of timing, the test failed at 500 ms. A trace showed the token index's leader hand over three times,
+and lead again in terms 2 and 4. At 400 ms it did so once. openraft gives an heir one election timeout (350 to 700 ms), and then the old leader campaigns, before the others have missed it.
+Why the heir did not take over was not traced. By openraft's source, it ignores the request unless it has the leader's last entry within 350 ms, which is less than one such round trip.
+Now a leader that hands over does not campaign until another leads, or for 2.8 s, so the others elect one of themselves. The cost: if none of them can win, writes wait that long.
+
 **Test.** `slow_leader` in the simulation.

@@ -37,6 +37,10 @@ const UNCALLED_ROUNDS: u32 = 10;
 /// once, the others' figures are behind its own for a fraction of that time.
 const SLOW_ROUNDS: u32 = 20;
 
+/// The longest that a leader which hands over stays out of elections: two leases for its last entries to cross a slow
+/// link, and two for the others to miss it and campaign.
+const STANDING_ASIDE: Duration = LEASE.saturating_mul(4);
+
 type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteError<Types>>>;
 
 /// A change of voters counts as asked for until the call ends, however it ends.
@@ -197,11 +201,11 @@ impl Replica {
                 continue;
             }
             if self.storage.log.is_stalled() || uncalled_rounds >= UNCALLED_ROUNDS {
-                let _ = timeout(2 * LEASE, self.hand_over(|_| true)).await;
+                self.stand_aside(raft, |_| true).await;
             } else if slow_rounds >= SLOW_ROUNDS {
                 slow_rounds = 0;
                 tracing::warn!(group = %self.group, "this node's links are slow, so it hands over the lead");
-                let _ = timeout(2 * LEASE, self.hand_over(|voter| quicker.contains(voter))).await;
+                self.stand_aside(raft, |voter| quicker.contains(voter)).await;
             } else if let Ok(last_asked) = self.changing_voters.try_lock()
                 && let roster = self.roster()
                 && let Some(voters) = roster.halves.last()
@@ -235,6 +239,14 @@ impl Replica {
         let mut quicker = self.host.round_trips.far_quicker(&voters, &self.me);
         quicker.retain(|voter| !has_gateways || contact.is_in_touch(voter));
         quicker
+    }
+
+    /// Hands over, and does not campaign meanwhile. An heir that still lacks the last entry ignores the request, and
+    /// openraft would then have this node campaign before the others do, and win back the lead.
+    async fn stand_aside(&self, raft: &Raft, may_inherit: impl Fn(&Address) -> bool) {
+        raft.runtime_config().elect(false);
+        let _ = timeout(STANDING_ASIDE, self.hand_over(may_inherit)).await;
+        raft.runtime_config().elect(true);
     }
 
     /// Asks a voter that `may_inherit` to lead: the one that is furthest along among those that gateways reach. Waits
