@@ -102,7 +102,9 @@ async fn only_an_eligible_case_is_shown_or_lends_its_citations() {
     let cluster = Cluster::start_with(Settings { retention_ms: 600_000, ..SETTINGS }, |_| {}).await;
     let all = filings();
     cluster.load(&all[1..]).await;
-    let early = cluster.load_into(&["keyword", "dense"], &all[..1]).await;
+    cluster.load_into(&["keyword", "dense"], &all[..1]).await;
+    // An empty load's session covers what all three indexes have saved.
+    let early = cluster.load(&[]).await;
     let lagging = legal(&cluster, "410 U.S. 113", json!({"session": early, "total": true})).await;
     assert_eq!(listed(&lagging), ["official has_citation"]);
     assert_eq!((&lagging["stages"]["token"]["left_out"], &lagging["total"]), (&json!(1), &json!(1)));
