@@ -195,6 +195,8 @@ Two more models that wrote none of these changes read them.
 | The script `words_outrank_a_citation` | It now asks for the legal ranking. A request that does not is ordered as before |
 | text `open_bugs.rs`, deleted | No objection. It asked that a citation match a bare parallel one, which [nothing can know](legal-ranking.md). `cluster::ranking` tests the case in which the corpus links the two |
 
+`ranking::only_an_eligible_case…`, new in 0.4.0, failed in 18 of 32 runs. Its session named no token commit, so a search could rightly pin one from before the load. The session now covers all three indexes.
+
 ## In 0.3.0
 
 A reviewer who had written none of these changes read each test, checker and model that lost or changed a

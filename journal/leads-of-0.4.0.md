@@ -24,6 +24,7 @@ Follow these soon. Of nine earlier leads of this kind, all nine were real.
 - Once, just after every node had restarted in the simulation, `/readyz` succeeded and a search with a limit of 1 s was refused as 2.9 s stale. Later commits passed, and no fix was aimed at it.
 - With no majority, the status showed a running voter as `down`. After a batch is given up, the closure's message names other causes.
 - Writes between sites 80 ms apart took 529 ms, against 387 before, in one run of a debug build on a busy machine.
+- `memory::a_rush_for_long_pages…` failed once, at 810 MB against its 800. In eight runs at once, 2a2edf87's shard peaked at 501 to 831 MB, and this version's at 408 to 481. The tail is not traced.
 
 ## Speed
 
