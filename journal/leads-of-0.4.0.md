@@ -4,6 +4,8 @@ The models that tested 0.4.0's changes saw or reasoned out the following, and ha
 
 ## Possible losses, leaks and wrong answers
 
+- Seed 70004 of `--load stories` fails at adc23e7d, the only one of 150 new seeds. It is among the known issues, and nobody has traced it. `filing-415` is put under revision 1 in dockets 412, 413, 412 and 413
+  around the making of a rule on each. After a restart, a seal of 412 through revision 2 begins, and a public put of revision 1 is acknowledged. A search at the next commit lacks it.
 - A cluster's first import of seals, a late writer's old watermark and its put without one could all fall between two barriers of one gateway (40 ms), and not close the cluster.
 - An emptied log node is `ready` before it has copied a parked file. Losing every log node's disk within one copy's time loses the file.
 - A lost history's veil whose stamp lies in a later forced recovery's own step keeps that stamp.
