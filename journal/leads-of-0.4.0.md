@@ -30,6 +30,11 @@ Follow these soon. Of nine earlier leads of this kind, all nine were real.
 
 ## Speed
 
+- eabe39d1 ran three times on a quiet machine, with 10 million real documents on one 8-core shard, 15,000 writes/s and 0.3.0's load generator. At 600 searches/s, a search took 6.5, 6.6 and 7.3 ms of CPU:
+  keyword 3.8 to 4.1, and dense 1.5 to 1.8. p99 was 119, 123 and 258 ms. Straight after the load it answered 930 to 1,200 a second, and held 1,000 in one run.
+  34e5082 was overloaded in all three of its runs, after a rest of 180 s. Its best took 13.6 ms, and its keyword stage 4.4 to 4.8.
+- In those runs a write took 80 to 85 µs, against 66 to 75, and 29 of that was a new `read` on the shard. That generator sends no stamps, so look-ups for rivals are the suspect.
+  The load took 158 s against 69 to 80, and memory that can't be paged out was 800 bytes a document against 520.
 - A gateway that needs more than one thread takes about a tenth more CPU than it did. The final thresholds for switching were not timed on a quiet machine.
 - The table of cells has not been timed above 64 dimensions, and cards don't exist there.
 - A merge of tiled keyword rows goes to and fro in its inputs' texts, which may hurt when memory is short.
