@@ -120,6 +120,10 @@ pub struct SearchRequest {
     /// One field. The hits are all those documents, in its order.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<BTreeMap<String, Direction>>,
+    /// The hits are all the matches of `text` and `filter` that became eligible, or that a writer put again, after these
+    /// commits. The first page's `session` is the next search's `since`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub since: Option<Session>,
 }
 
 impl SearchRequest {
@@ -201,6 +205,8 @@ pub enum WarningCode {
     EarlierReading,
     /// The release that made the commits in `at` had no legal ranking, so the hits are in the order of the stages.
     EarlierRanking,
+    /// `since` is from before a restore, or names commits that were lost, so every match is listed.
+    UnknownSince,
 }
 
 impl SearchResponse {

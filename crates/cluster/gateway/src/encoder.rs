@@ -44,7 +44,8 @@ pub async fn complete(
         MadeBy::check(request.models.as_ref(), index, models)?;
     }
     let has_text_alone = request.text.is_some() && request.vector.is_none() && request.tokens.is_none();
-    if models.is_none() || request.keyword_only || !has_text_alone {
+    // What is new is listed by its words, so vectors would go unused.
+    if models.is_none() || request.keyword_only || request.since.is_some() || !has_text_alone {
         return Ok(request);
     }
 

@@ -103,13 +103,15 @@ impl Incoming for SearchRequest {
         self.at
             .unwrap_or_default()
             .merge(self.session.unwrap_or_default().0)
+            .merge(self.since.unwrap_or_default().0)
             .merge(of_cursor.unwrap_or_default())
     }
 
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
         let session = self.session.map(|session| numbering.inner_session(session));
         let cursor = self.cursor.map(|cursor| numbering.inner_cursor(cursor)).transpose()?;
-        Ok(Self { at: numbering.inner_at(self.at)?, session, cursor, ..self })
+        let since = self.since.map(|since| numbering.inner_session(since));
+        Ok(Self { at: numbering.inner_at(self.at)?, session, since, cursor, ..self })
     }
 }
 

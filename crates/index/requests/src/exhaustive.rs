@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, Filter, PerIndex, View};
+use tidemark_core::{Commits, DocKey, Filter, PerIndex, View};
 
 use crate::{GapsWanted, KeywordStage, OldestGaps};
 
@@ -15,6 +15,8 @@ pub struct Selection {
     pub further: Further,
     pub filter: Arc<Filter>,
     pub same_revision: bool,
+    /// Only documents that a writer has put in some index after its commit here.
+    pub since: Option<Commits>,
 }
 
 /// What counts as matching a text that it lacks, because the legal ranking finds it. The filter binds it too.

@@ -24,7 +24,8 @@ use crate::{
 /// All versions are laid out alike. Version 2 has a section that a program which reads only version 1 would lose in a
 /// merge. Versions 3 and 4 each give a meaning to a bit that was always clear: of a tombstone, and of a row's revisions.
 /// Version 4 also sets the tombstone's bit in more cases. Version 5 adds sections, such as those of stamps and veils.
-/// Version 6 adds those of an erasure's removals and of versions in columns. Its keyword rows need not be in order of length.
+/// Version 6 adds those of an erasure's removals, of versions in columns and of writers' commits. Its keyword rows need
+/// not be in order of length.
 const VERSION: u32 = 6;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use tidemark_api::{ApiError, Direction, SearchRequest};
-use tidemark_core::limits::MAX_VALUE_BYTES;
+use tidemark_core::{Commits, limits::MAX_VALUE_BYTES};
 use tidemark_wire::shard::{FacetPart, SortPlace};
 
 use crate::error::check_at_most;
@@ -20,17 +20,21 @@ pub struct Exhaustive {
     /// Distinct.
     pub facets: Option<Vec<String>>,
     pub sort: Option<(String, Direction)>,
+    /// Only what is new since these commits is counted and listed.
+    pub since: Option<Commits>,
     /// The last hit of the previous sorted page.
     pub after: Option<SortPlace>,
 }
 
 impl Exhaustive {
-    /// Nothing, if the request asks for no total, facet or order. A search that `lists_by_filter` always has an order.
+    /// Nothing, if the request asks for no total, facet or order. A search that `lists_by_filter`, or has `since`, always
+    /// has an order.
     pub fn take_from(
         request: &mut SearchRequest,
         lists_by_filter: bool,
     ) -> Result<Option<Box<Self>>, ApiError> {
-        if lists_by_filter {
+        let since = request.since.map(|since| since.0);
+        if lists_by_filter || since.is_some() {
             request.sort.get_or_insert_with(|| [(ORDER_OF_IDS.into(), Direction::Asc)].into());
         }
         if !request.total && request.facets.is_none() && request.sort.is_none() {
@@ -46,7 +50,7 @@ impl Exhaustive {
             return Err(ApiError::invalid(r#"`sort` must name exactly one field, as in {"filed": "desc"}"#));
         }
         let sort = request.sort.take().and_then(|mut fields| fields.pop_first());
-        Ok(Some(Box::new(Self { total: request.total, facets, sort, after: None })))
+        Ok(Some(Box::new(Self { total: request.total, facets, sort, since, after: None })))
     }
 }
 

@@ -181,6 +181,7 @@ impl Plan {
         check_new_filter(&filter)?;
 
         let sort = exhaustive.as_deref().and_then(|exhaustive| exhaustive.sort.as_ref());
+        let since = exhaustive.as_deref().and_then(|exhaustive| exhaustive.since);
         let is_legal = request.ranking == Some(Ranking::Legal);
         let cursors_of = |query: Option<Listed<'_>>| {
             let cursors = match sort {
@@ -192,6 +193,8 @@ impl Plan {
                 ),
             };
             let cursors = if is_legal { cursors.within("legal") } else { cursors };
+            let cursors =
+                since.iter().fold(cursors, |cursors, since| cursors.within(&format!("since {since}")));
             fielded.iter().fold(cursors, |cursors, fielded| cursors.within(&fielded.understood("")))
         };
         let mut reading = read.map(|read| {
@@ -233,8 +236,15 @@ impl Plan {
         if request.at.is_some() && request.at != at {
             return Err(ApiError::invalid("`at` and `cursor` name different commits; send `cursor` alone"));
         }
+        let since = since.unwrap_or_default();
+        if at.is_some_and(|at| !at.reaches(&since)) {
+            return Err(ApiError::invalid(
+                "`at` names a commit before that of `since`; nothing can be new there",
+            ));
+        }
         let wanted = Wanted {
-            session: request.session.unwrap_or_default().0,
+            // A chain of searches never goes back, or it would list a filing twice.
+            session: request.session.unwrap_or_default().0.merge(since),
             at: at.map(|at| at.map(|&commit| Some(commit))).unwrap_or_default(),
             seals: resume.map(|place| place.view.seals).unwrap_or_default(),
             max_staleness_ms: request.max_staleness_ms,

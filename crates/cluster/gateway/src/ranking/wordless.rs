@@ -12,7 +12,7 @@ pub fn asks_for_everything(text: &str) -> bool {
 }
 
 fn covers_every_match(request: &SearchRequest) -> bool {
-    request.total || request.facets.is_some() || request.sort.is_some()
+    request.total || request.facets.is_some() || request.sort.is_some() || request.since.is_some()
 }
 
 /// Whether the hits are all the documents that pass the filter, with nothing to rank them by.
@@ -26,7 +26,7 @@ pub fn lists_by_filter(request: &SearchRequest, has_field_queries: bool) -> Resu
     let lists = has_filter || has_field_queries || covers_every_match(request) || request.cursor.is_some();
     if !lists && request.text.is_none() {
         Err(ApiError::invalid("a search needs `text` or `vector`, or a `filter` to list what it matches"))
-    } else if lists && request.tokens.is_some() && request.sort.is_none() {
+    } else if lists && request.tokens.is_some() && request.sort.is_none() && request.since.is_none() {
         Err(ApiError::invalid("`tokens` only reranks, so it needs words in `text` or `vector` beside it"))
     } else {
         Ok(lists)

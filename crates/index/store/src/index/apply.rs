@@ -34,8 +34,9 @@ use crate::{
 pub struct Step<'a> {
     pub record: &'a Record,
     pub puts: &'a [Put],
-    /// This many of the first puts are held rows that the store puts again. They keep their versions.
-    pub moved: usize,
+    /// The first puts may be held rows that the store puts again. They keep their versions, and these commits, in which
+    /// writers put them.
+    pub moved: &'a [Commit],
     pub directives: &'a [Bytes],
 }
 
@@ -43,6 +44,7 @@ pub struct Step<'a> {
 struct Winner {
     ordinal: Ordinal,
     version: Version,
+    written: Commit,
     /// Its place among its commit's puts.
     put: usize,
 }
@@ -75,9 +77,10 @@ impl Outcome {
         if self.winners.is_empty() && self.seals.is_empty() {
             return None;
         }
-        let rows = self.winners.iter().map(|Winner { ordinal, version, put }| NewRow {
+        let rows = self.winners.iter().map(|Winner { ordinal, version, written, put }| NewRow {
             ordinal: *ordinal,
             version,
+            written: *written,
             put: &steps[self.place_of(version.born())].puts[*put],
         });
         let segment = segment::build(self.span, &Vec::from_iter(rows), &self.seals);
@@ -141,7 +144,7 @@ impl<F: IndexFormat> IndexStore<F> {
         // the index already holds, if it moves, and otherwise the latest put.
         let mut best = Vec::from_iter(puts.iter().enumerate());
         best.sort_unstable_by_key(|&(place, put)| {
-            (u128::from_be_bytes(put.key.0), Reverse((put.version(), place < moved, place)))
+            (u128::from_be_bytes(put.key.0), Reverse((put.version(), place < moved.len(), place)))
         });
         best.dedup_by_key(|(_, put)| put.key);
 
@@ -150,11 +153,12 @@ impl<F: IndexFormat> IndexStore<F> {
         let joining = Joining { oldest, waivers: self.waiver_times.lock().all().collect() };
         let mut revived = Vec::new();
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
-            let contender = Contender { version: put.version(), is_move: place < moved };
+            let contender = Contender { version: put.version(), is_move: place < moved.len() };
             let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, contender, &joining) else {
                 return;
             };
-            outcome.winners.push(Winner { ordinal, version: born.version, put: place });
+            let written = moved.get(place).copied().unwrap_or(record.stamp.commit);
+            outcome.winners.push(Winner { ordinal, version: born.version, written, put: place });
             if let Some(replaced) = born.replaced {
                 outcome.end(ordinal, replaced.born(), record.stamp.commit);
             }

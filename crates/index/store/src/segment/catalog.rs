@@ -10,7 +10,7 @@ use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
-use super::{CommitList, versions::VersionSections};
+use super::{CommitList, versions::VersionSections, written::WrittenSection};
 use crate::{
     table::{Version, packed::PackedCommit},
     tombstones::{Carried, TombstoneSection},
@@ -50,6 +50,7 @@ pub struct Catalog {
     pub span: Span,
     keys: Paged,
     versions: VersionSections,
+    pub(super) written: WrittenSection,
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
@@ -92,6 +93,7 @@ impl Catalog {
             span: Span { first: first.get(), last: last.get() },
             keys: sections.paged("s.keys")?,
             versions: VersionSections::open(sections)?,
+            written: WrittenSection::open(sections),
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
@@ -146,6 +148,7 @@ impl Catalog {
 
     /// The mean over all rows, since ids are short and finding one's length would miss the cache.
     pub fn row_bytes(&self) -> u64 {
-        ((self.keys.len() + self.versions.bytes() + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
+        let versions = self.versions.bytes() + self.written.bytes();
+        ((self.keys.len() + versions + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
     }
 }

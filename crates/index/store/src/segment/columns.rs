@@ -2,6 +2,11 @@
 //!
 //! A column is that width in one byte, the least value in eight, and then the bits. An empty column takes nothing.
 
+use tidemark_segment::Paged;
+
+/// The width and the least value.
+const HEAD_BYTES: usize = 9;
+
 /// Appends a column.
 pub fn pack(values: &[u64], out: &mut Vec<u8>) {
     let Some(&least) = values.iter().min() else { return };
@@ -40,6 +45,20 @@ pub fn unpack(bytes: &mut &[u8], values: &mut [u64]) -> Option<()> {
     Some(())
 }
 
+/// One value of a section that is a single column. Gives nothing if it is malformed.
+#[inline]
+pub fn value_at(column: &Paged, place: usize) -> Option<u64> {
+    let head = (column.len() >= HEAD_BYTES).then(|| window(column.read(0..HEAD_BYTES)))?;
+    let width = usize::from(head as u8);
+    let start = place * width;
+    let bytes = HEAD_BYTES + start / 8..HEAD_BYTES + (start + width).div_ceil(8);
+    if width > u64::BITS as usize || bytes.end > column.len() {
+        return None;
+    }
+    let excess = (window(column.read(bytes)) >> (start % 8)) & ((1 << width) - 1);
+    Some(((head >> 8) as u64).wrapping_add(excess as u64))
+}
+
 /// The first 16 bytes, or all of them if there are fewer.
 #[inline(always)]
 fn window(bytes: &[u8]) -> u128 {
@@ -62,12 +81,14 @@ mod tests {
                 let values = Vec::from_iter((0..length).map(value));
                 let mut bytes = Vec::new();
                 pack(&values, &mut bytes);
-                assert!(bytes.len() <= 9 + (values.len() * width).div_ceil(8));
+                assert!(bytes.len() <= HEAD_BYTES + (values.len() * width).div_ceil(8));
 
                 let mut read = vec![0; values.len()];
                 let mut rest = &bytes[..];
                 assert_eq!(unpack(&mut rest, &mut read), Some(()));
                 assert_eq!((&read, rest.len()), (&values, 0));
+                let section = Paged::from(bytes::Bytes::from(bytes.clone()));
+                assert!((0..values.len()).all(|place| value_at(&section, place) == Some(values[place])));
                 if let Some((_, mut cut)) = bytes.split_last() {
                     assert_eq!(unpack(&mut cut, &mut read), None);
                 }

@@ -11,6 +11,7 @@ mod gone;
 mod locator;
 mod versions;
 mod write;
+mod written;
 
 use std::{
     collections::BTreeMap,
@@ -201,6 +202,12 @@ impl<F> Segment<F> {
     #[inline]
     pub fn born(&self, row: u32) -> Commit {
         Commit(self.span().first.0 + u64::from(self.lives[row as usize].born))
+    }
+
+    /// The commit in which a writer put the row. That is before its birth if the store has put it again since.
+    #[inline]
+    pub fn written(&self, row: u32) -> Commit {
+        self.catalog.written.get(row).unwrap_or_else(|| self.born(row))
     }
 
     #[inline]
@@ -404,7 +411,7 @@ mod tests {
             content,
         };
         for later in [1, u64::from(u32::MAX) - 2, u64::from(u32::MAX) - 1, u32::MAX.into(), 1 << 40] {
-            let rows = [NewRow { ordinal: Ordinal(0), version: &version, put }];
+            let rows = [NewRow { ordinal: Ordinal(0), version: &version, written: stamp.commit, put }];
             let span = Span { first: Commit(7), last: Commit(7) };
             let segment = build::<TokenSegment>(span, &rows, &NewSeals::default()).unwrap();
             segment.end(0, Commit(7 + later));

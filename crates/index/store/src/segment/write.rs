@@ -8,7 +8,7 @@ use tidemark_core::{Commit, Index, Veil, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, CommitList, Segment, Span};
+use super::{Catalog, CommitList, Segment, Span, written::WrittenSection};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -19,6 +19,8 @@ use crate::{
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
     pub version: &'a Version,
+    /// The commit in which a writer put it.
+    pub written: Commit,
     pub put: &'a Put,
 }
 
@@ -53,6 +55,7 @@ pub fn build<F: Format>(
     let (keys, ids) =
         (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
     Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
+    WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
     let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
     TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
     CommitList::write(veils, &mut out)?;
@@ -142,6 +145,9 @@ impl<'a, F: Format> Merge<'a, F> {
         let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;
+        let commits =
+            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].written(row)));
+        WrittenSection::write(commits, &mut out)?;
         let catalogs = || self.inputs.iter().map(|input| &input.catalog);
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
         let is_kept = |it: &&StoredTombstone| it.commit.get() > self.cooled;

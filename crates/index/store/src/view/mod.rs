@@ -11,6 +11,7 @@ mod lag;
 mod needs;
 mod scarce;
 mod selection;
+mod since;
 
 use std::sync::Arc;
 

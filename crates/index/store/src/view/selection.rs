@@ -4,6 +4,8 @@
 //! eligible unless the row is sealed, or another index lacks it, or under `same_revision` it has several
 //! revisions. The table and the gaps name those *suspects*, and only they are looked up. If they are many, as when
 //! an index lags far behind, it is quicker to look up each match.
+//!
+//! With `since`, only the [new](super::since) documents and the suspects are matched against the text.
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, Index, PerIndex, Timestamp};
@@ -21,6 +23,8 @@ use crate::{
 const BATCH: usize = 256;
 /// Finding a suspect's row takes as long as looking up this many matches.
 const SUSPECT_COST: usize = 2;
+/// Finding a document's row takes as long as testing this many rows' ordinals.
+const LOCATING_COST: usize = 32;
 
 pub struct Selected {
     /// By keyword segment.
@@ -36,7 +40,59 @@ impl Selected {
 
 impl Reader<'_> {
     pub fn select(&self, selection: &Selection, stop: &dyn Fn() -> bool) -> Result<Selected, Stopped> {
-        let mut selected = Selected { rows: self.matching(selection, stop)?, left_out: PerIndex::default() };
+        let at = self.view.at.keyword;
+        let segments = &self.keyword.snapshot.segments;
+        let Some(since) = selection.since else {
+            return self.select_among(
+                segments.iter().map(|it| it.visible_set(at)).collect(),
+                selection,
+                stop,
+            );
+        };
+        let new = self.new_since(since, stop)?;
+        // An old match that an index still lacks will be new when it arrives, so it counts as left out.
+        let mut wanted = new.clone();
+        for suspect in self.suspects(selection.same_revision, u32::MAX as usize).into_iter().flatten() {
+            wanted.grow_and_insert(suspect.0 as usize);
+        }
+        let mut selected = self.select_among(self.rows_of(&wanted), selection, stop)?;
+        self.keep_rows_of(&new, &mut selected.rows);
+        Ok(selected)
+    }
+
+    /// By segment, the rows that the keyword index holds of the documents with these ordinals.
+    fn rows_of(&self, ordinals: &FixedBitSet) -> Vec<FixedBitSet> {
+        let snapshot = &self.keyword.snapshot;
+        let segments = snapshot.segments.iter();
+        if ordinals.count_ones(..) * LOCATING_COST > snapshot.documents as usize {
+            let mut rows = Vec::from_iter(segments.map(|it| it.visible_set(self.view.at.keyword)));
+            self.keep_rows_of(ordinals, &mut rows);
+            return rows;
+        }
+        let mut rows = Vec::from_iter(segments.map(|it| FixedBitSet::with_capacity(it.rows() as usize)));
+        for Location { segment, row } in self.keyword_rows(ordinals.ones().map(|it| Ordinal(it as u32))) {
+            rows[segment].insert(row as usize);
+        }
+        rows
+    }
+
+    fn keep_rows_of(&self, ordinals: &FixedBitSet, rows: &mut [FixedBitSet]) {
+        for (segment, rows) in self.keyword.snapshot.segments.iter().zip(rows) {
+            let mut kept = FixedBitSet::with_capacity(rows.len());
+            kept.extend(rows.ones().filter(|&row| ordinals.contains(segment.ordinal(row as u32).0 as usize)));
+            *rows = kept;
+        }
+    }
+
+    /// Selects from some of the rows that the keyword index holds.
+    fn select_among(
+        &self,
+        held: Vec<FixedBitSet>,
+        selection: &Selection,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Selected, Stopped> {
+        let mut selected =
+            Selected { rows: self.matching(held, selection, stop)?, left_out: PerIndex::default() };
         let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
         let same_revision = selection.same_revision;
         if let Some(suspects) = self.suspects(same_revision, selected.count() / SUSPECT_COST) {
@@ -62,14 +118,18 @@ impl Reader<'_> {
         Ok(selected)
     }
 
-    /// The rows that the keyword index holds, and that match.
-    fn matching(&self, selection: &Selection, stop: &dyn Fn() -> bool) -> Result<Vec<FixedBitSet>, Stopped> {
+    /// Those of the `held` rows that match.
+    fn matching(
+        &self,
+        held: Vec<FixedBitSet>,
+        selection: &Selection,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<FixedBitSet>, Stopped> {
         let segments = &self.keyword.snapshot.segments;
         let mut passing = Vec::with_capacity(segments.len());
-        for segment in segments.iter() {
+        for (segment, mut rows) in segments.iter().zip(held) {
             check(stop)?;
-            let mut rows = segment.visible_set(self.view.at.keyword);
-            if !selection.filter.0.is_empty() {
+            if !selection.filter.0.is_empty() && !rows.is_clear() {
                 rows &= segment.format.fields.matcher(&selection.filter).rows();
             }
             passing.push(rows);

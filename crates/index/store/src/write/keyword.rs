@@ -74,18 +74,20 @@ impl Store {
     /// A commit that [resplits rows](Self::resplit_in) is the exception. It must be its run's first, and it reads published rows.
     pub fn decide_keyword(&self, mut commits: Vec<(Record, Changes)>) -> Result<Decided, StoreError> {
         let (record, changes) = &mut commits[0];
-        let own_puts = changes.puts.len();
+        let mut written = Vec::new();
         if let Some(resplit) = self.resplit_in(changes) {
             assert!(
                 record.may_follow(self.keyword.snapshot().applied.commit),
                 "earlier runs are published before a resplit"
             );
             // The reads are verified here, before anything is decided by them.
-            changes.puts.splice(..0, self.checked(|| self.puts_to_resplit(resplit))?);
+            let moved = self.checked(|| self.puts_to_resplit(resplit))?;
+            changes.puts.splice(..0, moved.puts);
+            written = moved.written;
         }
         self.checked(|| {
             let mut steps = steps(&commits);
-            steps[0].moved = steps[0].puts.len() - own_puts;
+            steps[0].moved = &written;
             Decided { outcome: self.keyword.decide(&steps), commits }
         })
     }

@@ -24,6 +24,21 @@ use crate::{
 /// A step of a move is shared among threads in pieces of this many bytes of coarse planes: some milliseconds of work.
 const MOVE_PIECE_BYTES: usize = 128 << 10;
 
+/// Held rows that the store puts again.
+#[derive(Default)]
+struct MovedRows {
+    puts: Vec<Put>,
+    /// For each, the commit in which a writer put it.
+    written: Vec<Commit>,
+}
+
+impl MovedRows {
+    fn push(&mut self, put: Put, written: Commit) {
+        self.puts.push(put);
+        self.written.push(written);
+    }
+}
+
 impl Store {
     /// Notes the deletes of the index's next commit, which then bind every view whose seals reach it.
     /// It waits for no apply, merge or disk. A commit that is already sealed is ignored.
@@ -60,15 +75,19 @@ impl Store {
         let snapshot = self.dense.snapshot();
         let (first, directives) = (run[0].0.stamp.commit, &run[0].1.directives);
         let mut assignments = snapshot.assignments.clone();
-        let mut moved = Vec::new();
+        let mut moved = MovedRows::default();
         if !directives.is_empty() {
             let moves =
                 Arc::make_mut(&mut assignments).follow(first, directives, self.config.shape.dense_dims);
             for step in &moves {
-                let mut puts = rows_to_move(&snapshot, &self.documents.table, step);
+                let MovedRows { mut puts, written } = rows_to_move(&snapshot, &self.documents.table, step);
                 let pieces = puts.chunks_mut(MOVE_PIECE_BYTES / self.config.shape.dense_dims);
                 self.crew().share(pieces, |piece| file(&assignments, first, Some(step), piece), &|| false);
-                moved.extend(puts.into_iter().filter(|put| step.changes(&put.content)));
+                for (put, written) in puts.into_iter().zip(written) {
+                    if step.changes(&put.content) {
+                        moved.push(put, written);
+                    }
+                }
             }
         }
         drop(snapshot);
@@ -76,7 +95,7 @@ impl Store {
         let puts: Vec<Vec<Put>> = run
             .iter()
             .map(|(_, changes)| {
-                let mut puts = std::mem::take(&mut moved);
+                let mut puts = std::mem::take(&mut moved.puts);
                 let first_new = puts.len();
                 puts.extend_from_slice(&changes.puts);
                 file(&assignments, first, None, &mut puts[first_new..]);
@@ -86,7 +105,7 @@ impl Store {
         let steps = run.iter().zip(&puts).map(|((record, changes), puts)| Step {
             record,
             puts,
-            moved: puts.len() - changes.puts.len(),
+            moved: &moved.written[..puts.len() - changes.puts.len()],
             directives: &changes.directives,
         });
         let steps: Vec<_> = steps.collect();
@@ -109,25 +128,25 @@ fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
         .map(|(record, changes)| Step {
             record,
             puts: &changes.puts,
-            moved: 0,
+            moved: &[],
             directives: &changes.directives,
         })
         .collect()
 }
 
 /// A row moves by being put again with its own version. It loses to its commit's deletes and higher versions.
-fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved) -> Vec<Put> {
-    let mut puts = Vec::new();
+fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved) -> MovedRows {
+    let mut found = MovedRows::default();
     for segment in snapshot.segments.iter() {
         let rows = moved.rows(&segment.format);
         let keys = rows.clone().zip(segment.catalog.keys_of(rows));
         let rows = keys.filter(|&(_, &key)| moved.contains(DocKey(key))).map(|(row, _)| row);
-        let moving = rows.filter(|&row| segment.is_visible(row, snapshot.applied.commit));
-        puts.extend(moving.map(|row| {
-            segment.put(row, table, snapshot.applied.commit).expect("the newest commit is readable")
-        }));
+        for row in rows.filter(|&row| segment.is_visible(row, snapshot.applied.commit)) {
+            let put = segment.put(row, table, snapshot.applied.commit);
+            found.push(put.expect("the newest commit is readable"), segment.written(row));
+        }
     }
-    puts
+    found
 }
 
 /// Gives each put the cell that it has under the commit's codebooks.

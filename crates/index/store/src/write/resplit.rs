@@ -15,6 +15,7 @@ use tidemark_core::{
 };
 use tidemark_text::Rules;
 
+use super::MovedRows;
 use crate::{Store, formats::KeywordFormat, segment::Segment};
 
 /// Old texts are mostly on the disk, which is asked for this many at once.
@@ -86,7 +87,7 @@ impl Store {
     }
 
     /// The puts that carry out the directive, in the commit after the last one that was published.
-    pub(super) fn puts_to_resplit(&self, resplit: Resplit) -> Vec<Put> {
+    pub(super) fn puts_to_resplit(&self, resplit: Resplit) -> MovedRows {
         let snapshot = self.keyword.snapshot();
         let applied = snapshot.applied.commit;
         let most = resplit.most_rows as usize;
@@ -95,14 +96,14 @@ impl Store {
             oldest_left(segment, applied, most).into_iter().map(move |row| (segment, row))
         });
         let rows = Vec::from_iter(rows.take(most));
-        let mut puts = Vec::new();
+        let mut moved = MovedRows::default();
         let mut bytes = 0;
         for lot in rows.chunks(ROWS_READ_TOGETHER) {
             lot.iter().for_each(|(segment, row)| segment.format.text.prefetch_ends(*row, true));
             lot.iter().for_each(|(segment, row)| segment.format.text.prefetch_row(*row, true));
             for &(segment, row) in lot {
                 if bytes >= resplit.text_bytes as usize {
-                    return puts;
+                    return moved;
                 }
                 let held = self
                     .documents
@@ -113,15 +114,16 @@ impl Store {
                 let PutVersion { revision, stamp } = held.expect("the newest commit is readable");
                 let content = segment.format.text.content_under(Resplit::RULES, row);
                 bytes += tidemark_keyword::text_bytes(&content);
-                puts.push(Put {
+                let put = Put {
                     key: segment.catalog.key(row),
                     id: segment.catalog.id(row).into(),
                     revision,
                     stamp,
                     content,
-                });
+                };
+                moved.push(put, segment.written(row));
             }
         }
-        puts
+        moved
     }
 }

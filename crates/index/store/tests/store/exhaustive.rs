@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_core::{Index, PutStamp, View};
+use tidemark_core::{Commit, Commits, Index, PutStamp, View};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{Count, Counted, FacetWanted, PageWanted, Selection};
 use tidemark_store::Store;
@@ -16,6 +16,23 @@ use crate::{
 
 /// Checks the selection of a search's text and filter, or of its filter alone, against the model.
 pub fn check(store: &Store, model: &Model, view: View, search: &Search, has_text: bool, is_descending: bool) {
+    let random = &mut StdRng::seed_from_u64(view.at.values().map(|commit| commit.0).sum());
+    let long_ago = view.at.map(|commit| Commit(random.random_range(0..=commit.0)));
+    let lately = view.at.map(|commit| Commit(commit.0.saturating_sub(random.random_range(0..3))));
+    for since in [None, Some(long_ago), Some(lately)] {
+        check_since(store, model, view, since, search, has_text, is_descending);
+    }
+}
+
+fn check_since(
+    store: &Store,
+    model: &Model,
+    view: View,
+    since: Option<Commits>,
+    search: &Search,
+    has_text: bool,
+    is_descending: bool,
+) {
     let gather = search.request(view, search.statistics(store, view).unwrap());
     let keyword = gather.keyword.filter(|_| has_text);
     let selection = Selection {
@@ -24,6 +41,7 @@ pub fn check(store: &Store, model: &Model, view: View, search: &Search, has_text
         further: Default::default(),
         filter: gather.filter,
         same_revision: search.same_revision,
+        since,
     };
     let ask = |from: &str, after| {
         let request = Count {
@@ -38,9 +56,16 @@ pub fn check(store: &Store, model: &Model, view: View, search: &Search, has_text
 
     let matches = model.matches(view, search, has_text);
     let eligible = matches.iter().filter(|(_, _, lacks)| !lacks.values().any(|&lacks| lacks));
+    let is_wanted = |document| since.is_none_or(|since| model.is_new(view, since, document));
+    if let Some(at) = since {
+        // What the list leaves out was a hit at the earlier commits.
+        let earlier = model.matches(View { at, ..view }, search, has_text);
+        assert!(eligible.clone().all(|hit| is_wanted(hit.0) || earlier.contains(hit)));
+    }
+    let eligible = eligible.filter(|hit| is_wanted(hit.0));
     let mut eligible = Vec::from_iter(eligible.map(|&(document, court, _)| (court, key(document))));
     let Counted { total, left_out, .. } = ask("", None);
-    assert_eq!(total, eligible.len() as u64, "{search:?} at {view:?}");
+    assert_eq!(total, eligible.len() as u64, "{search:?} at {view:?} since {since:?}");
     for index in Index::ALL {
         assert_eq!(left_out[index] as usize, matches.iter().filter(|(_, _, lacks)| lacks[index]).count());
     }

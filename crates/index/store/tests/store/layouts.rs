@@ -113,6 +113,7 @@ fn count(store: &Store, filter: &Filter, view: View) -> u64 {
         further: Default::default(),
         filter: Arc::new(filter.clone()),
         same_revision: false,
+        since: None,
     };
     let request =
         Count { selection, facets: Vec::new(), facet_bytes: 0, page: None, gaps: Default::default() };

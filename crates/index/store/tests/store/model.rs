@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    CommitStamp, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil,
-    View,
+    Commit, CommitStamp, Commits, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision,
+    Timestamp, Veil, View,
 };
 use tidemark_requests::{
     Content, Fetch, GetStandings, Inventory, List, Missing, MissingDocument, Removal, StageList,
@@ -283,6 +283,16 @@ impl Model {
             passes.then_some((document, *court, lacks))
         };
         (0..self.documents).filter_map(describe).collect()
+    }
+
+    /// Whether some index holds a put of the document that it did not hold at `since`.
+    pub fn is_new(&self, view: View, since: Commits, document: u32) -> bool {
+        Index::ALL.into_iter().any(|index| {
+            let put_at = |at| self.at(View { at, seals: at }, index).held.get(&document).map(Held::version);
+            put_at(view.at).is_some()
+                && (since[index].0..view.at[index].0)
+                    .any(|commit| put_at(Commits::from_fn(|_| Commit(commit))) != put_at(view.at))
+        })
     }
 
     pub fn check_missing(&self, store: &Store, view: View, index: Index, limit: u32) {

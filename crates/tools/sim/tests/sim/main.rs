@@ -28,6 +28,7 @@ mod recovered_voters;
 mod resplit;
 mod returning;
 mod seeds;
+mod since;
 mod slow_leader;
 mod staleness;
 mod support;

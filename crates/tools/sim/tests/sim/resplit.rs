@@ -86,6 +86,8 @@ async fn replicas_give_the_same_bits_although_the_one_with_the_job_keeps_losing_
 
     until_none_is_left(&client).await;
     assert_eq!(client.search(query()).await.unwrap().total, Some(OLD));
+    let since = Some(answers[0].session);
+    assert_eq!(client.search(SearchRequest { since, ..query() }).await.unwrap().total, Some(0));
     for answer in &answers {
         assert_repeats(&client, &query(), answer).await;
     }

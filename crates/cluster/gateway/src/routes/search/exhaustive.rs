@@ -44,7 +44,14 @@ impl Attempt<'_> {
         // The plan has refused any text without words but one that asks for everything.
         let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
         let count = Count {
-            selection: Selection { view, keyword, further, filter: filter.clone(), same_revision },
+            selection: Selection {
+                view,
+                keyword,
+                further,
+                filter: filter.clone(),
+                same_revision,
+                since: wanted.since,
+            },
             facets: fields.iter().map(from_start).collect(),
             facet_bytes: (FACET_BYTES / usize::from(pin.partitions()) / fields.len().max(1)) as u32,
             page: wanted.sort.as_ref().map(|(field, direction)| PageWanted {

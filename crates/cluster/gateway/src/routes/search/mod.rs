@@ -5,6 +5,7 @@ mod earlier_holds;
 mod exhaustive;
 mod legal;
 mod roles;
+mod since;
 mod unmatched;
 
 use serde_json::value::{RawValue, to_raw_value};
@@ -50,12 +51,15 @@ impl Gateway {
             Some(sent) => Some(Box::pin(Issuer::new(ring, &mut request, sent)).await?),
             None => None,
         };
-        let request =
+        let mut request =
             encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
         let search = async {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
             let era = views.era();
-            Ok((views.numbered(request, |request| self.plan_and_search(request)).await?, era))
+            let warning = since::check(views, &mut request).await?;
+            let mut answer = views.numbered(request, |request| self.plan_and_search(request)).await?;
+            answer.warnings.extend(warning);
+            Ok((answer, era))
         };
         let (answer, era) = self.reading(Reading::Filings, search).await?;
         match issuer {

@@ -209,6 +209,7 @@ fn count(view: View, filter: Arc<Filter>) -> Count {
             further: Default::default(),
             filter,
             same_revision: false,
+            since: None,
         },
         facets: Vec::new(),
         facet_bytes: SAMPLE_BYTES,

@@ -18,7 +18,8 @@ pub fn stated(request: Box<RawValue>) -> Box<RawValue> {
     let has = |key| parts.get(key).is_some_and(|value| value.get() != "null");
     let text = parts.get("text").and_then(|text| serde_json::from_str::<String>(text.get()).ok());
     let text = text.map(|text| split_fields(&text, None).ok().flatten().map_or(text, |fielded| fielded.rest));
-    let is_sorted = has("sort") || (!has("vector") && text.as_deref().is_none_or(asks_for_everything));
+    let is_sorted =
+        has("sort") || has("since") || (!has("vector") && text.as_deref().is_none_or(asks_for_everything));
     // A sorted page's cursor has the key and the sort value of the hit before the page, which may be sealed by now.
     let cursor = (is_sorted && has("cursor")).then(|| json("withheld"));
     let filter = parts.get("filter").and_then(|filter| listed_if_a_field_repeats(filter));

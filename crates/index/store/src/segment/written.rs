@@ -1,0 +1,46 @@
+//! The commit in which a writer put each of a segment's rows, which is what a search with `since` goes by.
+//!
+//! For most rows that is their birth. A row that the store moves to a new codebook, or resplits, is born again, and keeps
+//! its writer's commit here. Only a segment that has such a row has the section.
+
+use std::io;
+
+use tidemark_core::Commit;
+use tidemark_segment::{Paged, SectionWriter, Sections, undecodable};
+
+use super::columns;
+
+/// One of the [`columns`], with a commit for every row.
+const SECTION: &str = "s.wrote";
+
+pub struct WrittenSection(Option<Paged>);
+
+impl WrittenSection {
+    /// `rows` gives each row's birth, and the commit in which a writer put it.
+    pub fn write(
+        rows: impl Iterator<Item = (Commit, Commit)> + Clone,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<()> {
+        if rows.clone().all(|(born, written)| born == written) {
+            return Ok(());
+        }
+        let mut packed = Vec::new();
+        columns::pack(&Vec::from_iter(rows.map(|(_, written)| written.0)), &mut packed);
+        out.section(SECTION, &packed)
+    }
+
+    pub fn open(sections: &Sections) -> Self {
+        Self(sections.paged(SECTION).ok())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, Paged::len)
+    }
+
+    /// Nothing, if the segment has no moved rows, or is from a release that did not mark them.
+    #[inline]
+    pub fn get(&self, row: u32) -> Option<Commit> {
+        let commit = columns::value_at(self.0.as_ref()?, row as usize);
+        Some(Commit(commit.unwrap_or_else(|| undecodable(SECTION))))
+    }
+}
