@@ -156,9 +156,22 @@ impl Run {
     }
 
     async fn has_codebook(&self) -> bool {
-        let request = GetCodebook { generation: Generation(1) };
         let shard = &self.cluster.with_role(Role::Shard)[0];
-        self.cluster.operator.call(shard, &request, Instant::now() + seconds(5)).await.unwrap().is_some()
+        // The first codebook gets another number whenever cells are added to it.
+        for amendments in 0..8 {
+            let request = GetCodebook { generation: Generation(amendments << 20 | 1) };
+            if self
+                .cluster
+                .operator
+                .call(shard, &request, Instant::now() + seconds(5))
+                .await
+                .unwrap()
+                .is_some()
+            {
+                return true;
+            }
+        }
+        false
     }
 }
 
