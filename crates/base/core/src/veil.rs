@@ -70,6 +70,11 @@ impl Veil {
         if self.spares_earlier { PutVersion::default() } else { self.version }
     }
 
+    /// Whether it seals some rows by their stamps alone, so that it would leave one that was sent anew.
+    pub fn rests_on_stamps(&self) -> bool {
+        !self.spares_earlier && !self.matched.0.is_empty()
+    }
+
     /// Whether it seals all that `other` does, so that `other` need not be kept.
     pub fn includes(&self, other: &Self) -> bool {
         if self.key != other.key || self.version.revision < other.version.revision {
@@ -83,7 +88,7 @@ impl Veil {
         has_its_earlier && self.matched.0.iter().all(|hash| other.matched.0.contains(hash))
     }
 
-    /// The same veil over its whole revision. It travels so unless a correction is shown, since another cluster may have
+    /// The same veil over its whole revision. It is imported so unless a correction was shown, since the importer may have
     /// stamped that revision's puts in any way.
     pub fn widened(&self) -> Self {
         Self { spares_earlier: self.spares_earlier, ..Self::whole(self.key, self.version.revision) }

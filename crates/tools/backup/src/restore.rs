@@ -10,7 +10,6 @@ use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
 use tidemark_core::{Commit, Index, Model, PerIndex, TokenBits, record::Put};
 use tidemark_log::Submission;
-use tidemark_seals::EndedOrder;
 use tidemark_wire::{
     log::StandIn,
     map::Settings,
@@ -86,7 +85,7 @@ impl<'a> Restore<'a> {
             self.close().await?;
         }
         let are_seals_missing = self.seals_missing || is_closed_since;
-        if are_seals_missing || followed.orders().await?.ended.iter().any(EndedOrder::may_cover_replays) {
+        if are_seals_missing || sealing.may_show_replays(&followed).await? {
             let await_writers = async |deadline| Ok(self.cluster.log.await_writers(deadline).await?);
             self.cluster.retry("close the cluster", await_writers).await?;
         }

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tidemark_core::{CommitStamp, DocKey, Index, Seals, Veil, View, record::Put};
 use tidemark_log::{LogError, Submission};
-use tidemark_seals::{Kinship, OldCluster, Orders, Row, Source, Verdict};
+use tidemark_seals::{EndedOrder, Kinship, OldCluster, Orders, Row, Source, Verdict};
 use tidemark_wire::{
     log::Rejection,
     shard::{Content, GetStandings, Held, Read, ShardCall, Standing},
@@ -53,7 +53,7 @@ impl<'a> Sealing<'a> {
         backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send_deletes).await?;
         let send_veils = async |veils: Vec<_>| {
             progress.inc(veils.len() as u64);
-            self.send_veils(self.exported(veils).await?).await
+            self.send_veils(veils).await
         };
         backup.veils().try_for_each_concurrent(FILES_AT_ONCE, send_veils).await?;
         let SavedOrders { standing, ended } = backup.orders().await?;
@@ -67,28 +67,23 @@ impl<'a> Sealing<'a> {
         self.cluster.retry("restore the seal rules", unite).await.map(drop)
     }
 
-    /// Only an old cluster that has lost nothing can tell whether a filing has been corrected. Without one the veils stay as
-    /// they are, and the new cluster is closed until its writers have caught up.
-    async fn exported(&self, veils: Vec<Veil>) -> Result<Vec<Veil>> {
-        let Some(old_cluster) = self.old_cluster.filter(|_| !veils.is_empty()) else { return Ok(veils) };
-        let before = old_cluster.passed().await?;
-        let standings = old_cluster.standings(veils.iter().map(|veil| veil.key)).await?;
-        if old_cluster.closure().await?.is_some() {
-            return Ok(veils);
+    /// Whether searches might show a sealed text while writers deliver their history again. The backup's puts must be in place.
+    ///
+    /// Say that a public draft entered a sealed docket under the same revision. Sent again, the draft gets a stamp above
+    /// the veil's, and passes for a correction until the put in the docket follows.
+    pub async fn may_show_replays(&self, backup: &Backup) -> Result<bool> {
+        if backup.orders().await?.ended.iter().any(EndedOrder::may_cover_replays) {
+            return Ok(true);
         }
-        let newest = before.stamps.keyword;
-        let lead_ms = before.allowances.keyword.lead_ms(newest.commit);
-        let source_time = newest.source_time.map(|time| time.minus_millis(lead_ms));
-        let export = |veil: Veil| {
-            let standing = &standings[&veil.key];
-            let is_corrected = standing.held.keyword > Some(standing.sealed) && !standing.is_veiled;
-            if is_corrected || before.terms.may_lack_correction(&veil, source_time) {
-                veil
-            } else {
-                veil.widened()
-            }
+        let has_exposed_draft = async |mut veils: Vec<Veil>| {
+            veils.retain(Veil::rests_on_stamps);
+            let standings = self.cluster.standings(veils.iter().map(|veil| veil.key)).await?;
+            Ok(veils.iter().any(|Veil { key, version, .. }| {
+                standings[key].sealed < version.revision
+                    && standings[key].held.keyword <= Some(version.revision)
+            }))
         };
-        Ok(veils.into_iter().map(export).collect())
+        backup.veils().and_then(has_exposed_draft).try_any(std::future::ready).await
     }
 
     async fn send_veils(&self, veils: Vec<Veil>) -> Result<()> {

@@ -193,7 +193,10 @@ impl Cluster {
     fn unite(&mut self, other: &Self, kinship: Kinship) {
         other.deleted.iter().for_each(|(&key, &revision)| raise(&mut self.deleted, key, revision));
         for veil in other.veils.values().flatten() {
-            let exported = if other.unsealed(veil.key).is_some() { veil.clone() } else { veil.widened() };
+            let is_known = self.veils.get(&veil.key).is_some_and(|own| own.contains(veil));
+            let is_own = kinship == Kinship::Restored || (kinship == Kinship::Related && is_known);
+            let exported =
+                if is_own || other.unsealed(veil.key).is_some() { veil.clone() } else { veil.widened() };
             let imported = if kinship == Kinship::Stranger { exported.unstamped() } else { exported };
             self.veils.entry(veil.key).or_default().push(imported);
         }

@@ -225,7 +225,9 @@ async fn unite(
     let mut veils = Vec::new();
     let mut of_kin = OrderList::default();
     let mut of_strangers = OrderList::default();
-    for exported in facts.iter().cloned() {
+    let inherited = inherited_veils(services, &lineage, &facts).await?;
+    for mut exported in facts.iter().cloned() {
+        exported.is_uncorrected &= !matches!(&exported.fact, Fact::Veil(veil) if inherited.contains(veil));
         let is_kin = exported.cluster.is_none_or(|cluster| lineage.contains(&cluster));
         let orders = if is_kin { &mut of_kin } else { &mut of_strangers };
         match exported.imported(services.cluster, is_kin) {
@@ -244,6 +246,29 @@ async fn unite(
         unite_orders(services, of_strangers, Kinship::Stranger).await
     };
     audit.around(unite, |()| "done".into()).await
+}
+
+/// The ancestors' uncorrected veils that this cluster has already. Widening one would hide a correction from after the restore.
+async fn inherited_veils<'a>(
+    services: &Services,
+    lineage: &BTreeSet<u128>,
+    facts: &'a [ExportedFact],
+) -> Result<BTreeSet<&'a Veil>, ApiError> {
+    let is_ancestor = |cluster| cluster != services.cluster && lineage.contains(&cluster);
+    let veils = Vec::from_iter(facts.iter().filter_map(|exported| match &exported.fact {
+        Fact::Veil(veil) if exported.is_uncorrected && exported.cluster.is_some_and(is_ancestor) => {
+            Some(veil)
+        }
+        _ => None,
+    }));
+    if veils.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let standings =
+        services.acknowledged_standings(&Vec::from_iter(veils.iter().map(|veil| veil.key))).await?;
+    let known =
+        veils.into_iter().zip(standings).filter(|(veil, own)| own.veils.iter().any(|it| it.includes(veil)));
+    Ok(known.map(|(veil, _)| veil).collect())
 }
 
 /// This cluster, and those that it was restored from. Their stamps and commits can be compared with its own.

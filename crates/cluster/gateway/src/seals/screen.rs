@@ -196,18 +196,19 @@ impl Services {
     }
 
     /// Covers all that the keyword index has acknowledged, and every index's deletes.
+    pub async fn acknowledged_standings(&self, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
+        let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
+        wanted.session.keyword = self.views.acknowledged().await?.keyword;
+        let standings = self.views.pinned(&wanted, |pin| async move {
+            let view = pin.view().await?;
+            pin.standings(view, keys.iter().copied()).await
+        });
+        standings.await
+    }
+
+    /// The same for a batch's matching puts, with a refusal that tells their writer what to do.
     pub(super) async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ApiError> {
-        let keys = &keys;
-        let look_up = async {
-            let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
-            wanted.session.keyword = self.views.acknowledged().await?.keyword;
-            let standings = self.views.pinned(&wanted, |pin| async move {
-                let view = pin.view().await?;
-                pin.standings(view, keys.iter().copied()).await
-            });
-            standings.await
-        };
-        look_up.await.map_err(|error| {
+        self.acknowledged_standings(&keys).await.map_err(|error| {
             unavailable(format!(
                 "a put matches a seal rule, and its filing could not be looked up: {}. Nothing was saved; send \
                  the batch again, and its deletes alone at once",

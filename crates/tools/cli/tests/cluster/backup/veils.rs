@@ -156,3 +156,43 @@ async fn a_draft_that_was_stamped_before_the_backup_undoes_no_restored_correctio
     let session = target.try_write("keyword", late).await.unwrap()["session"].take();
     assert_eq!(target.search(json!({"session": session})).await["hits"][0]["fields"]["docket"], "corrected");
 }
+
+/// A public draft enters a sealed docket after the backup, and has no correction yet. Returns the old and the restored cluster.
+async fn restore_an_uncorrected_veil(desk: &Desk) -> (Cluster, Cluster) {
+    let source = start().await;
+    let place = Place::folder(&desk.path().join("backup"));
+    source.load(&[in_docket(0, 1, "draft")]).await;
+    send_watermark(&source, "keyword", "fleet").await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    veil(&source, 0..1).await;
+    send_watermark(&source, "keyword", "fleet").await;
+    let target = start().await;
+    // `Place::run` would open the cluster.
+    let words = format!("restore --seals-from={}", source.local.layout.seeds());
+    outcome(&mut place.command(&words, Some(&target))).await.unwrap();
+    (source, target)
+}
+
+#[tokio::test]
+async fn a_correction_after_a_restore_is_shown_and_the_old_clusters_seals_file_leaves_it() {
+    let desk = Desk::new();
+    let (source, target) = restore_an_uncorrected_veil(&desk).await;
+    target.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
+    send_watermark(&target, "keyword", "fleet").await;
+    assert_eq!(shown(&target).await, names([0]));
+
+    desk.run(&source, "seals export file").await.unwrap();
+    desk.run(&target, "seals import file").await.unwrap();
+    assert_eq!(shown(&target).await, names([0]), "after the import");
+}
+
+#[tokio::test]
+async fn a_veiled_draft_that_writers_deliver_again_after_a_restore_is_never_shown() {
+    let (_source, target) = restore_an_uncorrected_veil(&Desk::new()).await;
+    let session = target.load_into(&["keyword"], &[in_docket(0, 1, "draft")]).await;
+    target.try_search(json!({"session": session})).await.unwrap_err().assert(503, "unavailable", "caught up");
+
+    target.load_into(&["keyword"], &[in_docket(0, 1, "sealed")]).await;
+    send_watermark(&target, "keyword", "fleet").await;
+    assert_eq!(shown(&target).await, names([]));
+}
