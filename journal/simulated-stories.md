@@ -44,6 +44,20 @@ though it would have stayed sealed had the correction come a moment earlier or l
 
 Such a put now gets the sweep's verdict, and the oracle requires that. The test is a story in `crates/base/seals`.
 
+## A late copy deleted a filing
+Seed 70004 hid a public correction, and the oracle was right. Under one revision, the filing had been put in docket D and then in F. Both had rules, so both puts were veiled and neither was stored.
+A copy of the put in D then came during a seal of D through revision 2. It was newer than the row that the index held, so it counted as the filing's latest, and the filing was deleted through revision 2.
+
+A veil now stands for the put that left it: a matching put that it covers, and whose version is no higher, changes nothing. The same slip also let a copy delete the vectors that a correction
+would have used, or leave a veil for a docket that the filing had left.
+
+| Other option | Why not |
+| --- | --- |
+| Let no covered put delete, even a newer one | A new put in the docket does match now, and the operator asked for its delete |
+| Compare versions alone | Two different puts can both have stamp 0, and one of them may be public |
+
+The failure's message listed no copies, so the store was the first suspect. It now says until when a put's copies came.
+
 ## Runs
 2,000 seeds of `stories` passed before that fix and the stricter oracle, and 21 after them. A seed costs about 4 s of CPU on a crowded machine.
 Each older load passed 200 new seeds. No run has a restore, which needs HTTP, or a put without a stamp under faults.

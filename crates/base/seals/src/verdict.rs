@@ -185,9 +185,12 @@ impl Orders {
             return Verdict::ADMITTED;
         }
         // A copy that comes late changes nothing. A veil would hide the filing's earlier revisions from receipts.
-        let was_restored = |veil: &Veil| veil.spares_earlier && veil.covers(row.version, || row.fields);
-        let is_known_replaced =
-            held >= Some(row.version) || (!is_unsealed && seals.veils.iter().any(was_restored));
+        // A put that was veiled is not held, so its veil stands for it.
+        let has_overtaken = |veil: &Veil| {
+            let is_later = if veil.spares_earlier { !is_unsealed } else { veil.version >= row.version };
+            is_later && veil.covers(row.version, || row.fields)
+        };
+        let is_known_replaced = held >= Some(row.version) || seals.veils.iter().any(has_overtaken);
         if is_known_replaced || row.version.revision <= seals.deleted {
             return Verdict::LEFT_OUT;
         }

@@ -62,6 +62,9 @@ impl World {
                 }
             }
             ["place", docket] => cluster.place(docket, Extent::Forever, self.steps),
+            ["place", docket, "through", number] => {
+                cluster.place(docket, Extent::Through(revision(number)), self.steps)
+            }
             ["seal", docket] => cluster.seal(docket, Extent::Forever, self.steps),
             ["seal", docket, "through", number] => {
                 cluster.seal(docket, Extent::Through(revision(number)), self.steps)
@@ -100,4 +103,16 @@ fn every_story_ends_as_it_says() {
         }
     }
     assert!(faults.is_empty(), "{faults:#?}");
+}
+
+/// A veiled put is not stored, so only the veils can tell that its copy is no news.
+#[test]
+fn a_late_copy_of_a_veiled_put_deletes_nothing_during_a_later_seal() {
+    for before in ["seal D, edit a 1 D", "seal D, seal F, edit a 1 D, edit a 1 F"] {
+        let mut world = World::default();
+        world.play("c", "put a 1 E");
+        world.first_stamp = None;
+        let story = format!("{before}, place D through 2, copy a 1 D, edit a 1 E, shows a 1 E");
+        assert!(story.split(", ").all(|step| world.play("c", step)), "{story}");
+    }
 }

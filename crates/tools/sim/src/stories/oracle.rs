@@ -97,15 +97,16 @@ impl History {
 /// Lists the calls in the order in which they began, each with its ticks.
 impl fmt::Debug for Case<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let puts =
-            self.filing.puts.iter().map(|Put { index, revision, docket, sent, saved, commit, .. }| {
+        let puts = self.filing.puts.iter().map(
+            |Put { index, revision, docket, sent, saved, commit, settled, .. }| {
                 let place =
                     if *index == Index::Keyword { format!(" in docket {docket}") } else { String::new() };
-                (
-                    *sent,
-                    format!("{saved} {index} {revision}{place}, commit {}", commit.map_or(NEVER, |it| it.0)),
-                )
-            });
+                let commit = commit.map_or(NEVER, |it| it.0);
+                let copies =
+                    if settled > saved { format!(", copies until {settled}") } else { String::new() };
+                (*sent, format!("{saved} {index} {revision}{place}, commit {commit}{copies}"))
+            },
+        );
         let deletes =
             self.filing.deletes.iter().map(|it| (it.sent, format!("{} delete {}", it.saved, it.through)));
         let orders = self.orders.iter().map(|Order { docket, through, begun, swept, stands_until, gone }| {

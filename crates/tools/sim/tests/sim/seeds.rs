@@ -49,13 +49,6 @@ fn stories_of_seals_and_corrections_end_rightly() {
     }
 }
 
-/// A known issue. Any change to the code may change what the seed does, so a pass does not prove a fix.
-#[test]
-#[should_panic(expected = "a public filing is hidden")]
-fn a_correction_is_shown_after_drafts_in_two_sealed_dockets() {
-    simulator(&["seeds", "70004..70005", "--load", "stories"]);
-}
-
 #[test]
 fn the_cluster_comes_through_each_mishap() {
     let summary = simulator(&["seeds", "0..7", "--load", "mishaps"]);
