@@ -62,6 +62,7 @@ class Query(TypedDict, total=False):
     total: bool
     facets: list[str]
     sort: Mapping[str, Literal["asc", "desc"]]
+    since: Commits | str
 
 
 def copied(op: Op) -> Op:
@@ -104,6 +105,8 @@ def encode(body: Mapping[str, Any]) -> bytes:
         present["tokens"] = [_base64(row) for row in rows]
     if isinstance(present.get("at"), Commits):
         present["at"] = present["at"]._asdict()
+    if isinstance(present.get("since"), Commits):
+        present["since"] = str(present["since"])
     return _ENCODER.encode(present).encode()
 
 

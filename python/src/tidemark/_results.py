@@ -105,7 +105,7 @@ class Page:
 
     @property
     def at(self) -> Commits:
-        """The pinned commits. Pass them to `search` to repeat it, or to `hold` to keep them."""
+        """The pinned commits. Pass them as `at` to `search` or `hold`, or as `since` for what is new."""
         return Commits(**{index: stage.commit for index, stage in self.stages.items()})
 
     @classmethod
@@ -139,6 +139,11 @@ class OpenedReceipt:
     withheld: list[int]
     """The places in the answer, from 1, of the hits that are left out of `hits`."""
     stages: dict[Index, Stage]
+
+    @property
+    def at(self) -> Commits:
+        """The answer's commits. Pass them as `since` to list what is new."""
+        return Commits(**{index: stage.commit for index, stage in self.stages.items()})
 
     @classmethod
     def from_json(cls, opened: Json) -> "OpenedReceipt":

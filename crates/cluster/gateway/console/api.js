@@ -11,6 +11,13 @@ export const session = () => sessionStorage.getItem("session") ?? "0.0.0";
 /** A number that a double can't hold exactly, such as a long case number, stays as it was written. */
 const withAllDigits = (_, value, { source } = {}) => (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER ? (source ?? value) : value);
 
+/** An opened receipt gives a list of filters if a field has several conditions. A search takes one object that repeats the field. */
+function toJson({ filter, ...rest }) {
+  if (!Array.isArray(filter)) return JSON.stringify({ ...rest, filter });
+  const conditions = filter.map((one) => JSON.stringify(one).slice(1, -1));
+  return `${JSON.stringify(rest).slice(0, -1)},"filter":{${conditions.join(",")}}}`;
+}
+
 /** Throws an error with a `message`, and with the API's `code` if the gateway gave one. */
 export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   const key = sessionStorage.getItem("key");
@@ -18,7 +25,7 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: key ? { Authorization: `Bearer ${key}` } : {},
-    body: body && JSON.stringify(body),
+    body: body && toJson(body),
     signal: AbortSignal.timeout(patienceMs),
   }).catch(() => {
     throw unanswered("The search service did not answer. Check your connection, and try again.");

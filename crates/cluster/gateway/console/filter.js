@@ -95,6 +95,11 @@ export function describeOrder(sort = {}) {
   return field && `by ${field}, ${direction === "desc" ? "descending" : "ascending"}`;
 }
 
+export function describeSearch(request) {
+  const filter = describeFilter(request.filter);
+  return [describeSought(request, (text) => `“${text}”`), filter && `where ${filter}`, describeOrder(request.sort)].filter(Boolean).join(", ");
+}
+
 /** All else in a request that decides its hits. A link may hold the receipt of a program's search, too. */
 export function describeOptions(request) {
   const candidates = request.candidates ?? Math.max(CANDIDATES, request.limit ?? 0);
@@ -106,6 +111,7 @@ export function describeOptions(request) {
     request.tokens && "reranked by token vectors",
     request.keyword_only && "keywords only",
     request.same_revision && "one revision in all indexes",
+    request.since && `only what was new since commits ${request.since}`,
     request.exact && "every vector scanned",
   ];
   return options.filter(Boolean).join("; ");

@@ -5,6 +5,7 @@ import { watchCluster } from "./cluster.js";
 import { followHistory } from "./dialog.js";
 import { byId, notice } from "./dom.js";
 import { Listing } from "./listing.js";
+import { showNews } from "./news.js";
 import { keepPlace, keptPlace } from "./place.js";
 import { DAMAGED, showReceipt } from "./receipt.js";
 import { asksForSomething, fillForm, showSearch } from "./search.js";
@@ -60,18 +61,19 @@ async function route({ isReturn = false, place } = {}) {
     listing.refreshAge();
     return scrollTo(0, listing.scrollY);
   }
-  const show = new Map([["search", showSearch], ["receipt", showReceipt]]).get(name);
+  const show = new Map([["search", showSearch], ["receipt", showReceipt], ["new", showNews]]).get(name);
   if (!show) return listing.part("notices").append(notice("error", DAMAGED));
   await show(listing, params, place?.length);
   if (!place || shown.listing !== listing) return;
   await listing.reopen(place.openId);
   // A citation's page goes to the cited hit, or to the notice that it is withheld.
-  if (name === "search") scrollTo(0, place.scrollY);
+  if (name !== "receipt") scrollTo(0, place.scrollY);
 }
 
 /** What tells this tab from the others. It has nothing of any filing, since the browser's history keeps it. */
 function subjectOf(name, params) {
   if (name === "cluster") return "Cluster";
+  if (name === "new") return "What is new";
   if (name === "receipt") return `Cited result ${Number(params.get("rank"))}`;
   return ["q", "court", "field", "from", "to"].map((key) => params.get(key)).filter(Boolean).join(", ");
 }

@@ -1,8 +1,8 @@
 // The view that a citation's link opens.
 
 import { call, isOutage } from "./api.js";
-import { notice } from "./dom.js";
-import { describeFilter, describeOptions, describeOrder, describeSought } from "./filter.js";
+import { element, notice } from "./dom.js";
+import { describeOptions, describeSearch } from "./filter.js";
 import { markCited } from "./listing.js";
 import { refusal, refusalWhileTrying } from "./refusal.js";
 
@@ -16,7 +16,7 @@ async function openReceipts(listing, receipts) {
     for (;;) {
       try {
         const pages = [];
-        for (const receipt of receipts) pages.push(await call("v1/receipts/open", { receipt }));
+        for (const receipt of receipts) pages.push({ ...(await call("v1/receipts/open", { receipt })), receipt });
         return pages;
       } catch (error) {
         if (!isOutage(error) || !listing.root.isConnected) throw error;
@@ -29,33 +29,39 @@ async function openReceipts(listing, receipts) {
   }
 }
 
+/** The pages of a link's receipts. If they can't be opened, it says why and returns nothing. */
+export async function openLink(listing, params) {
+  // A link that is copied from a sentence takes its punctuation along. A receipt has only letters, digits, - and _.
+  const receipts = params.get("pages")?.replace(/[^\w-]+$/, "").split(".");
+  let problem = notice("error", DAMAGED);
+  try {
+    if (receipts) return await openReceipts(listing, receipts);
+  } catch (error) {
+    const isDamaged = error.code === "invalid_request" && error.message.includes("damaged");
+    if (!isDamaged) problem = refusal(error);
+  }
+  listing.part("notices").append(problem);
+}
+
 export async function showReceipt(listing, params) {
   const say = (kind, message) => listing.part("notices").append(notice(kind, message));
   const rank = Number(params.get("rank"));
   const before = Number(params.get("before"));
-  // A link that is copied from a sentence takes its punctuation along. A receipt has only letters, digits, - and _.
-  const receipts = params.get("pages")?.replace(/[^\w-]+$/, "").split(".");
-  if (!receipts || ![rank, before].every(Number.isInteger) || rank < 1 || before < 0) return say("error", DAMAGED);
-  let pages;
-  try {
-    pages = await openReceipts(listing, receipts);
-  } catch (error) {
-    const isDamaged = error.code === "invalid_request" && error.message.includes("damaged");
-    return isDamaged ? say("error", DAMAGED) : listing.part("notices").append(refusal(error));
-  }
+  if (![rank, before].every(Number.isInteger) || rank < 1 || before < 0) return say("error", DAMAGED);
+  const pages = await openLink(listing, params);
+  if (!pages) return;
   // The cited hit is on the last page, unless the link was cut between two receipts.
   const sizes = pages.map((page) => page.hits.length + page.withheld.length);
   const total = sizes.reduce((sum, size) => sum + size, before);
   if (rank > total || rank <= total - sizes.at(-1)) return say("error", DAMAGED);
 
   listing.length = before;
-  const items = pages.flatMap((page, place) => listing.add(receipts[place], page));
-  const { request } = pages[0];
-  const filter = describeFilter(request.filter);
+  const items = pages.flatMap((page) => listing.add(page.receipt, page));
+  const { request, receipt } = pages[0];
   const options = describeOptions(request);
-  const search = [describeSought(request, (text) => `“${text}”`), filter && `where ${filter}`, describeOrder(request.sort)];
   const results = before ? `results ${before + 1} to ${total}` : "the first results";
-  say("info", `These were ${results} for ${search.filter(Boolean).join(", ")}.${options && ` Options: ${options}.`}`);
+  say("info", `These were ${results} for ${describeSearch(request)}.${options && ` Options: ${options}.`}`);
+  listing.part("understood").append(element("a", { href: `#new?pages=${receipt}` }, "What is new since"));
   listing.showFreshness();
 
   const withheld = pages.flatMap((page, place) => page.withheld.map((rank) => listing.pages[place].before + rank));

@@ -51,17 +51,23 @@ function checkFormShows(params) {
 /** Lists the first page, or as many pages as give `length` hits. */
 export const showSearch = (listing, params, length = 0) => new Search(listing, params).start(length);
 
+/** The same for a search that the form can't show. `caption` says what it is. */
+export const showRequest = (listing, request, caption, length = 0) => new Search(listing, new URLSearchParams(), request, caption).start(length);
+
 class Search {
   #listing;
   #params;
   #request;
+  #caption;
   /** The newest page's answer. */
   #last;
   #counts;
 
-  constructor(listing, params) {
+  constructor(listing, params, request, caption) {
     this.#listing = listing;
     this.#params = params;
+    this.#request = request;
+    this.#caption = caption;
     listing.part("more").onclick = () => this.#more();
     listing.onSealed = () => this.#counts?.recount();
   }
@@ -70,7 +76,7 @@ class Search {
     const notices = this.#listing.part("notices");
     try {
       checkFormShows(this.#params);
-      this.#request = requestOf(this.#params);
+      this.#request ??= requestOf(this.#params);
       const items = this.#addFirst(await this.#askFirst(notices));
       await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
       while (this.#listing.length < length && this.#last.cursor) this.#add(await this.#ask(notices, { cursor: this.#last.cursor }));
@@ -114,6 +120,7 @@ class Search {
 
   #addFirst(answer, answeredAt = Date.now()) {
     this.#listing.clear();
+    if (this.#caption) this.#listing.part("notices").append(notice("info", this.#caption));
     const items = this.#add(answer);
     this.#listing.showFreshness(this.#request.at ? undefined : answeredAt);
     if (answer.understood) this.#listing.part("understood").append("Understood as: ", element("code", {}, answer.understood));
@@ -227,7 +234,8 @@ class Search {
     } else if (!this.#listing.length) {
       const filter = describeFilter(this.#request.filter);
       if (this.#last.warnings?.some(({ code }) => code === "no_words")) return;
-      yield notice("info", filter ? `No filing matches the search and its filters: ${filter}.` : "No filing matches.");
+      if (this.#request.since) yield notice("info", "Nothing is new.");
+      else yield notice("info", filter ? `No filing matches the search and its filters: ${filter}.` : "No filing matches.");
     }
   }
 

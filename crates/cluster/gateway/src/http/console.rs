@@ -34,6 +34,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("listing.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
     asset!("marks.js", "text/javascript"),
+    asset!("news.js", "text/javascript"),
     asset!("place.js", "text/javascript"),
     asset!("receipt.js", "text/javascript"),
     asset!("refusal.js", "text/javascript"),

@@ -5,6 +5,7 @@ pub mod check;
 pub mod erase;
 pub mod fields;
 mod filter;
+mod follow;
 pub mod hold;
 pub mod import;
 pub mod lost_batches;

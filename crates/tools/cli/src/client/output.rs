@@ -13,7 +13,7 @@ use serde::Serialize;
 pub struct Format {
     /// Print JSON instead of a table
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Format {

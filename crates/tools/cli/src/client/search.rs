@@ -17,6 +17,7 @@ use tidemark_core::{Commits, Filter, Index, limits::MAX_CANDIDATES};
 
 use super::{
     filter::FilterArgs,
+    follow::FollowArgs,
     output::{Format, count, or_dash, table},
 };
 
@@ -26,7 +27,7 @@ const FIELD_CHARACTERS: usize = 100;
 #[derive(clap::Args)]
 pub struct Args {
     /// A question, or terms and connectors: '"probable cause" /s warrant!'. Leave it out to list what a filter matches
-    #[arg(required_unless_present_any = ["conditions", "filter", "total", "facets", "sort"])]
+    #[arg(required_unless_present_any = ["conditions", "filter", "total", "facets", "sort", "since", "follow", "bookmark"])]
     text: Vec<String>,
     #[command(flatten)]
     filter: FilterArgs,
@@ -45,6 +46,11 @@ pub struct Args {
     /// List all those filings in the order of this field, such as filed or filed:desc
     #[arg(long, value_name = "FIELD[:asc|:desc]", value_parser = order)]
     sort: Option<(String, Direction)>,
+    /// List only the matches that became eligible, or were put again, after these commits
+    #[arg(long, value_name = "K.D.T")]
+    since: Option<Commits>,
+    #[command(flatten)]
+    follow: FollowArgs,
     /// Take the text as words alone, with no operators or quotes
     #[arg(long)]
     plain: bool,
@@ -106,30 +112,39 @@ pub async fn run(args: Args) -> Result<()> {
         total: args.total,
         facets: Some(args.facets).filter(|fields| !fields.is_empty()),
         sort: args.sort.map(|sort| [sort].into()),
+        since: args.since.map(Session),
         ..SearchRequest::default()
     };
-    let response = Client::new(&args.client)?.search(&request).await?;
+    let client = Client::new(&args.client)?;
+    if args.follow.is_wanted() {
+        return args.follow.run(&client, request, args.format.json).await;
+    }
+    let response = client.search(&request).await?;
     if let Some(path) = &args.receipt {
         save(response.receipt.as_deref().context("the gateway gave no receipt")?, path)?;
     }
     args.format.print(&response, |response| {
         let hits = match &response.hits[..] {
+            [] if args.since.is_some() => "Nothing is new.".into(),
             [] => format!("No hits.{}", args.filter.advice()),
-            hits => table(["id", "revision", "score", "filing"], hits.iter().flat_map(hit_rows)),
+            hits => hit_table(hits),
         };
-        let more = response.cursor.iter().map(|cursor| format!("\nNext page: --cursor {cursor}"));
+        let more = match (&response.cursor, args.since) {
+            (Some(cursor), _) => format!("\nNext page: --cursor {cursor}"),
+            (None, Some(_)) => format!("\nNext time: --since {}", response.session),
+            (None, None) => String::new(),
+        };
         let understood =
             String::from_iter(response.understood.iter().map(|query| format!("Understood as: {query}\n\n")));
         let warnings =
             String::from_iter(response.warnings.iter().map(|it| format!("Warning: {}\n\n", it.message)));
         format!(
-            "{hits}\n\n{warnings}{understood}{}{}\n\n{}{}Repeat this search: --at {}{}",
+            "{hits}\n\n{warnings}{understood}{}{}\n\n{}{}Repeat this search: --at {}{more}",
             counts(response),
             stages(&response.stages),
             left_out(response),
             cut(response),
             response.at(),
-            more.collect::<String>()
         )
     })
 }
@@ -196,6 +211,10 @@ fn cut(response: &SearchResponse) -> String {
         false => "Narrow the search".into(),
     };
     format!("The list was cut at {candidates} candidates, and more filings may match. {remedy}.\n")
+}
+
+pub fn hit_table(hits: &[Hit]) -> String {
+    table(["id", "revision", "score", "filing"], hits.iter().flat_map(hit_rows))
 }
 
 pub fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
