@@ -91,6 +91,41 @@ fn filters_become_conditions_and_back() {
 }
 
 #[test]
+fn not_any_and_exists_mean_what_they_say_and_are_written_back() {
+    let fields = [r#"{"court": "ca1", "judge": "Lynch"}"#, r#"{"court": "ca9", "judge": []}"#, "{}"];
+    for (filter, expected) in [
+        (json!({"$not": {"court": ["ca9"]}}), [true, false, true]),
+        (json!({"$not": {}}), [false; 3]),
+        (json!({"$any": []}), [false; 3]),
+        (json!({"judge": {"exists": true}}), [true, false, false]),
+        (json!({"court": {"exists": true}, "judge": {"exists": false}}), [false, true, false]),
+        (json!({"$any": [{"judge": ["Lynch"]}, {"court": {"exists": false}}]}), [true, false, true]),
+    ] {
+        let read = search(json!({"filter": filter})).unwrap().filter.unwrap();
+        assert_eq!(fields.map(|fields| read.0.matches_json(fields)), expected, "{filter}");
+        assert_eq!(serde_json::to_value(&read).unwrap(), filter);
+    }
+    for filter in [
+        json!({"$not": "ca9"}),
+        json!({"$any": {"court": "ca9"}}),
+        json!({"judge": {"exists": "yes"}}),
+        json!({"judge": {"exists": true, "gte": "A"}}),
+    ] {
+        assert_eq!(search(json!({"filter": filter})).unwrap_err().code, ErrorCode::InvalidRequest);
+    }
+}
+
+#[test]
+fn the_limits_on_nested_filters_are_exact() {
+    let deep = |depth| (0..depth).fold(json!({"a": {"exists": false}}), |inner, _| json!({"$not": inner}));
+    let wide = |width| json!({"$any": vec![json!({}); width]});
+    for (allowed, refused) in [(deep(8), deep(9)), (wide(256), wide(257))] {
+        search(json!({"filter": allowed})).unwrap();
+        assert_eq!(search(json!({"filter": refused})).unwrap_err().code, ErrorCode::TooLarge);
+    }
+}
+
+#[test]
 fn a_bad_op_is_named_by_place_and_id() {
     let body = json!({"ops": [Op::delete("a", Revision(1)), {"op": "put", "revision": -1, "id": "b"}]});
     let message = parse_write(body.to_string().as_bytes()).unwrap_err().message;

@@ -4,6 +4,7 @@
 //! must find them all, so values are compared by what they say and not by their JSON type. The functions here
 //! are the definition. The index's matcher finds the same documents faster.
 
+mod nesting;
 mod spans;
 
 use std::{
@@ -36,6 +37,12 @@ pub enum Condition {
     /// A query that a value's words must match. Only a search's `text` makes one, so no seal has it. Only a shard's index of
     /// fields can judge it, and [`Filter::matches`] takes it to be unmet.
     Words(String),
+    /// The field has a value. Like the two below, it is only for searches.
+    Exists,
+    /// The document fails this filter. It stands under the name [`Filter::NOT`], which is no field's.
+    Not(#[serde(deserialize_with = "nesting::deserialize")] Filter),
+    /// The document passes one of these at least. It stands under the name [`Filter::ANY`].
+    Any(#[serde(deserialize_with = "nesting::deserialize")] Vec<Filter>),
 }
 
 /// Field names with their conditions, all of which must match. An empty filter passes everything.
@@ -43,6 +50,20 @@ pub enum Condition {
 pub struct Filter(pub Vec<(String, Condition)>);
 
 impl Filter {
+    pub const NOT: &str = "$not";
+    pub const ANY: &str = "$any";
+
+    /// The entry of another filter that passes just what this one fails.
+    pub fn negated(self) -> (String, Condition) {
+        (Self::NOT.into(), Condition::Not(self))
+    }
+
+    /// Whether it has a condition that no seal may have. A seal is remembered by the values that it matched, and these
+    /// can match with none.
+    pub fn is_only_for_searches(&self) -> bool {
+        self.0.iter().any(|(_, condition)| !matches!(condition, Condition::AnyOf(_) | Condition::Range(..)))
+    }
+
     /// Whether a document with these fields passes. They are a JSON object, or empty for none.
     pub fn matches_json(&self, fields: &str) -> bool {
         self.matches(&Self::read_fields(fields))
@@ -64,9 +85,10 @@ impl Filter {
 
     /// As [`Self::matches_json`], for fields that are parsed once and tested against many filters.
     pub fn matches(&self, fields: &Map<String, Value>) -> bool {
-        self.0.iter().all(|(name, condition)| {
-            let values = fields.get(name).map(Scalar::all_of).unwrap_or_default();
-            condition.met_by(&values).is_some()
+        self.0.iter().all(|(name, condition)| match condition {
+            Condition::Not(filter) => !filter.matches(fields),
+            Condition::Any(filters) => filters.iter().any(|filter| filter.matches(fields)),
+            _ => condition.met_by(&fields.get(name).map(Scalar::all_of).unwrap_or_default()).is_some(),
         })
     }
 }
@@ -82,16 +104,17 @@ impl Condition {
                 let range = Between::new(low, high);
                 values.iter().find(|value| range.contains(value))
             }
-            Self::Words(_) => None,
+            Self::Exists => values.first(),
+            Self::Words(_) | Self::Not(_) | Self::Any(_) => None,
         }
     }
 
-    /// How much it counts towards the limit on a filter's values.
+    /// How much it counts towards the limit on a filter's values, apart from any filters inside it.
     pub fn values(&self) -> usize {
         match self {
             Self::AnyOf(values) => values.len().max(1),
             Self::Range(..) => 2,
-            Self::Words(_) => 1,
+            Self::Words(_) | Self::Exists | Self::Not(_) | Self::Any(_) => 1,
         }
     }
 
@@ -127,7 +150,7 @@ impl Condition {
         match self {
             Self::AnyOf(values) => values.iter().collect(),
             Self::Range(low, high) => [low, high].into_iter().filter_map(end).collect(),
-            Self::Words(_) => Vec::new(),
+            Self::Words(_) | Self::Exists | Self::Not(_) | Self::Any(_) => Vec::new(),
         }
     }
 

@@ -58,9 +58,7 @@ impl HashedFilter {
                 Condition::AnyOf(values) => {
                     lists.push(values.iter().map(|value| ValueHash::of(field, &value.spelled())).collect())
                 }
-                Condition::Range(..) | Condition::Words(_) => {
-                    ranges.0.push((field.clone(), condition.clone()))
-                }
+                _ => ranges.0.push((field.clone(), condition.clone())),
             }
         }
         Self { lists, ranges }

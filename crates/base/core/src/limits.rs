@@ -18,6 +18,10 @@ pub const MAX_QUERY_TEXT_BYTES: usize = 256 * MAX_QUERY_WORDS;
 pub const MAX_QUERY_TOKENS: usize = 256;
 /// Each is looked up in every segment of every partition.
 pub const MAX_FILTER_VALUES: usize = 10_000;
+/// Of `$not` and `$any` inside one another.
+pub const MAX_FILTER_DEPTH: usize = 8;
+/// The conditions inside all of a filter's `$not` and `$any`. Each takes a pass over a bit for every document.
+pub const MAX_NESTED_CONDITIONS: usize = 256;
 pub const MAX_HITS: usize = 1000;
 /// Of a search's facets together, and of the values by which a page is sorted.
 pub const MAX_VALUE_BYTES: usize = 4 << 20;

@@ -8,6 +8,7 @@ export const CANDIDATES = 100;
 const QUOTED = String.raw`"((?:[^"]|"")*)"`;
 /** Read as part of a value, these would match nothing, where a list, a range or a pattern was meant. */
 const NEEDS_QUOTES = /[,;|*=<>"“”]|^['‘![]/;
+const NAME_AND_VALUE = /^([^=<>!~"“”]*[^=<>!~"“”:\s])\s*=\s*(.+)$/;
 
 const quote = (text) => `"${text.replaceAll('"', '""')}"`;
 const unquote = (inner) => inner.replaceAll('""', '"');
@@ -41,7 +42,7 @@ export function filterOf(params) {
   if (gte || lte) filter.set("filed", { gte, lte });
 
   if (params.get("field")) {
-    const [, name, value] = params.get("field").trim().match(/^([^=<>!~"“”]*[^=<>!~"“”:\s])\s*=\s*(.+)$/) ?? [];
+    const [, name, value] = params.get("field").trim().match(NAME_AND_VALUE) ?? [];
     if (!name) throw new Error("Write the other field as name=value, such as docket=24-1138. For a range of dates, use “Filed from” and “to”.");
     if (filter.has(name)) {
       const control = name === "court" ? "Courts" : "Filed";
@@ -49,15 +50,22 @@ export function filterOf(params) {
     }
     filter.set(name, isAsWritten ? value : valueOf(name, value));
   }
+  if (params.get("except")) filter.set("$not", excludedBy(params.get("except")));
   return Object.fromEntries(filter);
 }
 
-function valueOf(name, typed) {
+function excludedBy(typed) {
+  const [, name, value] = typed.trim().match(NAME_AND_VALUE) ?? [];
+  if (!name) throw new Error("Write what to leave out as name=value, such as court=ca9.");
+  return { [name]: name === "court" ? splitCourts(value).flatMap(spellings) : valueOf(name, value, "Leave out") };
+}
+
+function valueOf(name, typed, control = "Other field") {
   const [, inner] = typed.match(new RegExp(`^${QUOTED}$`)) ?? [];
   if (inner !== undefined) return unquote(inner);
   if (!NEEDS_QUOTES.test(typed)) return typed;
   const several = name === "court" ? " For several courts, use “Courts”." : "";
-  throw new Error(`“Other field” takes one exact value.${several} If all of this is the value, write ${name}=${quote(typed)}.`);
+  throw new Error(`“${control}” takes one exact value.${several} If all of this is the value, write ${name}=${quote(typed)}.`);
 }
 
 /** The courts to type for a filter's `names`. */
@@ -76,10 +84,17 @@ export function describeFilter(filter) {
   const describe = (condition) => {
     if (typeof condition !== "object") return `is ${quote(String(condition))}`;
     if (Array.isArray(condition)) return `is ${courtsNamed(condition.map(String)).map((court) => joinCourts([court])).join(" or ")}`;
+    if ("exists" in condition) return condition.exists ? "is given" : "is not given";
     return Object.entries(condition).filter(([, value]) => value !== undefined).map(([bound, value]) => `${words[bound]} ${value}`).join(" ");
   };
   const conditions = [filter ?? {}].flat().flatMap(Object.entries);
-  return conditions.map(([name, condition]) => `${name} ${describe(condition)}`).join("; ");
+  const nested = (inner) => `(${describeFilter(inner) || "any filing"})`;
+  const describeEntry = ([name, condition]) => {
+    if (name === "$not") return `not ${nested(condition)}`;
+    if (name === "$any") return condition.map(nested).join(" or ") || "no filing";
+    return `${name} ${describe(condition)}`;
+  };
+  return conditions.map(describeEntry).join("; ");
 }
 
 /** What a request looks for, apart from its filter. */

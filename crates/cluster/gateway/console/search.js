@@ -23,7 +23,7 @@ const BETTER_CONTROLS = new Map([
 ]);
 
 /** Whether the search has words or a filter. The other options alone ask for nothing. */
-export const asksForSomething = (params) => ["q", "court", "from", "to", "field"].some((name) => params.get(name)?.trim());
+export const asksForSomething = (params) => ["q", "court", "from", "to", "field", "except"].some((name) => params.get(name)?.trim());
 
 export function fillForm(params) {
   byId("query").elements.q.setCustomValidity("");

@@ -15,7 +15,7 @@ use tidemark_core::{
 
 use tidemark_text::{Query, Syntax};
 
-use crate::{FieldWords, likeness, segment::Field, term};
+use crate::{FieldWords, compound::Compound, likeness, segment::Field, term};
 
 /// The terms for each of [`Shapes::starts`].
 const SPACING: usize = 8;
@@ -46,12 +46,13 @@ pub(crate) struct Shapes {
 }
 
 /// A filter with its values spelled as terms, which is done once for all segments.
-pub struct Sought<'f>(pub(crate) Vec<(&'f str, SoughtTerms<'f>)>);
+pub struct Sought<'f>(pub(crate) Vec<(&'f str, SoughtTerms<'f>)>, pub(crate) Vec<Compound<'f>>);
 
 pub(crate) enum SoughtTerms<'f> {
     AnyOf(Vec<SoughtValue<'f>>),
     Range(Box<SoughtRange>),
     Words(Box<Query>),
+    Every,
     /// Also the terms that can't be judged, since they or the condition can be read in more than one way.
     OrInDoubt(Box<Self>),
 }
@@ -76,21 +77,42 @@ pub(crate) struct SoughtRange {
 
 impl<'f> Sought<'f> {
     pub fn new(filter: &'f Filter) -> Self {
-        let terms = |condition: &'f Condition| match condition {
-            Condition::AnyOf(values) => SoughtTerms::AnyOf(values.iter().map(SoughtValue::new).collect()),
-            Condition::Range(low, high) => {
-                SoughtTerms::Range(SoughtRange::new(Between::new(low, high)).into())
+        let mut fields = Vec::with_capacity(filter.0.len());
+        let mut compounds = Vec::new();
+        for (name, condition) in &filter.0 {
+            let mut add = |terms| fields.push((&name[..], terms));
+            match condition {
+                Condition::AnyOf(values) => {
+                    add(SoughtTerms::AnyOf(values.iter().map(SoughtValue::new).collect()))
+                }
+                Condition::Range(low, high) => {
+                    add(SoughtTerms::Range(SoughtRange::new(Between::new(low, high)).into()))
+                }
+                // A gateway has parsed it already.
+                Condition::Words(text) => {
+                    add(SoughtTerms::Words(Query::parse(text, Syntax::Legal).unwrap_or_default().into()))
+                }
+                Condition::Exists => add(SoughtTerms::Every),
+                Condition::Not(filter) => compounds.push(Compound::Not(Self::new(filter))),
+                Condition::Any(filters) => {
+                    compounds.push(Compound::Any(filters.iter().map(Self::new).collect()))
+                }
             }
-            // A gateway has parsed it already.
-            Condition::Words(text) => {
-                SoughtTerms::Words(Query::parse(text, Syntax::Legal).unwrap_or_default().into())
-            }
-        };
-        Self(filter.0.iter().map(|(name, condition)| (&name[..], terms(condition))).collect())
+        }
+        Self(fields, compounds)
+    }
+
+    /// Whether it has a `$not` or an `$any`. Only a [`crate::Matcher`] applies those, so a row that passes the tests of
+    /// all its fields may still fail.
+    pub fn has_compounds(&self) -> bool {
+        !self.1.is_empty()
     }
 
     pub(crate) fn or_in_doubt(self) -> Self {
-        Self(self.0.into_iter().map(|(name, terms)| (name, SoughtTerms::OrInDoubt(terms.into()))).collect())
+        Self(
+            self.0.into_iter().map(|(name, terms)| (name, SoughtTerms::OrInDoubt(terms.into()))).collect(),
+            self.1,
+        )
     }
 }
 
@@ -185,12 +207,13 @@ impl Search<'_> {
                     FieldWords::of(*self.field).matching(query, &|| Ok(())).expect("nothing stops it");
                 self.found.extend(places.into_iter().map(|place| place as usize..place as usize + 1));
             }
+            SoughtTerms::Every => self.found.push(0..self.field.term_count()),
             SoughtTerms::OrInDoubt(inner) => {
                 self.terms(inner);
                 match &**inner {
                     SoughtTerms::AnyOf(values) => self.doubtful_values(values),
                     SoughtTerms::Range(range) => self.doubtful_range(range),
-                    SoughtTerms::Words(_) | SoughtTerms::OrInDoubt(_) => {}
+                    SoughtTerms::Words(_) | SoughtTerms::Every | SoughtTerms::OrInDoubt(_) => {}
                 }
             }
         }

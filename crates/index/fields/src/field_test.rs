@@ -34,7 +34,7 @@ enum Source<'a> {
 }
 
 impl FieldsSegment {
-    /// Each condition's field, with its test unless no row meets it.
+    /// Each condition's field, with its test unless no row meets it. See also [`Sought::has_compounds`].
     pub fn tests_of<'f>(
         &self,
         sought: &Sought<'f>,

@@ -6,6 +6,7 @@
 
 mod bands;
 mod column_index;
+mod compound;
 mod dictionary;
 mod extents;
 mod field_test;

@@ -142,6 +142,13 @@ impl FieldsSegment {
                 }
             }
         }
+        for compound in &sought.1 {
+            let mut own = compound.rows(self);
+            if let Some((_, earlier)) = &listed {
+                own &= earlier;
+            }
+            listed = Some((own.count_ones(..), own));
+        }
         tests.extend(listed.map(|(at_most, rows)| (at_most, Test::Rows(rows))));
         tests.sort_by_key(|&(at_most, _)| at_most);
         let at_most = tests.first().map_or(rows, |&(at_most, _)| at_most.min(rows));

@@ -33,7 +33,8 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
     assert_eq!(segment.matcher(filter).rows(), matcher.rows(), "rows kept from the first time differ");
     assert!(matcher.at_most() >= expected.len());
 
-    filter.0.iter().for_each(|only| assert_test_agrees(segment, rows, &Filter(vec![only.clone()])));
+    let of_fields = filter.0.iter().filter(|(name, _)| !name.starts_with('$'));
+    of_fields.for_each(|only| assert_test_agrees(segment, rows, &Filter(vec![only.clone()])));
 
     let firsts = (0..rows.len()).step_by(64 * 21);
     for first in firsts.clone().chain(firsts.rev().step_by(2)) {
@@ -117,8 +118,25 @@ fn filter() -> impl Strategy<Value = Filter> {
     vec(("common|common|rare|list|absent", condition(scalar)), 0..3).prop_map(Filter)
 }
 
+fn nested_filter() -> impl Strategy<Value = Filter> {
+    let exists = "common|rare|list|absent".prop_map(|name| one(&name, Condition::Exists));
+    prop_oneof![filter(), exists].prop_recursive(3, 12, 3, |inner| {
+        prop_oneof![
+            inner.clone().prop_map(|filter| Filter(vec![filter.negated()])),
+            vec(inner.clone(), 0..3).prop_map(|filters| one(Filter::ANY, Condition::Any(filters))),
+            vec(inner, 2).prop_map(|both| Filter(both.into_iter().flat_map(|filter| filter.0).collect())),
+        ]
+    })
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn nested_filters_agree_with_the_json(rows in vec(row(), 0..150), filters in vec(nested_filter(), 20)) {
+        let segment = built(&rows).0;
+        filters.iter().for_each(|filter| assert_agrees(&segment, &rows, filter));
+    }
 
     #[test]
     fn filters_agree_with_the_json(parts in vec(vec(row(), 0..150), 1..4), filters in vec(filter(), 20)) {
@@ -147,7 +165,7 @@ fn every_width_of_column_tells_its_last_value_from_an_absent_one() {
         let segment = built(&rows).0;
         let from = |least| Condition::Range(Bound::Included(Scalar::Integer(least)), Bound::Unbounded);
         let odd = Condition::AnyOf((distinct - 41..=distinct).step_by(2).map(Scalar::Integer).collect());
-        for condition in [from(0), from(133), from(distinct - 3), odd] {
+        for condition in [from(0), from(133), from(distinct - 3), odd, Condition::Exists] {
             assert_agrees(&segment, &rows, &Filter(vec![("n".into(), condition)]));
         }
     }

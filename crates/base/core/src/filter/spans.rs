@@ -46,7 +46,7 @@ impl Scalar {
 impl Condition {
     pub fn spans(&self) -> Vec<RangeInclusive<Point>> {
         match self {
-            Self::Words(_) => Vec::new(),
+            Self::Words(_) | Self::Exists | Self::Not(_) | Self::Any(_) => Vec::new(),
             Self::AnyOf(values) => {
                 let points = values.iter().map(|value| Point(Reading::Spelling, value.spelled().into()));
                 points.map(|point| point.clone()..=point).collect()

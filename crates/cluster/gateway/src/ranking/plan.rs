@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use serde::Serialize;
 use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning, WarningCode};
 use tidemark_core::{
-    Filter,
+    Condition, Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
 };
 use tidemark_text::{EarlierQuery, FieldQuery, Fielded, Query, QueryError, Release};
@@ -115,20 +115,49 @@ fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, Api
 
 /// For a filter that a caller has written, unlike that of a rule which is swept or moved from another cluster.
 pub fn check_new_filter(filter: &Filter) -> Result<(), ApiError> {
-    filter.0.iter().try_for_each(|(field, condition)| {
-        condition
+    filter.0.iter().try_for_each(|(field, condition)| match condition {
+        Condition::Not(filter) => check_new_filter(filter),
+        Condition::Any(filters) => filters.iter().try_for_each(check_new_filter),
+        _ => condition
             .check_new()
-            .map_err(|cause| ApiError::invalid(format!("`filter`: field {field:?}: {cause}")))
+            .map_err(|cause| ApiError::invalid(format!("`filter`: field {field:?}: {cause}"))),
     })
 }
 
+/// As [`ordered_filter`], for a seal or the listing that leads to one.
+pub fn checked_filter(filter: Filter) -> Result<Filter, ApiError> {
+    if filter.is_only_for_searches() {
+        return Err(ApiError::invalid(
+            "`filter`: only a search takes `$not`, `$any` and `exists`; name the values or ranges to seal or list",
+        ));
+    }
+    ordered_filter(filter)
+}
+
 /// The filter with its fields in order.
-pub fn checked_filter(mut filter: Filter) -> Result<Filter, ApiError> {
+fn ordered_filter(mut filter: Filter) -> Result<Filter, ApiError> {
     let bytes = postcard::serialize_with_flavor(&filter, postcard::ser_flavors::Size::default());
     check_at_most("`filter`", bytes.expect("a filter is plain data"), MAX_FILTER_BYTES, "bytes")?;
-    // A cursor must not depend on the order in which a client writes an object's keys.
-    filter.0.sort_by(|a, b| a.0.cmp(&b.0));
+    put_in_order(&mut filter);
     Ok(filter)
+}
+
+/// A cursor must not depend on the order in which a client writes an object's keys.
+fn put_in_order(filter: &mut Filter) {
+    for (_, condition) in &mut filter.0 {
+        match condition {
+            Condition::Not(filter) => put_in_order(filter),
+            Condition::Any(filters) => filters.iter_mut().for_each(put_in_order),
+            _ => {}
+        }
+    }
+    // Each `"exists": false` has become a `$not`, so those go by the fields inside them.
+    filter.0.sort_by(|a, b| (&a.0, first_excluded(&a.1)).cmp(&(&b.0, first_excluded(&b.1))));
+}
+
+fn first_excluded(condition: &Condition) -> Option<&str> {
+    let Condition::Not(filter) = condition else { return None };
+    filter.0.first().map(|(field, _)| field.as_str())
 }
 
 impl Plan {
@@ -177,7 +206,7 @@ impl Plan {
         let tokens = (request.tokens)
             .map(|tokens| quantize("tokens", tokens.checked(token_dims, MAX_QUERY_TOKENS)?, token_dims));
         let (vector, tokens) = (vector.transpose()?, tokens.transpose()?);
-        let filter = checked_filter(request.filter.unwrap_or_default().0)?;
+        let filter = ordered_filter(request.filter.unwrap_or_default().0)?;
         check_new_filter(&filter)?;
 
         let sort = exhaustive.as_deref().and_then(|exhaustive| exhaustive.sort.as_ref());

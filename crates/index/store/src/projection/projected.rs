@@ -44,7 +44,7 @@ impl<'a> Projected<'a> {
         unknown: &'a Arc<Subset>,
         sought: &Sought<'_>,
     ) -> Option<Self> {
-        let mut is_whole = true;
+        let mut is_whole = !sought.has_compounds();
         let copied = copy.fields.tests_of(sought).filter(|(name, _)| {
             is_whole &= copy.has_field(name);
             copy.has_field(name)

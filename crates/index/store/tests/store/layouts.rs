@@ -97,7 +97,11 @@ fn filters() -> Vec<Filter> {
         let (own, court) = (("f".to_string(), condition), ("court".to_string(), any_of(&[2])));
         [Filter(vec![own.clone()]), Filter(vec![own, court])]
     };
-    conditions.into_iter().flat_map(alone_and_with_court).collect()
+    let own = |condition| Filter(vec![("f".into(), condition)]);
+    let court = ("court".to_string(), any_of(&[2]));
+    let either = Condition::Any(vec![own(any_of(&[1])), Filter(vec![court.clone()])]);
+    let nested = [Filter(vec![court, own(below(3)).negated()]), Filter(vec![(Filter::ANY.into(), either)])];
+    conditions.into_iter().flat_map(alone_and_with_court).chain(nested).collect()
 }
 
 fn gather(store: &Store, search: &Search, filter: &Filter, view: View) -> Gathered {

@@ -17,6 +17,30 @@ pub struct FilterArgs {
     filter: Option<SearchFilter>,
 }
 
+/// The conditions that only a search takes.
+#[derive(clap::Args)]
+pub struct SearchFilterArgs {
+    /// Leave out the filings that meet this condition, such as court=ca9. May be repeated
+    #[arg(long, value_name = "CONDITION", value_parser = condition)]
+    except: Vec<(String, Condition)>,
+    /// Only filings that have this field. May be repeated
+    #[arg(long, value_name = "FIELD")]
+    has: Vec<String>,
+    /// Only filings that lack this field. May be repeated
+    #[arg(long, value_name = "FIELD")]
+    lacks: Vec<String>,
+}
+
+impl SearchFilterArgs {
+    pub fn added_to(self, SearchFilter(Filter(mut all)): SearchFilter) -> SearchFilter {
+        let exists = |field| (field, Condition::Exists);
+        let excluded = self.except.into_iter().chain(self.lacks.into_iter().map(exists));
+        all.extend(excluded.map(|condition| Filter(vec![condition]).negated()));
+        all.extend(self.has.into_iter().map(exists));
+        SearchFilter(Filter(all))
+    }
+}
+
 impl FilterArgs {
     pub fn filter(&self) -> SearchFilter {
         let mut all: Vec<(String, Condition)> = Vec::new();

@@ -16,7 +16,7 @@ use tidemark_client::{
 use tidemark_core::{Commits, Filter, Index, limits::MAX_CANDIDATES};
 
 use super::{
-    filter::FilterArgs,
+    filter::{FilterArgs, SearchFilterArgs},
     follow::FollowArgs,
     output::{Format, count, or_dash, table},
 };
@@ -27,10 +27,12 @@ const FIELD_CHARACTERS: usize = 100;
 #[derive(clap::Args)]
 pub struct Args {
     /// A question, or terms and connectors: '"probable cause" /s warrant!'. Leave it out to list what a filter matches
-    #[arg(required_unless_present_any = ["conditions", "filter", "total", "facets", "sort", "since", "follow", "bookmark"])]
+    #[arg(required_unless_present_any = ["conditions", "filter", "except", "has", "lacks", "total", "facets", "sort", "since", "follow", "bookmark"])]
     text: Vec<String>,
     #[command(flatten)]
     filter: FilterArgs,
+    #[command(flatten)]
+    search_filter: SearchFilterArgs,
     /// How many hits to show [default: 10]
     #[arg(long, short = 'n')]
     limit: Option<u64>,
@@ -94,7 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
     let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
     let request = SearchRequest {
         text: (!args.text.is_empty()).then(|| args.text.join(" ")),
-        filter: Some(args.filter.filter()),
+        filter: Some(args.search_filter.added_to(args.filter.filter())),
         limit: args.limit,
         candidates: args.candidates,
         syntax: args.plain.then_some(Syntax::Plain),

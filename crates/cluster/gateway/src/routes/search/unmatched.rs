@@ -122,6 +122,15 @@ impl Attempt<'_> {
     async fn explain(&self, view: View, conditions: &[(String, Condition)]) -> Result<Warning, Failure> {
         let field = &conditions[0].0;
         let warning = |code, message| Warning { code, field: Some(field.clone()), message };
+        if let Condition::Not(_) | Condition::Any(_) = conditions[0].1 {
+            let message = match field.as_str() {
+                Filter::NOT => "The filter leaves out every filing.",
+                _ => {
+                    "No filing meets any of the filter's alternatives. Check their spelling and letter case."
+                }
+            };
+            return Ok(warning(WarningCode::UnmatchedValue, message.into()));
+        }
         let values = values_of(conditions);
         let unmatched = match &values[..] {
             [] => format!("No filing has a value of {} in that range.", quoted(field)),
