@@ -78,6 +78,27 @@ The two count as simultaneous, so our first guess was that the test was wrong. B
 The draft then won in none of 264 runs. The test's other correction failed to land in 2 of 192, as it did with 2a2edf87. By reading, it is refused when the last probe before the queue began
 is older than its own draft. A probe for each acknowledgement might end that.
 
+## A correction between a draft's head and its body
+`late_calls::a_held_up_batch_undoes_no_correction_though…` lost its correction once, on a busy machine. It sends a draft's head, has a correction acknowledged, and sends the draft's body 100 ms later.
+
+The heads came a millisecond apart, so both were within the allowance, both stamps counted as exact, and the leader checked nothing. An exact stamp is the upper bound, which is too high by as long as the call to the voters took.
+Whenever the draft's call was a few milliseconds slower than the correction's, the draft won. The same could happen with a body of up to a second late.
+`a_draft_undoes_no_correction_that_was_acknowledged_between_its_head_and_its_body` slows that call in the simulation, and failed before the change. The loss was not reproduced on real processes.
+
+| Option | Verdict. The losers were judged on paper |
+| --- | --- |
+| No allowance at all | The simplest rule. But two writers that put one revision at the same moment would get 503 on a quiet machine. So would a prompt correction through another gateway, unless every answer waited 20 ms |
+| Count the body's time towards the 100 ms of a long wait | It passes that test, and loses the same way with a body that is 50 ms late |
+| No allowance unless the whole request came within 20 ms | A busy gateway would lose the allowance just when it needs it |
+| **The allowance ends at the reading of the head, if a commit may lie between that and the body's end** | Chosen. A write that came after the head then overlaps the draft or has a higher stamp, however slow any call is |
+
+No write is now answered within 1 ms of its head. So a body that comes sooner can't have been overtaken, and small batches stay exact.
+The leader's test of overlap now looks both ways, so a slow draft that is plainly earlier than its correction gets 200 and loses, as it did before.
+
+## A correction that follows its draft through the same gateway
+It got 503 if the gateway's last probe of its sockets was older than the draft. A write's answer now waits for a probe, which is one byte through a socket pair.
+A gateway also remembered only its newest acknowledgement, so a later one hid the draft's. It now remembers as many as the voters do.
+
 ## Limits
 **A stamped batch against one in doubt.** Take two runs. In both, a batch U without a stamp lies unread from time 0 to 3, and is saved. A batch S takes its stamp at time 2, and arrives at time 4.
 

@@ -20,8 +20,9 @@ use rustix::io::ioctl_fionread;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream, UnixStream},
+    sync::{Notify, watch},
     task::coop::has_budget_remaining,
-    time::sleep,
+    time::{Instant, timeout},
 };
 
 use crate::ingest::{Head, Moment};
@@ -33,27 +34,46 @@ pub struct Attention {
     now: Box<dyn Fn() -> Moment + Send + Sync>,
     /// Every reader whose socket had become readable by then has been woken.
     heard: Mutex<Moment>,
+    /// Asks for a probe at once.
+    hurry: Notify,
+    /// When the last probe began that has ended, well or not.
+    probed: watch::Sender<Instant>,
 }
 
 impl Attention {
     pub fn new(now: impl Fn() -> Moment + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self { heard: Mutex::new(now()), now: Box::new(now) })
+        Arc::new(Self {
+            heard: Mutex::new(now()),
+            now: Box::new(now),
+            hurry: Notify::new(),
+            probed: watch::Sender::new(Instant::now()),
+        })
     }
 
     pub fn now(&self) -> Moment {
         (self.now)()
     }
 
+    /// Waits for a probe, so that what comes to an empty socket from then on is dated after this call. A write's answer waits for
+    /// this, or else a correction that follows it might seem to have come first. [`Self::probe_forever`] must be running.
+    pub async fn catch_up(&self) {
+        let called = Instant::now();
+        self.hurry.notify_one();
+        let _ = self.probed.subscribe().wait_for(|began| *began >= called).await;
+    }
+
     /// While probes fail, requests only seem older than they are.
     pub async fn probe_forever(&self, sockets: &(UnixStream, UnixStream)) {
         let mut was_failing = false;
         loop {
+            let began = Instant::now();
             let outcome = self.probe(sockets).await;
+            self.probed.send_replace(began);
             if !was_failing && let Err(error) = &outcome {
                 tracing::warn!(%error, "cannot probe the sockets, so corrections may be refused as late");
             }
             was_failing = outcome.is_err();
-            sleep(PROBE_EVERY).await;
+            let _ = timeout(PROBE_EVERY, self.hurry.notified()).await;
         }
     }
 
@@ -258,7 +278,7 @@ mod tests {
     use futures::poll;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
-        time::{Instant, timeout},
+        time::sleep,
     };
 
     use super::*;
@@ -305,6 +325,23 @@ mod tests {
         until_heard(&attention, connected + 10 * PROBE_EVERY).await;
         accept.await.unwrap();
         assert!((idle..=connected).contains(&bell.date(before).instant));
+    }
+
+    #[tokio::test]
+    async fn what_comes_after_catching_up_is_dated_after_that() {
+        let attention = probing();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for _ in 0..20 {
+            let before = now();
+            let bell = Bell::new(attention.clone());
+            let mut accept = pin!(poll_fn(|context| bell.poll_accept(context, &listener)));
+            assert!(poll!(&mut accept).is_pending());
+            let acknowledged = Instant::now();
+            attention.catch_up().await;
+            let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            accept.await.unwrap();
+            assert!(bell.date(before).instant >= acknowledged);
+        }
     }
 
     #[tokio::test]

@@ -5,6 +5,7 @@ use std::{
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -84,7 +85,7 @@ pub enum ServerError {
 pub struct Server {
     listener: TcpListener,
     /// For [`Attention::probe_forever`].
-    probe: (UnixStream, UnixStream),
+    probe: Arc<(UnixStream, UnixStream)>,
     access: Access,
     key_file: Option<PathBuf>,
     tls: Option<Handshakes>,
@@ -107,7 +108,7 @@ impl Server {
             }
             tracing::warn!(%address, "without TLS, keys and filings cross the network in the clear");
         }
-        let probe = UnixStream::pair().map_err(cannot_listen)?;
+        let probe = Arc::new(UnixStream::pair().map_err(cannot_listen)?);
         Ok(Self {
             listener: listen(address).map_err(cannot_listen)?,
             probe,
@@ -134,15 +135,20 @@ impl Server {
         let _stop_on_drop = stopping.drop_guard_ref();
         let clock = gateway.clone();
         let attention = Attention::new(move || clock.moment());
+        let sockets = self.probe.clone();
+        let mut probing = pin!(attention.probe_forever(&sockets));
         tokio::select! {
             () = self.accept(&gateway, &attention, &connections, &stopping) => {}
-            () = attention.probe_forever(&self.probe) => {}
+            () = &mut probing => {}
             () = self.reload_keys(&gateway) => {}
             () = stop => {}
         }
         drop(self);
         stopping.cancel();
-        let _ = timeout(STOP_GRACE, connections.acquire_many(MAX_CONNECTIONS)).await;
+        tokio::select! {
+            _ = timeout(STOP_GRACE, connections.acquire_many(MAX_CONNECTIONS)) => {}
+            () = probing => {}
+        }
     }
 
     async fn accept(
@@ -152,7 +158,7 @@ impl Server {
         connections: &Arc<Semaphore>,
         stopping: &CancellationToken,
     ) {
-        let router = router(gateway.clone(), self.access.clone());
+        let router = router(gateway.clone(), self.access.clone(), attention.clone());
         let mut none_waited = attention.now();
         while let Ok(permit) = connections.clone().acquire_owned().await {
             while MAX_CONNECTIONS as usize - connections.available_permits() > files_for_clients() {

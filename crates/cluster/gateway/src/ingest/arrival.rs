@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_core::Timestamp;
+use tidemark_core::{Commit, Timestamp};
 use tidemark_env::Env;
 use tokio::time::Instant;
 
@@ -36,4 +36,14 @@ impl From<Moment> for Head {
     fn from(read: Moment) -> Self {
         Self { earliest: read, read }
     }
+}
+
+/// What a gateway knows of when a batch was sent.
+#[derive(Clone, Copy)]
+pub struct Upload {
+    pub head: Head,
+    /// When the last of its body was read.
+    pub ended: Moment,
+    /// Its writer knew of this commit, by the batch's session.
+    pub known: Commit,
 }

@@ -11,10 +11,10 @@ mod rivals;
 mod save;
 mod stamping;
 
-pub use arrival::{Head, Moment};
+pub use arrival::{Head, Moment, Upload};
 pub use batch::{Batch, Prepared};
 pub use prepare::Target;
 pub use queue::{SUBMIT_TIMEOUT, Unsaved};
 pub use rivals::{look_for_rivals, with_other_content};
 pub use save::Ingest;
-pub use stamping::{Upload, apply_stamp};
+pub use stamping::apply_stamp;

@@ -7,46 +7,36 @@
 //! stamp could then undo a correction, and the lower could make a correction lose. Such a batch takes the lower, and its
 //! [`Arrival`] tells the index's leader of both. The leader lets no [rival](super::rivals) land beside it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_core::{Commit, Index, PerIndex, PutStamp, record::Put};
 use tidemark_env::Env;
 use tidemark_wire::log::{Arrival, RevisionHashes};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::{
-    arrival::{Head, Moment},
-    bounds::{Bounds, Dater, SIMULTANEOUS, counts_as_earlier_until},
+    arrival::{Head, Moment, Upload},
+    bounds::{Bounds, Dater, QUICKEST_WRITE},
     pulse::Pulse,
     queue::SUBMIT_TIMEOUT,
     rivals::held_up,
 };
 use crate::view::Views;
 
-/// A body that comes this long after its head was held up, and whatever held it may have held the head too.
-const SLOW_UPLOAD: Duration = Duration::from_secs(1);
+/// As many commits as the voters remember.
+const REMEMBERED_ACKNOWLEDGEMENTS: usize = 8192;
 /// If the wall clock gains this much on the monotonic one, the machine may have been suspended.
 const LEAST_SUSPENSION: Duration = Duration::from_millis(100);
-
-/// What a gateway knows of when a batch was sent.
-#[derive(Clone, Copy)]
-pub struct Upload {
-    pub head: Head,
-    /// When the last of its body was read.
-    pub ended: Moment,
-    /// Its writer knew of this commit, by the batch's session.
-    pub known: Commit,
-}
 
 pub struct Stamper {
     env: Env,
     views: Arc<Views>,
     pulse: Arc<Pulse>,
     daters: PerIndex<Dater>,
-    /// The newest commits that this gateway has told writers of, and when.
-    acknowledged: Mutex<PerIndex<Option<(Commit, Instant)>>>,
+    /// The newest commits that this gateway has told writers of, and when, oldest first.
+    acknowledged: Mutex<PerIndex<VecDeque<(Commit, Instant)>>>,
 }
 
 /// Gives a batch's stamp to each document's last put of its highest revision. The puts that those replace keep stamp 0.
@@ -68,16 +58,23 @@ impl Stamper {
     }
 
     /// Notes a commit that a writer is about to be told of, which the latest barrier may trail.
-    pub fn note_acknowledged(&self, index: Index, commit: Commit) {
-        let newest = &mut self.acknowledged.lock()[index];
-        if newest.is_none_or(|(newest, _)| newest < commit) {
-            *newest = Some((commit, Instant::now()));
+    pub async fn note_acknowledged(&self, index: Index, commit: Commit, head: Head) {
+        if head.read.instant.elapsed() < QUICKEST_WRITE {
+            sleep_until(head.read.instant + QUICKEST_WRITE).await;
+        }
+        let told = &mut self.acknowledged.lock()[index];
+        if told.back().is_none_or(|(newest, _)| *newest < commit) {
+            told.push_back((commit, Instant::now()));
+        }
+        if told.len() >= REMEMBERED_ACKNOWLEDGEMENTS {
+            told.pop_front();
         }
     }
 
     /// The newest commit that this gateway knew of at `instant`.
     fn known_by(&self, index: Index, instant: Instant) -> Commit {
-        let acknowledged = self.acknowledged.lock()[index].filter(|(_, told)| *told <= instant);
+        let acknowledged =
+            self.acknowledged.lock()[index].iter().rfind(|(_, told)| *told <= instant).copied();
         let seen = self.views.barriers.with_history(|history, _| history.seen_by(index, instant));
         acknowledged.map_or(seen, |(commit, _)| commit.max(seen))
     }
@@ -101,7 +98,7 @@ impl Stamper {
             return Ok((stamp, Some(arrival)));
         };
         let stamp = self.given(index, commit).await?;
-        let clear_through = self.known_by(index, upload.head.earliest.instant + SIMULTANEOUS);
+        let clear_through = self.known_by(index, upload.head.earliest.instant);
         Ok((
             stamp,
             Some(Arrival { clear_through, earliest: stamp, latest: stamp, is_stamped: true, revisions }),
@@ -130,28 +127,26 @@ impl Stamper {
     async fn by_arrival(
         &self,
         index: Index,
-        Upload { head, ended, known }: Upload,
+        upload: Upload,
         revisions: RevisionHashes,
     ) -> Result<(PutStamp, Arrival), ApiError> {
-        let known_here = self.known_by(index, counts_as_earlier_until(head));
-        let dating = self.daters[index].date(head).await?;
+        let head = upload.head;
+        let known_here = self.known_by(index, head.earliest.instant);
+        let dating = self.daters[index].date(upload).await?;
         let now = Moment::now(&self.env);
         if now.since(head.earliest) >= now.instant - head.earliest.instant + LEAST_SUSPENSION {
             return Err(held_up("this gateway was suspended meanwhile, or its clock was set"));
         }
         let terms = &dating.terms;
-        let known = known_here.max(terms.numbering.inner(index, known));
-        let Bounds { low, high, earlier_through: clear_through } = Bounds::of(index, head, &dating, known);
+        let known = known_here.max(terms.numbering.inner(index, upload.known));
+        let Bounds { earliest, latest, earlier_through: clear_through, stamp } =
+            Bounds::of(index, upload, &dating, |instant| known.max(self.known_by(index, instant)));
         // Shards may yet hand over the puts of lost commits, and no leader has seen those.
         let has_lost_since = terms.lost.iter().any(|(of, lost)| *of == index && lost.end > clear_through);
         if has_lost_since || terms.is_skipped(index, known_here) {
             return Err(held_up("the log may have lost commits since it came"));
         }
-        // One step below `low`, a later request can't even tie with it.
-        let earliest = high.min(PutStamp(low.0.saturating_sub(1)));
-        let stamp = earliest.max(PutStamp::after(terms.numbering.outer(index, clear_through)));
-        let earliest = if ended.since(head.read) >= SLOW_UPLOAD { PutStamp::ZERO } else { earliest };
-        Ok((stamp, Arrival { clear_through, earliest, latest: high, is_stamped: false, revisions }))
+        Ok((stamp, Arrival { clear_through, earliest, latest, is_stamped: false, revisions }))
     }
 }
 

@@ -106,7 +106,7 @@ impl Gateway {
         let mut batch = Arc::new(submission);
         let outcome = save_unless_rivalled(services, index, &mut batch, deletes).await;
         let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
-        ingest.stamper.note_acknowledged(index, stamp.commit);
+        ingest.stamper.note_acknowledged(index, stamp.commit, head).await;
         self.counters().count_saved(index, counts);
         let superseded = match (wait == Wait::Searchable).then_some(&batch.puts) {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.

@@ -22,6 +22,8 @@ const GENERATION_PUTS: usize = 800_000;
 #[derive(Clone, Copy, Default)]
 struct Landed {
     last_commit: Commit,
+    /// The lowest [`Arrival::earliest`] of them all.
+    earliest: Option<PutStamp>,
     /// The highest [`Arrival::latest`] of them all, and of those that were in doubt.
     latest: PutStamp,
     latest_in_doubt: Option<PutStamp>,
@@ -30,6 +32,7 @@ struct Landed {
 impl Landed {
     fn note(&mut self, arrival: &Arrival, commit: Commit) {
         self.last_commit = self.last_commit.max(commit);
+        self.earliest = Some(self.earliest.map_or(arrival.earliest, |it| it.min(arrival.earliest)));
         self.latest = self.latest.max(arrival.latest);
         self.latest_in_doubt = self.latest_in_doubt.max(arrival.is_in_doubt().then_some(arrival.latest));
     }
@@ -37,7 +40,9 @@ impl Landed {
     /// Whether the stamps might put one of these puts and `arrival` in the wrong order. Two exact stamps never do.
     fn may_rival(&self, arrival: &Arrival) -> bool {
         let latest = if arrival.is_in_doubt() { Some(self.latest) } else { self.latest_in_doubt };
-        self.last_commit > arrival.clear_through && latest >= Some(arrival.earliest)
+        self.last_commit > arrival.clear_through
+            && latest >= Some(arrival.earliest)
+            && self.earliest <= Some(arrival.latest)
     }
 }
 
@@ -176,6 +181,8 @@ mod tests {
             (&exact, &exact, false),
             (&held_up, &arrival("a", 1, 31..=31), false),
             (&arrival("a", 1, 19..=19), &held_up, false),
+            (&arrival("a", 1, 30..=30), &held_up, true),
+            (&arrival("a", 1, 31..=31), &held_up, false),
             (&held_up, &arrival("a", 2, 25..=25), false),
             (&held_up, &arrival("b", 1, 25..=25), false),
         ] {

@@ -145,6 +145,26 @@ async fn a_correction_that_comes_20_ms_after_its_unanswered_draft_wins() {
     }
 }
 
+/// The two heads are simultaneous. A slow link to the voters makes the draft's seem later than it was.
+#[tokio::test(start_paused = true)]
+async fn a_draft_undoes_no_correction_that_was_acknowledged_between_its_head_and_its_body() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let clients = cluster.clients();
+    for round in 0..96 {
+        let id = format!("corrected-{round}");
+        sleep(Duration::from_millis(round % 23)).await;
+        let head = Moment { instant: Instant::now(), time: Timestamp(i64::MAX) }.into();
+        sleep(Duration::from_millis(round % 3)).await;
+        clients[round as usize % 2].write(INDEX, put(&id, "corrected")).await.unwrap();
+        sleep(Duration::from_millis([0, 10, 100, 500][round as usize / 2 % 4])).await;
+        cluster.bed.network.set_extra_delay(&first.address, Duration::from_millis(round / 8));
+        let body = serde_json::to_vec(&put(&id, "draft")).unwrap().into();
+        let _ = first.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await;
+        cluster.bed.network.heal();
+        assert_eq!(text_of(&first, &id).await.as_deref(), Some("corrected"), "round {round}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_draft_whose_body_stalls_undoes_no_correction_that_lay_unread() {
     let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
