@@ -20,7 +20,7 @@ At 10 million rows, the table and the segments gave the same digest for 1,000 se
 
 ### Why splits need no other version
 
-Nothing here is built yet: each partition still stops for itself, so today's answers do depend on the partitioning.
+This was the plan. [one-dense-rule.md](one-dense-rule.md) has what was built, which redefined the version before its release.
 
 A pass decides by three things: the best `followed` merits with the rounds that found them, the count of sound rows, and the merit at the band's rank. Rounds and levels follow from the
 query and the codebook alone, and a merit from one row. So the children of a partition can each report, for every round up to some reach, their best `followed` entries by merit and their count.

@@ -1,12 +1,12 @@
 //! The second round of a search: a partition's best eligible documents.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{DocKey, Filter, PerIndex, View};
 use tidemark_vector::Vectors;
 
-use crate::{DenseStage, GapsWanted, KeywordStage, OldestGaps};
+use crate::{DenseReport, DenseStage, GapsWanted, KeywordStage, OldestGaps};
 
 /// Asks a partition for its best eligible documents in each gathering stage, with their token scores.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,11 +25,26 @@ pub struct Gather {
     pub gaps: GapsWanted,
 }
 
+impl Gather {
+    /// If not, the keyword stage only says which words the dense stage requires.
+    pub fn lists_keyword(&self) -> bool {
+        self.dense.as_ref().is_none_or(|dense| dense.again.is_none())
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gathered {
     pub keyword: StageList,
     pub dense: StageList,
+    /// If there is one, `dense` rests on guesses until an [inquiry](crate::Inquiry) has checked it.
+    pub report: Option<DenseReport>,
     pub gaps: OldestGaps,
+}
+
+/// Higher scores first, then lower keys. Adding zero makes the two zeros equal.
+#[inline]
+pub fn best_first(a: (f32, DocKey), b: (f32, DocKey)) -> Ordering {
+    (b.0 + 0.0).total_cmp(&(a.0 + 0.0)).then_with(|| a.1.cmp(&b.1))
 }
 
 /// Both lists are ordered by score, descending, then by key.

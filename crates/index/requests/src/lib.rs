@@ -10,6 +10,7 @@ mod error;
 mod exhaustive;
 mod export;
 mod gather;
+mod inquiry;
 mod keyword;
 mod listing;
 mod missing;
@@ -18,7 +19,7 @@ mod prepare;
 mod progress;
 
 pub use cases::{Case, LookUp, LookedUp};
-pub use dense::DenseStage;
+pub use dense::{DenseReport, DenseStage, SampledMatches};
 pub use documents::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadReply, Standing,
 };
@@ -26,7 +27,8 @@ pub use erasure::{FindSealed, Removal, Removals, SealedFound};
 pub use error::ReadError;
 pub use exhaustive::{Count, Counted, FacetPart, FacetWanted, Further, PageWanted, Selection, SortPlace};
 pub use export::{ExportPuts, Inventory, Stocked};
-pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
+pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList, best_first};
+pub use inquiry::{Again, Inquiry};
 pub use keyword::KeywordStage;
 pub use listing::{List, Listed};
 pub use missing::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, OldestGaps, WaiverNotice};

@@ -19,9 +19,9 @@ pub use cells::{
 };
 pub use crew::Crew;
 pub use dense::{
-    ANY_TAG, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow,
-    Matching, Part, RowId, RowLocator, Shortcuts, Standing, Subset, TableView, TableWriter, TagFilter, Tags,
-    encode_dense, is_same_dense,
+    ANY_TAG, Band, Brief, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Explored,
+    Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Standing, Subset, Survey,
+    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens, encode_tokens_in, reduce_tokens};

@@ -1,17 +1,15 @@
 //! Turns the partitions' lists into one ranking.
 //!
 //! Ids hash evenly over partitions, so each holds about its share of the best documents, and is first
-//! asked for little more than that. A partition's list is a prefix of its full order. If the list's last
-//! entry lies at or beyond the cluster-wide cut, so does all that it left unsaid; otherwise the partition
-//! is asked again in full. The result therefore never depends on the depth.
+//! asked for little more than that. An [`Inquiry`](tidemark_wire::shard::Inquiry) asks again where
+//! that was too little, so the result never depends on the depth.
 //!
 //! Ties are the exception: they fall in the order of keys, which also choose the partition, so tied winners
 //! crowd into the first ones. A list therefore goes on past the depth while its scores tie.
 
-use std::cmp::Ordering;
-
 use tidemark_api::{Reason, Scores};
 use tidemark_core::{DocKey, PerIndex};
+pub(super) use tidemark_wire::shard::best_first;
 use tidemark_wire::shard::{Candidate, Gathered, StageList};
 
 /// The constant of reciprocal rank fusion.
@@ -71,11 +69,6 @@ fn falling(score: f32) -> u32 {
     if bits >> 31 == 0 { !bits ^ (1 << 31) } else { bits }
 }
 
-/// Higher scores first, then lower keys.
-pub(super) fn best_first(a: (f32, DocKey), b: (f32, DocKey)) -> Ordering {
-    falling(a.0).cmp(&falling(b.0)).then_with(|| a.1.cmp(&b.1))
-}
-
 fn place(candidate: &Candidate) -> (f32, DocKey) {
     (candidate.score, candidate.key)
 }
@@ -107,17 +100,6 @@ impl Merged {
     /// Whether a stage has all the candidates that it may put forward, so that more documents may match.
     pub fn is_cut(&self) -> bool {
         self.stages.iter().any(|best| best.len() == self.candidates)
-    }
-
-    /// Whether a partition that was asked for `depth` may hold further candidates.
-    pub fn may_hold_more(&self, reply: &Gathered, depth: u32) -> bool {
-        self.stages.iter().zip(stages(reply)).any(|(best, list)| {
-            let cut = best.get(self.candidates - 1);
-            let last = list.candidates.last().filter(|_| list.candidates.len() >= depth as usize);
-            // What a list of less than the full length left unsaid scores less than its last entry.
-            list.candidates.len() < self.candidates
-                && last.is_some_and(|last| cut.is_none_or(|cut| last.score > cut.score))
-        })
     }
 
     /// For each index, the documents that would be candidates if it held those that it lacks.

@@ -67,14 +67,14 @@ impl Bench {
         println!("digest: {:016x}", digest.finish());
     }
 
-    fn dense_request(&self, query: &Query) -> Gather {
+    pub fn dense_request(&self, query: &Query) -> Gather {
         let vector = Arc::new(Vectors::quantize(&query.vector, self.corpus.shape().dense_dims).unwrap());
         let probes = self.store.assignment().1.values().next_back().map(|codebook| codebook.probes(&vector));
         Gather {
             gaps: Default::default(),
             view: View { at: self.store.applied(), seals: self.store.sealed() },
             keyword: None,
-            dense: Some(DenseStage { vector, probes: probes.into_iter().collect(), exact: false }),
+            dense: Some(DenseStage::new(vector, probes.into_iter().collect(), false)),
             tokens: None,
             filter: Arc::new(query.restriction.as_ref().map(|it| it.filter()).unwrap_or_default()),
             same_revision: false,

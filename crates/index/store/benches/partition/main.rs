@@ -4,6 +4,7 @@
 //!
 //! A folder that is already loaded is reopened. Times are thread CPU, and leave out making the data.
 
+mod cluster;
 mod dense;
 mod options;
 mod searches;
@@ -13,7 +14,10 @@ use std::{
     collections::BTreeMap,
     num::NonZero,
     path::Path,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -48,15 +52,33 @@ const RETAINED_COMMITS: u64 = 60_000 / COMMIT_PERIOD.as_millis() as u64;
 const CHECKPOINT_PERIOD: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: u64 = 64 << 20;
 
+static CORPUS: OnceLock<Corpus> = OnceLock::new();
+
 struct Bench {
     env: Env,
     store: Store,
-    corpus: Corpus,
+    corpus: &'static Corpus,
     options: Options,
     timings: Mutex<BTreeMap<String, Vec<Duration>>>,
 }
 
 impl Bench {
+    fn open(options: Options, folder: &Path) -> Self {
+        let shape =
+            CorpusShape { dense_dims: options.dense_dims, token_dims: options.token_dims, ..options.corpus };
+        let env = Env::real(folder).unwrap();
+        let corpus = CORPUS.get_or_init(|| Corpus::open(shape, options.opinions.as_deref()).unwrap());
+        let config = StoreConfig::new(options.slots(), corpus.shape().dense_dims, corpus.shape().token_dims);
+        let config = StoreConfig { most_threads: options.opening_threads, ..config };
+        Self {
+            store: Store::open(env.disk(), config).unwrap(),
+            env,
+            corpus,
+            options,
+            timings: Mutex::default(),
+        }
+    }
+
     fn time<T>(&self, name: impl Into<String>, work: impl FnOnce() -> T) -> T {
         let started = self.env.thread_cpu_time();
         let result = work();
@@ -72,6 +94,12 @@ impl Bench {
         let (corpus, shape) = (&self.corpus, self.corpus.shape());
         let each = |encode: &dyn Fn(Version) -> Bytes| versions.iter().copied().map(encode).collect();
         let contents: Vec<Bytes> = match index {
+            Index::Keyword if self.options.bare => {
+                each(&|v| tidemark_keyword::encode("", &corpus.fields(v).json()))
+            }
+            Index::Token if self.options.bare => each(&|_| {
+                tidemark_vector::encode_tokens(&vec![1.0; shape.token_dims], shape.token_dims).unwrap()
+            }),
             Index::Keyword => each(&|v| tidemark_keyword::encode(&corpus.text(v), &corpus.fields(v).json())),
             Index::Token => {
                 let bits = self.options.token_bits;
@@ -153,26 +181,38 @@ impl Bench {
         }
     }
 
-    fn load(&self, index: Index) {
+    fn put_all(&self, index: Index) {
         let documents = self.corpus.shape().documents;
-        for first in (0..documents).step_by(LOAD_COMMIT_DOCUMENTS as usize) {
+        let step =
+            LOAD_COMMIT_DOCUMENTS * if self.options.cluster { self.options.partitions.into() } else { 1 };
+        let is_own = |&document: &u64| self.options.slots().contains(self.options.key(document));
+        for first in (0..documents).step_by(step as usize) {
             let versions: Vec<_> =
-                (first..documents.min(first + LOAD_COMMIT_DOCUMENTS)).map(Version::loaded).collect();
+                (first..documents.min(first + step)).filter(is_own).map(Version::loaded).collect();
             self.commit(
                 index,
                 Vec::new(),
                 Changes { puts: self.puts(index, &versions), ..Changes::default() },
             );
         }
+    }
+
+    fn load(&self, index: Index) {
+        self.put_all(index);
         if index == Index::Dense {
             self.train();
         }
-        // Ends retention of the load, as a minute of commits would.
+        self.end_retention(index);
+    }
+
+    /// Lets all commits so far expire, as a minute of commits would.
+    fn end_retention(&self, index: Index) {
         (0..RETAINED_COMMITS).for_each(|_| self.commit(index, Vec::new(), Changes::default()));
     }
 
-    /// Does all that the trainer and the settler have to do.
-    fn train(&self) {
+    /// Does all that the trainer and the settler have to do, and returns their directives.
+    fn train(&self) -> Vec<Bytes> {
+        let mut directives = Vec::new();
         let dims = self.corpus.shape().dense_dims;
         let (mut trainer, mut settler) = (Trainer::new(dims, 1), Settler::new(dims, 1));
         while let Some(directive) = (self.time("settler", || settler.step(&self.store, &|| false)))
@@ -182,8 +222,10 @@ impl Bench {
                 println!("{directive}");
             }
             let changes = Changes { directives: vec![directive.encode()], ..Changes::default() };
+            directives.extend(changes.directives.clone());
             self.commit(Index::Dense, Vec::new(), changes);
         }
+        directives
     }
 
     fn blocks_per_commit(&self) -> u64 {
@@ -284,20 +326,11 @@ fn main() {
     let Options { searchers, evicted, rate, .. } = options;
     let (documents, duration) = (options.corpus.documents, Duration::from_secs(options.seconds));
 
-    let shape =
-        CorpusShape { dense_dims: options.dense_dims, token_dims: options.token_dims, ..options.corpus };
-    let (env, corpus) =
-        (Env::real(folder).unwrap(), Corpus::open(shape, options.opinions.as_deref()).unwrap());
-    let config = StoreConfig::new(options.slots(), corpus.shape().dense_dims, corpus.shape().token_dims);
-    let config = StoreConfig { most_threads: options.opening_threads, ..config };
+    if options.cluster {
+        return cluster::run(&options, folder);
+    }
     let started = Instant::now();
-    let bench = Bench {
-        store: Store::open(env.disk(), config).unwrap(),
-        env,
-        corpus,
-        options,
-        timings: Mutex::default(),
-    };
+    let bench = Bench::open(options, folder);
     if bench.store.documents() == 0 {
         bench.age();
         bench.with_upkeep(|index| bench.load(index), || ());
@@ -312,7 +345,7 @@ fn main() {
         let train = |index| {
             if index == Index::Dense {
                 bench.train();
-                (0..RETAINED_COMMITS).for_each(|_| bench.commit(index, Vec::new(), Changes::default()));
+                bench.end_retention(index);
             }
         };
         bench.with_upkeep(train, || ());

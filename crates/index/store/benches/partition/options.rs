@@ -2,16 +2,27 @@
 
 use std::{error::Error, path::PathBuf};
 
-use tidemark_core::{DocKey, SLOTS, SlotRange, TokenBits};
+use tidemark_core::{DocKey, SlotRange, TokenBits};
 use tidemark_workload::{CorpusShape, QueryShape, document_id};
 
-#[derive(clap::Parser)]
+#[derive(Clone, clap::Parser)]
 #[command(mut_arg("documents", |documents| documents.default_value("2500000")))]
 pub struct Options {
     pub folder: Option<PathBuf>,
     /// The store is the first of this many partitions, a power of two. Every document is given a key in it
     #[arg(long, default_value_t = 2)]
     pub partitions: u8,
+    /// Load all the partitions, each with its share of the documents, and search them together at rest
+    #[arg(long, conflicts_with_all = ["seconds", "turnover", "aged"])]
+    pub cluster: bool,
+    #[arg(skip)]
+    pub partition: u8,
+    /// With --cluster: the number of the first search
+    #[arg(long, default_value_t = 0)]
+    pub first_search: u64,
+    /// Load documents with no text and one token vector, which is enough for --dense-only
+    #[arg(long)]
+    pub bare: bool,
     /// How long to search under writes, which are in proportion to the documents. With 0, the store stays as it is
     #[arg(long, default_value_t = 0)]
     pub seconds: u64,
@@ -64,7 +75,7 @@ pub struct Options {
     /// Time the dense stage alone, at rest and by kind of filter. The searches' words bind nothing
     #[arg(long)]
     pub dense_only: bool,
-    /// With --dense-only: how many of the searches to check against an exact one
+    /// With --dense-only or --cluster: how many of the searches to check against an exact one
     #[arg(long, default_value_t = 0)]
     pub recall: u64,
     /// With --dense-only: every search also names this many courts, whatever their sizes
@@ -91,12 +102,14 @@ fn token_bits(text: &str) -> Result<TokenBits, Box<dyn Error + Send + Sync>> {
 
 impl Options {
     pub fn slots(&self) -> SlotRange {
-        SlotRange { start: 0, end: SLOTS >> self.partitions.ilog2() }
+        SlotRange::of_partition(self.partition.into(), self.partitions.into())
     }
 
     pub fn key(&self, document: u64) -> DocKey {
         let mut key = DocKey::of(&document_id(document));
-        key.0[0] >>= self.partitions.ilog2();
+        if !self.cluster {
+            key.0[0] >>= self.partitions.ilog2();
+        }
         key
     }
 

@@ -53,7 +53,7 @@ impl Bench {
             gaps: Default::default(),
             view,
             keyword: Some(KeywordStage { query: text.clone(), statistics }),
-            dense: Some(DenseStage { vector, probes: probes.into_iter().collect(), exact: false }),
+            dense: Some(DenseStage::new(vector, probes.into_iter().collect(), false)),
             tokens,
             filter,
             same_revision: false,

@@ -67,7 +67,7 @@ impl Store {
         let table_bytes = dense.documents * CellTable::bytes_a_row(dims) as u64;
         if dense.documents < LEAST_TIMES_PROJECTED * u64::from(self.config.min_projected_rows)
             || keyword.applied.commit.max(dense.applied.commit).0 >= RowId::BIRTHS
-            || !dense.assignments.at(dense.applied.commit).is_by_merit(&dense.assignments.codebooks)
+            || !dense.assignments.at(dense.applied.commit).suits_table(&dense.assignments.codebooks)
         {
             return;
         }

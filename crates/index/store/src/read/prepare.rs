@@ -14,10 +14,13 @@ impl Store {
                 let visible = |place: usize| segments[place].visible_set(commit);
                 self.tally.statistics(query, commit, &texts, visible, &mut || check(stop))
             });
+            let assignments = &reader.dense.snapshot.assignments;
+            let assignment = assignments.at(request.at.dense);
             Ok(Prepared {
                 stamps: reader.stamps(),
                 statistics: statistics.transpose()?,
-                generations: reader.dense.snapshot.assignments.at(request.at.dense).generations(),
+                generations: assignment.generations(),
+                dense_depends_on_partitions: assignment.depends_on_partitions(&assignments.codebooks),
                 gaps: request.gaps.map(|wanted| reader.oldest_gaps(wanted)).transpose()?.unwrap_or_default(),
             })
         })

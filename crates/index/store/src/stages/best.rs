@@ -11,7 +11,7 @@ use tidemark_requests::{Gather, LeftOut};
 use crate::view::Taken;
 
 /// A gathering stage's best documents, and those that it left out.
-pub type Stage = (Vec<Ranked>, Vec<LeftOut>);
+pub type Stage = (Vec<Ranked>, Vec<Ranked>);
 
 /// A list has room for up to this many from the start.
 const USUAL_DEPTH: u32 = 128;
@@ -21,6 +21,16 @@ const USUAL_DEPTH: u32 = 128;
 pub struct Ranked {
     pub score: f32,
     pub document: Taken,
+}
+
+impl Ranked {
+    pub fn as_left_out(&self) -> LeftOut {
+        LeftOut {
+            key: self.document.key,
+            score: self.score,
+            lacking: self.document.born.map(Option::is_none),
+        }
+    }
 }
 
 impl Ord for Ranked {
@@ -176,14 +186,9 @@ impl Best {
             all.filter(|&ranked| last.is_none_or(|last| *ranked < last)).collect();
         left_out.sort_unstable();
         left_out.dedup();
-        let describe = |ranked: &Ranked| LeftOut {
-            key: ranked.document.key,
-            score: ranked.score,
-            lacking: ranked.document.born.map(Option::is_none),
-        };
         let mut candidates = self.best.heap.into_vec();
         candidates.extend(self.tied.heap);
         candidates.sort_unstable();
-        (candidates, left_out.into_iter().map(describe).collect())
+        (candidates, left_out.into_iter().copied().collect())
     }
 }

@@ -3,18 +3,20 @@
 use std::{ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Index};
+use foldhash::HashMap;
+use tidemark_core::{Commit, Index, SlotRange};
 use tidemark_fields::Sought;
-use tidemark_requests::{DenseStage, Gather};
+use tidemark_requests::{DenseReport, DenseStage, Gather};
 use tidemark_segment::{Scored, Stopped};
 use tidemark_vector::{
-    CardQuery, CodebookVersion, DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching,
-    Shortcuts, Standing, TableView,
+    Brief, CardQuery, DenseCollector, DenseSearch, DenseSegment, Explored, Hopeful, LooseRow, Matching,
+    Shortcuts, Standing, TableView, Trail,
 };
 
 use super::{best::Best, conditions::Conditions, few, listed::Listed, locator::Locator};
 use crate::{
     projection::Projected,
+    table::Ordinal,
     view::{Pass, Verdict, check},
 };
 
@@ -31,46 +33,98 @@ const SCANNED_CELLS: f32 = 3.4;
 /// Some tens of microseconds of comparing keys.
 const KEYS_AT_ONCE: usize = 8192;
 
+/// What the stage has to tell the gateway, if its list rests on guesses about the other partitions.
+#[derive(Default)]
+pub(super) struct Notes {
+    report: Option<DenseReport>,
+    trails: HashMap<u32, Trail>,
+}
+
+impl Notes {
+    /// Takes the documents that are listed.
+    pub fn into_report(self, listed: impl Iterator<Item = Ordinal>) -> Option<DenseReport> {
+        let mut report = self.report?;
+        if report.survey.is_some() {
+            report.trails = listed.map(|ordinal| self.trails.get(&ordinal.0).copied()).collect();
+        }
+        Some(report)
+    }
+}
+
 pub(super) fn search<'a>(
-    stage: &DenseStage,
-    request: &Gather,
+    (stage, request): (&DenseStage, &Gather),
     mut conditions: Option<&mut Conditions<'a>>,
     pass: &mut Pass<'a, DenseSegment>,
-    best: &mut Best,
+    (best, notes): (&mut Best, &mut Notes),
     stop: &'a dyn Fn() -> bool,
 ) -> Result<(), Stopped> {
-    let store = pass.reader.store;
     let dense = &pass.reader.dense;
-    let at = pass.reader.view.at;
-    let segments: Vec<_> = dense.snapshot.segments.iter().map(|segment| &segment.format).collect();
+    let slots = pass.reader.store.config.shape.slots;
     let assignment = dense.snapshot.assignments.at(dense.stamp.commit);
     let codebooks = &dense.snapshot.assignments.codebooks;
     // Without a codebook every search is exact. Under an earlier version, holds must answer as they did.
-    let may_score_all = stage.exact
-        || codebooks.get(&assignment.newest()).is_none_or(|it| it.version() >= CodebookVersion::Merit);
-    let are_few = match &mut conditions {
-        Some(conditions) if may_score_all => few::are_few(pass.reader, request, conditions)?,
-        _ => false,
+    let may_score_all = stage.exact || !assignment.depends_on_partitions(codebooks);
+    let sample = match &mut conditions {
+        Some(conditions) if may_score_all && (stage.exact || stage.again.is_none()) => {
+            Some(few::sample(pass.reader, request, conditions)?)
+        }
+        _ => None,
     };
-    let deck = store.cards.at(at.dense);
-    if are_few
-        && pass.rows().is_none()
+    let are_few = sample.is_some_and(|it| it.seem_few || stage.again.is_some() && it.matches < it.many);
+    // A pass that can only find documents to leave out stops by those, and by this partition's alone.
+    let is_guess = !stage.exact
+        && assignment.is_by_merit(codebooks)
+        && slots != SlotRange::ALL
         && !stage.vector.is_zero()
-        && let Some(deck) = &deck
-        && let Some(conditions) = conditions
-    {
-        return Listed { query: CardQuery::new(&stage.vector), deck, pass, stop }.search(conditions, best);
-    }
+        && pass.fills_left_out().is_none();
+    let first_brief = Brief::default();
     let search = DenseSearch {
         query: &stage.vector,
         probes: &stage.probes,
         exact: stage.exact || are_few,
         has_conditions: conditions.is_some(),
         candidates: request.candidates,
-        slots: store.config.shape.slots,
+        slots,
+        brief: is_guess.then(|| stage.again.as_ref().unwrap_or(&first_brief)),
         assignment: &assignment,
         codebooks,
     };
+    let explored = find_rows(&search, (request, are_few, may_score_all), conditions, pass, best, stop)?;
+    if is_guess {
+        let (survey, trails) = explored.map(|it| (it.survey, it.trails)).unzip();
+        let trails = trails.unwrap_or_default();
+        notes.report = Some(DenseReport { sample, survey, trails: Vec::new() });
+        notes.trails.reserve(trails.len());
+        for (segment, row, trail) in trails {
+            notes.trails.extend(pass.visible(segment, row).map(|ordinal| (ordinal.0, trail)));
+        }
+    }
+    Ok(())
+}
+
+/// Runs a search in the cheapest way. All give the same answer.
+fn find_rows<'a>(
+    search: &DenseSearch<'_>,
+    (request, are_few, may_score_all): (&Gather, bool, bool),
+    conditions: Option<&mut Conditions<'a>>,
+    pass: &mut Pass<'a, DenseSegment>,
+    best: &mut Best,
+    stop: &'a dyn Fn() -> bool,
+) -> Result<Option<Explored>, Stopped> {
+    let store = pass.reader.store;
+    let dense = &pass.reader.dense;
+    let at = pass.reader.view.at;
+    let segments: Vec<_> = dense.snapshot.segments.iter().map(|segment| &segment.format).collect();
+    let deck = store.cards.at(at.dense);
+    if are_few
+        && pass.rows().is_none()
+        && !search.query.is_zero()
+        && let Some(deck) = &deck
+        && let Some(conditions) = conditions
+    {
+        let listed = Listed { query: CardQuery::new(search.query), deck, pass, stop };
+        return listed.search(conditions, best).map(|()| None);
+    }
     let before = best.clone();
     let mut collector = Dense {
         pass,
@@ -88,11 +142,12 @@ pub(super) fn search<'a>(
         let rows = rare.iter().map(|rows| Vec::from_iter(rows.ones().map(|row| row as u32)));
         let rare = rows.zip(&segments).map(|(rows, segment)| Matching::only(segment.loose_rows(&rows)));
         collector.listing = Some(Listing::Known(rare.collect()));
-        return collector.run(&search, &segments);
+        return collector.run(search, &segments);
     }
-    let published = search.is_by_merit().then(|| store.tabler.newest()).flatten();
+    let suits_table = !search.exact && search.assignment.suits_table(search.codebooks);
+    let published = suits_table.then(|| store.tabler.newest()).flatten();
     let reader = collector.pass.reader;
-    let locator = Locator::new(reader, &stage.vector);
+    let locator = Locator::new(reader, search.query);
     let conditions = collector.conditions.as_deref();
     if let Some(table) = published
         .as_ref()
@@ -103,10 +158,10 @@ pub(super) fn search<'a>(
         collector.listing =
             conditions.map(|conditions| Listing::LookUp { cost: conditions.at_most() * LOOK_UP_COST });
         collector.has_table = true;
-        return collector.run_on(&search, &segments, Some(table));
+        return collector.run_on(search, &segments, Some(table));
     }
     let Some(conditions) = &collector.conditions else {
-        return collector.run(&search, &segments);
+        return collector.run(search, &segments);
     };
 
     let (matches, rows) =
@@ -120,7 +175,7 @@ pub(super) fn search<'a>(
         || conditions.estimate_with_words().is_some_and(is_scan_dearer)
     {
         collector.listing = Some(Listing::LookUp { cost: 0 });
-        return collector.run(&search, &segments);
+        return collector.run(search, &segments);
     }
     let (projections, sought) = (store.projector.at(at.dense), Sought::new(&request.filter));
     let copies = Vec::from_iter(
@@ -130,7 +185,7 @@ pub(super) fn search<'a>(
         true => Listing::Copied { through: projections.keyword_through },
         false => Listing::LookUp { cost: matches * look_up_cost },
     };
-    Dense { copies: &copies, listing: Some(listing), ..collector }.run(&search, &segments)
+    Dense { copies: &copies, listing: Some(listing), ..collector }.run(search, &segments)
 }
 
 /// Rows that the copies name in vain have to be scanned if they lie in the chosen cells, and tested if they score well.
@@ -185,7 +240,7 @@ impl Dense<'_, '_> {
         })
     }
 
-    fn run(self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
+    fn run(self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<Option<Explored>, Stopped> {
         self.run_on(search, segments, None)
     }
 
@@ -194,12 +249,12 @@ impl Dense<'_, '_> {
         search: &DenseSearch<'_>,
         segments: &[&DenseSegment],
         table: Option<TableView<'_>>,
-    ) -> Result<(), Stopped> {
-        match search.query.is_zero() {
-            true => self.offer_lowest_keys(segments)?,
+    ) -> Result<Option<Explored>, Stopped> {
+        let explored = match search.query.is_zero() {
+            true => self.offer_lowest_keys(segments).map(|()| None)?,
             false => search.run(segments, table, &mut self)?,
-        }
-        if self.is_stopped { Err(Stopped) } else { Ok(()) }
+        };
+        if self.is_stopped { Err(Stopped) } else { Ok(explored) }
     }
 
     /// A zero vector scores 0 with every row and favours no cell. Ties go by key, so only keys need be read.

@@ -3,13 +3,14 @@
 //! That is both exact and quicker than going through cells. But it changes the answer, so the choice must follow from
 //! the query and the pinned commits, whatever the segments and their dead rows. Counting the matches would mean testing
 //! every candidate's positions. So the choice rests on a fixed **sample** of the documents, those whose keys fall in
-//! one part of all keys: matches are few if few of the sample's visible keyword rows match.
+//! one part of all keys: matches are few if few of the sample's visible keyword rows match, in the whole cluster. A partition
+//! guesses that from its own count, and reports the count so that the gateway can check the guess.
 //!
 //! Holds replay by this rule, so a change to it or its numbers takes a new codebook version.
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::DocKey;
-use tidemark_requests::{Gather, KeywordStage};
+use tidemark_core::{DocKey, SLOTS};
+use tidemark_requests::{Gather, KeywordStage, SampledMatches};
 use tidemark_segment::{Stopped, verify_reads};
 use tidemark_text::{Condition, Pattern, Slot, Statistics, TermId};
 use tidemark_vector::Card;
@@ -23,10 +24,10 @@ use crate::{
 };
 
 /// A filter's matches are many once so many are in the sample. The count is rough, but near it the two ways cost the same.
-const MANY_BY_FILTER: usize = 4;
+const MANY_BY_FILTER: usize = 8;
 /// The same for required words, which a search through cells must look up for each row that scores well.
-const MANY_WITH_CARDS: ManyByWords = ManyByWords { at_most: 64.0, if_all_have_the_words: 2.0 };
-const MANY_WITHOUT_CARDS: ManyByWords = ManyByWords { at_most: 8.0, if_all_have_the_words: 0.04 };
+const MANY_WITH_CARDS: ManyByWords = ManyByWords { at_most: 128.0, if_all_have_the_words: 4.0 };
+const MANY_WITHOUT_CARDS: ManyByWords = ManyByWords { at_most: 16.0, if_all_have_the_words: 0.08 };
 /// The sampled rows are tested this many at a time.
 const BATCH: usize = 32;
 
@@ -101,19 +102,29 @@ fn share_with_words_in(pattern: &Pattern, statistics: &Statistics) -> f64 {
     }
 }
 
-pub(super) fn are_few(
+pub(super) fn sample(
     reader: &Reader<'_>,
     request: &Gather,
     conditions: &mut Conditions<'_>,
-) -> Result<bool, Stopped> {
+) -> Result<SampledMatches, Stopped> {
+    let shape = &reader.store.config.shape;
+    let many = many(request.keyword.as_ref(), shape.dense_dims);
+    let own_share = (many * usize::from(shape.slots.end - shape.slots.start)).div_ceil(SLOTS.into());
+    let matches = if many > 0 { count_up_to(many, own_share, reader, conditions)?.min(many) } else { 0 };
+    Ok(SampledMatches { matches: matches as u32, many: many as u32, seem_few: matches < own_share })
+}
+
+/// The sample's matches. It may stop at any count of `many` or more.
+fn count_up_to(
+    many: usize,
+    own_share: usize,
+    reader: &Reader<'_>,
+    conditions: &mut Conditions<'_>,
+) -> Result<usize, Stopped> {
     let config = &reader.store.config;
-    let many = many(request.keyword.as_ref(), config.shape.dense_dims);
-    if many == 0 || conditions.at_most() < many {
-        return Ok(many > 0);
-    }
     let segments = reader.begun_keyword_segments();
     // Matches that are likely to be few will be listed anyway.
-    let are_listed = conditions.likely_candidates() / many <= config.sampled_one_in;
+    let are_listed = conditions.likely_candidates() / own_share <= config.sampled_one_in;
     let mut batch = Vec::with_capacity(BATCH);
     let mut matches = 0;
     let mut sampled = Vec::new();
@@ -135,11 +146,11 @@ pub(super) fn are_few(
                 batch.clear();
             }
             if matches >= many {
-                return Ok(false);
+                return Ok(matches);
             }
         }
     }
-    Ok(matches + batch.len() < many || matches + count_matches(reader, conditions, &batch)? < many)
+    Ok(matches + if batch.is_empty() { 0 } else { count_matches(reader, conditions, &batch)? })
 }
 
 fn count_matches(
@@ -170,13 +181,13 @@ mod tests {
     #[test]
     fn the_limits_by_which_holds_replay_stay_as_they_are() {
         for (text, share, narrow, wide) in [
-            ("lien waiver", 0.5, 4, 4),
-            ("\"lien waiver\"", 0.0, 64, 8),
-            ("\"lien waiver\"", 0.125, 64, 2),
-            ("\"lien waiver\"", 0.5, 8, 0),
-            ("lien /s (waiver OR writ)", 0.25, 16, 0),
-            ("lien NOT waiver", 0.25, 8, 0),
-            ("lien AND waiver AND writ", 0.25, 64, 2),
+            ("lien waiver", 0.5, 8, 8),
+            ("\"lien waiver\"", 0.0, 128, 16),
+            ("\"lien waiver\"", 0.125, 128, 5),
+            ("\"lien waiver\"", 0.5, 16, 0),
+            ("lien /s (waiver OR writ)", 0.25, 32, 0),
+            ("lien NOT waiver", 0.25, 16, 0),
+            ("lien AND waiver AND writ", 0.25, 128, 5),
         ] {
             assert_eq!(
                 [64, 384].map(|dims| many_for(text, share, dims)),

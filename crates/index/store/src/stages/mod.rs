@@ -46,24 +46,27 @@ impl Store {
             if let Some(stage) = &request.keyword {
                 self.keyword.demand.count_search();
                 let mut matches = keyword::matches(reader, stage, filters.as_ref(), stop)?;
-                let mut best = Best::new(request);
-                eligibility.each_pass(&reader.keyword.snapshot.segments, false, |pass| {
-                    best.begin_pass(pass.fills_left_out());
-                    let collector = KeywordCollector { pass, best: &mut best, stop };
-                    keyword::search(stage, filters.as_ref(), matches.as_mut(), collector)
-                })?;
-                keyword = best.finish();
+                if request.lists_keyword() {
+                    let mut best = Best::new(request);
+                    eligibility.each_pass(&reader.keyword.snapshot.segments, false, |pass| {
+                        best.begin_pass(pass.fills_left_out());
+                        let collector = KeywordCollector { pass, best: &mut best, stop };
+                        keyword::search(stage, filters.as_ref(), matches.as_mut(), collector)
+                    })?;
+                    keyword = best.finish();
+                }
                 required = matches.filter(|_| stage.query.binds());
                 lap(Index::Keyword);
             }
             let mut dense = Stage::default();
+            let mut notes = dense::Notes::default();
             if let Some(stage) = &request.dense {
                 self.dense.demand.count_search();
                 let mut conditions = Conditions::new(reader, filters.as_ref(), required, stop);
                 let mut best = Best::new(request);
                 eligibility.each_pass(&reader.dense.snapshot.segments, conditions.is_some(), |pass| {
                     best.begin_pass(pass.fills_left_out());
-                    dense::search(stage, request, conditions.as_mut(), pass, &mut best, stop)
+                    dense::search((stage, request), conditions.as_mut(), pass, (&mut best, &mut notes), stop)
                 })?;
                 dense = best.finish();
                 lap(Index::Dense);
@@ -74,6 +77,7 @@ impl Store {
                 lap(Index::Token);
             }
 
+            let report = notes.into_report(dense.0.iter().chain(&dense.1).map(|it| it.document.ordinal));
             let mut token_scores = token_scores.into_iter();
             let mut list = |(best, left_out): Stage| {
                 let candidates = best.iter().map(|&Ranked { document, score }| Candidate {
@@ -81,9 +85,12 @@ impl Store {
                     score,
                     token_score: token_scores.next().unwrap_or(0.0),
                 });
-                StageList { candidates: candidates.collect(), left_out }
+                StageList {
+                    candidates: candidates.collect(),
+                    left_out: left_out.iter().map(Ranked::as_left_out).collect(),
+                }
             };
-            Ok(Gathered { keyword: list(keyword), dense: list(dense), gaps })
+            Ok(Gathered { keyword: list(keyword), dense: list(dense), report, gaps })
         })
     }
 

@@ -16,6 +16,7 @@ mod left_out;
 mod long_texts;
 mod missing_since;
 mod model;
+mod partitionings;
 mod queries;
 mod random;
 mod replays;

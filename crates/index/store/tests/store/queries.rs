@@ -57,7 +57,7 @@ impl Search {
         Gather {
             view,
             keyword: Some(KeywordStage { query: self.query(), statistics: Arc::new(statistics) }),
-            dense: Some(DenseStage { vector, probes: Arc::new([]), exact: self.exact }),
+            dense: Some(DenseStage::new(vector, Arc::new([]), self.exact)),
             tokens: Some(Arc::new(Vectors::quantize(&self.tokens, TOKEN_DIMS).unwrap())),
             filter: Arc::new(Filter(self.court.map(court).into_iter().collect())),
             same_revision: self.same_revision,

@@ -113,8 +113,18 @@ impl Assignment {
         self.newest
     }
 
-    /// Whether searches follow the rule of version 6. During a move from an earlier version, they follow that of 5.
+    /// Whether searches follow the rule of version 6, as they do from the start of a move to it.
     pub fn is_by_merit(&self, codebooks: &Codebooks) -> bool {
+        codebooks.get(&self.newest).is_some_and(|it| it.version() >= CodebookVersion::Merit)
+    }
+
+    /// Whether each partition stops by its own rows, as under the earlier versions. With no codebook, searches are exact.
+    pub fn depends_on_partitions(&self, codebooks: &Codebooks) -> bool {
+        codebooks.get(&self.newest).is_some_and(|it| it.version() < CodebookVersion::Merit)
+    }
+
+    /// Whether every row is filed under version 6.
+    pub fn suits_table(&self, codebooks: &Codebooks) -> bool {
         self.in_use().all(|used| {
             codebooks.get(&used.generation).is_some_and(|it| it.version() >= CodebookVersion::Merit)
         })

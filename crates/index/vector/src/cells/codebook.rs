@@ -51,7 +51,7 @@ pub enum CodebookVersion {
     Lengths = 4,
     /// A partition searches for more rows than it puts forward.
     Deep = 5,
-    /// Rows compete by merit, and a search looks deeper only after later seals.
+    /// Rows compete by merit, and the whole cluster stops by one rule.
     Merit = 6,
 }
 

@@ -19,8 +19,8 @@ const RANKED_CELLS: usize = 8;
 enum Rule {
     /// Versions 1 and 2, and generation 0.
     Reach(Reach),
-    /// Version 3, with the part of the documents that are in this generation. Under version 6 the tolerance grows.
-    Yield { tolerance: f32, part: f32, grows: bool },
+    /// Version 3, with the part of the documents that are in this generation.
+    Yield { tolerance: f32, part: f32 },
 }
 
 pub(super) struct Layer<'a> {
@@ -69,14 +69,9 @@ impl<'a> Layer<'a> {
             }
         };
         let rules = codebook.and_then(Codebook::rules);
-        let grows = search.is_by_merit();
         Self {
             generation: generation.trained(),
-            rule: rules.map_or(Rule::Reach(reach), |rules| Rule::Yield {
-                tolerance: rules.tolerance,
-                part,
-                grows,
-            }),
+            rule: rules.map_or(Rule::Reach(reach), |rules| Rule::Yield { tolerance: rules.tolerance, part }),
             codebook,
             search,
             scanned: u16::from(probes.top) + 1,
@@ -104,16 +99,37 @@ impl<'a> Layer<'a> {
                 let floor = scores.map_or(0, |scores| reach.floor(level(scores)));
                 self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())
             }
-            Rule::Yield { tolerance, part, grows } => {
+            Rule::Yield { tolerance, part } => {
                 let (scanned, lacks_rows) = (self.scanned_cells.end, leaders.lacking() > 0);
-                let growth = if grows { stopping::growth(scanned) } else { 1.0 };
-                let late_yield = || leaders.late_yield(self.generation, part, scanned) / growth;
+                let late_yield = || leaders.late_yield(self.generation, part, scanned);
                 if !lacks_rows && scanned > 0 && late_yield() <= tolerance {
                     return None;
                 }
                 self.descend(lacks_rows)
             }
         };
+        self.round_from(start)
+    }
+
+    /// The levels of the next round under version 6, where the rows have no say in them.
+    pub fn next_rung(&mut self) -> Option<Range<u16>> {
+        let start = self.descend(false);
+        self.round_from(start)
+    }
+
+    pub fn tolerance(&self) -> Option<f32> {
+        Some(self.codebook?.rules()?.tolerance)
+    }
+
+    pub fn has_sketches(&self) -> bool {
+        self.codebook.is_some_and(Codebook::has_sketches)
+    }
+
+    pub fn scanned_cells(&self) -> usize {
+        self.scanned_cells.end
+    }
+
+    fn round_from(&mut self, start: u16) -> Option<Range<u16>> {
         if start < self.scanned {
             self.reach_down_to(start);
         }

@@ -8,7 +8,7 @@ use super::Standing;
 use crate::{Generation, cells::stopping};
 
 /// Recall is promised for this many candidates.
-pub(super) const PROMISED_CANDIDATES: usize = 100;
+pub(crate) const PROMISED_CANDIDATES: usize = 100;
 /// The k-th score of fewer rows than this is too noisy a guide.
 const LEAST_K: usize = 8;
 /// A partition seldom has more of the cluster's best than its share and this many standard deviations.
@@ -50,7 +50,7 @@ pub(crate) struct Leaders {
     noted: Option<Vec<Noted>>,
 }
 
-fn part_of_all(slots: SlotRange) -> f64 {
+pub(super) fn part_of_all(slots: SlotRange) -> f64 {
     f64::from(slots.end - slots.start) / f64::from(SLOTS)
 }
 
@@ -69,20 +69,7 @@ pub(super) fn trusted_rows(best: usize, slots: SlotRange) -> usize {
 /// How many of the cluster's best to search for, so that a partition finds even the last of the rows that it puts forward.
 /// All the others may be withheld, and a search misses most among its last rows.
 pub(super) fn best_to_find(trusted: usize, slots: SlotRange) -> usize {
-    best_with_share(trusted + SPARE_ROWS, slots)
-}
-
-/// The number of the cluster's best of which a partition's share is so many rows.
-pub(super) fn best_with_share(rows: usize, slots: SlotRange) -> usize {
-    (rows as f64 / part_of_all(slots)).ceil() as usize
-}
-
-/// The rank at which the first band ends under version 6. A gateway first asks for the share, 3.5 standard deviations and two
-/// rows. Three more let that many be sealed without a second pass.
-pub(super) fn first_band_rows(best: usize, slots: SlotRange) -> usize {
-    let part = part_of_all(slots);
-    let share = best as f64 * part;
-    ((share + 3.5 * (share * (1.0 - part)).sqrt() + 2.0).ceil() as usize).min(best) + 3
+    ((trusted + SPARE_ROWS) as f64 / part_of_all(slots)).ceil() as usize
 }
 
 impl Leaders {
@@ -109,21 +96,9 @@ impl Leaders {
         Self { kept, tracked: kept, lacking: candidates.max(kept), ..leaders }
     }
 
-    /// Follows the merits of so many rows, and counts sound rows up to `sound`.
-    pub(super) fn by_merit(followed: usize, sound: usize) -> Self {
-        let scores = Vec::with_capacity(followed + 1);
-        Self { scores, kept: followed, tracked: followed, lacking: sound.max(followed), ..Self::none() }
-    }
-
-    /// How many rows the yield rule follows for the cluster's `best`.
-    pub(super) fn followed(best: usize, slots: SlotRange) -> usize {
-        Self::for_yield(best, 0, slots).kept
-    }
-
-    /// This partition's share of the promised candidates, and how many rows the yield rule follows for them.
-    pub fn promised(slots: SlotRange) -> (usize, usize) {
-        let leaders = Self::for_yield(PROMISED_CANDIDATES, 0, slots);
-        (leaders.k, leaders.kept)
+    /// This partition's share of the promised candidates.
+    pub fn promised(slots: SlotRange) -> usize {
+        share_of(PROMISED_CANDIDATES, slots)
     }
 
     /// Also follows the best `count` scores, for [`Self::lowest`].
@@ -217,22 +192,9 @@ impl Leaders {
         self.lacking > 0 || score > self.gate()
     }
 
-    /// Takes an eligible row's merit, in place of an `earlier` and lesser one.
-    pub(super) fn raise(&mut self, earlier: Option<(f32, Found)>, merit: f32, is_sound: bool) {
-        if let Some(place) = earlier.and_then(|earlier| self.scores.iter().position(|&own| own == earlier)) {
-            self.scores.remove(place);
-        }
-        self.lacking = self.lacking.saturating_sub(is_sound.into());
-        self.insert(merit);
-    }
-
     /// Takes an eligible row's score, or any number below [`Self::gate`] if it is below that.
     pub fn add(&mut self, score: f32) {
         self.lacking = self.lacking.saturating_sub(1);
-        self.insert(score);
-    }
-
-    fn insert(&mut self, score: f32) {
         self.scores.insert(self.scores.partition_point(|&(other, _)| other >= score), (score, self.found));
         self.scores.truncate(self.tracked);
     }

@@ -24,9 +24,11 @@ mod table;
 
 pub use card::{Card, CardQuery};
 pub use collector::{DenseCollector, Shortcuts, Standing};
-pub(crate) use leaders::Leaders;
+pub(crate) use leaders::{Leaders, PROMISED_CANDIDATES};
 pub use loose::LooseRow;
 pub use matching::{Matching, Part, Subset};
+pub(crate) use merit::Goal;
+pub use merit::{Band, Brief, Explored, Ruling, Survey, Trail, Umpire};
 pub(crate) use row::{Place, Row, row_width};
 pub use row::{encode_dense, is_same_dense};
 pub use scorer::Hopeful;

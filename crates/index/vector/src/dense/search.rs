@@ -23,7 +23,7 @@ use super::{
     finder::Finder,
     layer::Layer,
     leaders::{Leaders, Noted, PROMISED_CANDIDATES, best_to_find, share_of, trusted_rows},
-    merit::MeritSearch,
+    merit::{Brief, Explored, MeritSearch},
     rounds::Rounds,
     scan::{ALL_SCORES, NO_SCORES, Scan},
     scorer::Scorer,
@@ -51,6 +51,8 @@ pub struct DenseSearch<'a> {
     pub candidates: u32,
     /// This partition's slots, which give its share of the candidates.
     pub slots: SlotRange,
+    /// Its part in a search [by merit](Self::is_by_merit). With none, it answers as if it held all of the cluster's rows.
+    pub brief: Option<&'a Brief>,
     /// As of the pinned dense commit.
     pub assignment: &'a Assignment,
     pub codebooks: &'a Codebooks,
@@ -63,10 +65,10 @@ impl DenseSearch<'_> {
         segments: &[&DenseSegment],
         table: Option<TableView<'_>>,
         collector: &mut impl DenseCollector,
-    ) -> Result<(), Stopped> {
+    ) -> Result<Option<Explored>, Stopped> {
         let Some(width) = segments.iter().find(|segment| segment.rows() > 0).map(|first| first.width())
         else {
-            return Ok(());
+            return Ok(None);
         };
         let rows: usize = segments.iter().map(|segment| segment.rows() as usize).sum();
         let listing_cost = collector.listing_cost();
@@ -80,7 +82,7 @@ impl DenseSearch<'_> {
             return MeritSearch::new(self, (segments, width), finder, table, collector).run();
         }
         let mut rounds = Rounds::new(Scan::new(Scorer::new(self.query, width), segments, collector), finder);
-        if self.exact { rounds.scan_all(ALL_SCORES) } else { self.approximate(&mut rounds) }
+        if self.exact { rounds.scan_all(ALL_SCORES) } else { self.approximate(&mut rounds) }.map(|()| None)
     }
 
     fn approximate(&self, rounds: &mut Rounds<'_, impl DenseCollector>) -> Result<(), Stopped> {

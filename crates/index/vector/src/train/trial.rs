@@ -12,7 +12,7 @@ use super::{Corpus, Sample, Stop, mean, quantile, sample::may_train};
 use crate::{
     Codebook, Crew, Vectors,
     cells::{Centroids, LEVELS, count_levels, stopping},
-    dense::{Leaders, Place},
+    dense::{Goal, Leaders, PROMISED_CANDIDATES, Place},
     quantize::narrowed,
 };
 
@@ -29,7 +29,7 @@ const UNEVEN_LENGTH: f32 = 1.01;
 /// A query's list is this many times as long as the rows that a search follows.
 const LIST_DEPTH: usize = 3;
 /// Recall is measured on at least this many of a list's best rows.
-const LEAST_MEASURED: usize = 16;
+const LEAST_MEASURED: usize = 20;
 /// A partition of under this many rows needs this much more recall, which costs it little. Many of its cells were added
 /// for the very rows that are measured, and fit those of other partitions less well.
 const SMALL_ROWS: usize = 400_000;
@@ -173,7 +173,9 @@ impl Trial {
         let kinds = KINDS.into_iter().flat_map(|kind| [kind; QUERIES_OF_A_KIND]);
         let queries: Vec<Query> =
             kinds.map(|kind| Query::new(kind, codebook, sources, fresh, &weights, random)).collect();
-        let (measured, followed) = Leaders::promised(slots);
+        let share = Leaders::promised(slots);
+        let measured = share.max(LEAST_MEASURED);
+        let followed = measured * Goal::first(PROMISED_CANDIDATES).followed / PROMISED_CANDIDATES;
         let filters = filters(sources);
         let mut lists = Lists::new(&queries, &filters, sources, LIST_DEPTH * followed);
         search(&mut lists)?;
@@ -181,7 +183,7 @@ impl Trial {
         let length =
             mean((0..sources.len()).map(|row| Centroids::length(sources.row(row)) * sources.scales[row]));
         for (query, best) in queries.iter().zip(&mut lists.best[0]).filter(|(query, _)| query.is_subject) {
-            best.extend(query.new_documents(codebook, measured * 6 / 5, length, random));
+            best.extend(query.new_documents(codebook, share * 6 / 5, length, random));
         }
 
         let margin = if lists.rows_seen < SMALL_ROWS { SMALL_RECALL_MARGIN } else { 0.0 };
@@ -217,7 +219,11 @@ impl Trial {
 
 /// Follows a search whose best rows are in cells at these levels or are strays, and count towards recall or not. `counts` has
 /// the cells at each level.
-fn course(filed: &[(Option<u8>, bool)], counts: &[u32; LEVELS], (share, followed): (usize, usize)) -> Course {
+fn course(
+    filed: &[(Option<u8>, bool)],
+    counts: &[u32; LEVELS],
+    (measured, followed): (usize, usize),
+) -> Course {
     let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
     let (mut lowest, mut cells, all_cells) = (LEVELS as u16, 0, counts.iter().sum::<u32>());
     while lowest > 0 {
@@ -230,7 +236,7 @@ fn course(filed: &[(Option<u8>, bool)], counts: &[u32; LEVELS], (share, followed
         let found: Vec<_> = filed.iter().filter(is_found).take(followed).collect();
         if found.len() == followed {
             let lateness = found.iter().filter_map(|&&(level, _)| Some(found_after[usize::from(level?)]));
-            let measured = filed[..share.max(LEAST_MEASURED)].iter().filter(|&&(_, counts)| counts);
+            let measured = filed[..measured].iter().filter(|&&(_, counts)| counts);
             let missed = measured.clone().filter(|row| !is_found(row)).count();
             course.push(Step {
                 late_yield: stopping::late_yield(

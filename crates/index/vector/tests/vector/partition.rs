@@ -259,6 +259,7 @@ impl Partition {
             has_conditions: search.eligible.is_some(),
             candidates,
             slots,
+            brief: None,
             assignment: &self.assignment,
             codebooks: &self.codebooks,
         }

@@ -128,6 +128,19 @@ fn deep_searches_give_their_recorded_answers() {
 }
 
 #[test]
+fn merit_gives_its_recorded_answers() {
+    assert_eq!(
+        [answers(DIMS, [1, 6]), answers(DIMS, [6, 6]), answers(WIDE, [2, 6]), answers(WIDE, [5, 6])],
+        [
+            (121, 6_113_526_606_404_781_734),
+            (28, 15_546_457_231_521_426_221),
+            (88, 12_450_879_279_478_632_198),
+            (21, 4_525_839_919_265_716_308)
+        ]
+    );
+}
+
+#[test]
 fn wide_sketches_give_their_recorded_answers() {
     assert_eq!(answers(WIDE, [2, 2]), (54, 3_360_085_794_345_231_911));
 }

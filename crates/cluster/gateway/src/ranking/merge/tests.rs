@@ -1,6 +1,7 @@
 use proptest::prelude::*;
-use tidemark_core::Index;
-use tidemark_wire::shard::LeftOut;
+use tidemark_core::{Index, View};
+use tidemark_vector::Vectors;
+use tidemark_wire::shard::{DenseStage, Gather, Inquiry, LeftOut};
 
 use super::*;
 
@@ -45,6 +46,21 @@ fn best(documents: impl IntoIterator<Item = Document>, stage: usize, count: usiz
     scored
 }
 
+fn request(candidates: u32, depth: u32) -> Gather {
+    let vector = Vectors::quantize(&[1.0], 1).unwrap();
+    Gather {
+        view: View { at: Default::default(), seals: Default::default() },
+        keyword: None,
+        dense: Some(DenseStage::new(vector.into(), Default::default(), true)),
+        tokens: None,
+        filter: Default::default(),
+        same_revision: false,
+        candidates,
+        depth,
+        gaps: Default::default(),
+    }
+}
+
 /// What a shard replies.
 fn gather(documents: &[Document], partition: usize, depth: u32, most: u32) -> Gathered {
     let [keyword, dense] = [0, 1].map(|stage| {
@@ -73,13 +89,14 @@ proptest! {
         depth in 1u32..30,
     ) {
         let depth = depth.min(candidates);
-        let mut replies: Vec<_> = (0..4).map(|partition| gather(&documents, partition, depth, candidates)).collect();
-        let first = Merged::of(&replies, candidates);
-        for (partition, reply) in replies.iter_mut().enumerate() {
-            if first.may_hold_more(reply, depth) {
-                *reply = gather(&documents, partition, candidates, candidates);
-            }
+        let first = request(candidates, depth);
+        let replies = (0..4).map(|partition| gather(&documents, partition, depth, candidates));
+        let mut inquiry = Inquiry::new(&first, replies.collect());
+        while let Some(round) = inquiry.next_round() {
+            let ask = |&partition: &usize| gather(&documents, partition, round.gather.depth, candidates);
+            inquiry.take(&round, round.places.iter().map(ask));
         }
+        let replies = inquiry.into_replies();
         let merged = Merged::of(&replies, candidates);
 
         let united = |admit: &dyn Fn(&Document) -> bool| {
@@ -133,7 +150,6 @@ fn tied_winners_in_one_partition_need_no_second_call() {
         Gathered { keyword, ..Gathered::default() }
     };
     for replies in [[tied(0, 100), tied(1, 100)], [tied(0, 80), tied(1, 75)]] {
-        let merged = Merged::of(&replies, 100);
-        assert!(replies.iter().all(|reply| !merged.may_hold_more(reply, 70)));
+        assert!(Inquiry::new(&request(100, 70), replies.into()).next_round().is_none());
     }
 }

@@ -10,7 +10,8 @@ use tidemark_api::{Hit, SearchResponse, Session, Snippet, Stages, Warning};
 use tidemark_core::{DocKey, Filter, Index, PerIndex, View};
 use tidemark_text::{Query, Statistics};
 use tidemark_wire::shard::{
-    DenseStage, Fetch, Fetched, GapsWanted, Gather, GatherHits, Gathered, KeywordStage, Prepare, Prepared,
+    DenseStage, Fetch, Fetched, GapsWanted, Gather, GatherHits, Gathered, Inquiry, KeywordStage, Prepare,
+    Prepared,
 };
 
 use super::{legal::LegalAttempt, roles::Applied};
@@ -148,11 +149,7 @@ impl Attempt<'_> {
             let in_use = codebooks
                 .iter()
                 .filter(|book| saves_work && replies[0].generations.contains(&book.generation()));
-            DenseStage {
-                probes: in_use.map(|book| book.probes(&vector)).collect(),
-                vector,
-                exact: plan.exact,
-            }
+            DenseStage::new(vector.clone(), in_use.map(|book| book.probes(&vector)).collect(), plan.exact)
         });
         let gather = Gather {
             view: View { at: pin.at, seals: pin.at },
@@ -184,28 +181,20 @@ impl Attempt<'_> {
         Ok((replies, hits.into_iter().flatten().collect()))
     }
 
-    /// Asks again, in full, any partition whose reply to `gather` may have stopped too soon.
+    /// Asks again any partition whose reply to `gather` rested on a wrong guess.
     pub(super) async fn merge(
         &self,
-        mut replies: Vec<Gathered>,
+        replies: Vec<Gathered>,
         gather: &Gather,
     ) -> Result<(Vec<Gathered>, Merged), Failure> {
-        let Gather { candidates, depth, .. } = *gather;
-        let merged = Merged::of(&replies, candidates);
-        let is_short = |&partition: &u16| {
-            depth < candidates && merged.may_hold_more(&replies[usize::from(partition)], depth)
-        };
-        let short = Vec::from_iter((0..self.pin.partitions()).filter(is_short));
-        if short.is_empty() {
-            return Ok((replies, merged));
+        let mut inquiry = Inquiry::new(gather, replies);
+        while let Some(round) = inquiry.next_round() {
+            let partitions = Vec::from_iter(round.places.iter().map(|&place| place as u16));
+            partitions.iter().for_each(|_| self.metrics.count_extra_call("deeper"));
+            inquiry.take(&round, self.pin.ask_each(partitions, &round.gather).await?);
         }
-        let in_full =
-            self.pin.ask_each(short.clone(), &Gather { depth: candidates, ..gather.clone() }).await?;
-        for (partition, reply) in short.into_iter().zip(in_full) {
-            self.metrics.count_extra_call("deeper");
-            replies[usize::from(partition)] = reply;
-        }
-        let merged = Merged::of(&replies, candidates);
+        let replies = inquiry.into_replies();
+        let merged = Merged::of(&replies, gather.candidates);
         Ok((replies, merged))
     }
 

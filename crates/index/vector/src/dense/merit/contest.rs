@@ -3,19 +3,22 @@
 //! Each step is dearer than the last, and is for far fewer rows: the coarse plane, the fine plane, and the collector's tests.
 //! The best go first, so that the gate rises after the fewest steps. No order changes the outcome.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
 use foldhash::fast::FixedState;
 use tidemark_segment::{Scored, Stopped, prefetch_all};
 
-use super::Promises;
+use super::{
+    Promises,
+    board::Board,
+    survey::{Mark, Trail},
+};
 use crate::{
     dense::{
         DenseCollector, DenseSearch, DenseSegment, Hopeful, Standing,
         finder::Sink,
-        leaders::{Found, Leaders},
-        scan::{MANY_INELIGIBLE, SETTLE_ROWS, Sketches},
+        scan::{ALL_SCORES, MANY_INELIGIBLE, SETTLE_ROWS, Sketches},
         scorer::Scorer,
     },
     kernel::{Blocks, Passed},
@@ -63,38 +66,39 @@ impl Source for Segments<'_> {
 
 /// A row that has passed the collector's filter.
 #[derive(Clone, Copy)]
-pub struct Member {
-    segment: usize,
-    scored: Scored,
-    /// Its merit is its score, so the pass has offered it, if that was wanted.
-    pub is_sound: bool,
+pub(super) struct Tested {
+    pub segment: usize,
+    pub scored: Scored,
+    pub trail: Trail,
 }
 
-/// A band's rows, ineligible ones too.
-pub struct List {
-    pub members: Vec<Member>,
-    /// The score at which the band ends.
-    pub lowest: f32,
+impl Tested {
+    /// Its merit is its score, so the pass has offered it, if that was wanted.
+    pub fn is_sound(&self) -> bool {
+        self.trail.0[1].1 == self.scored.score
+    }
 }
 
 /// What a pass knows of a row that it has tested.
 #[derive(Clone, Copy)]
 enum Met {
     Failed,
-    Passed { score: f32, merit: f32, found: Found },
+    Passed { score: f32, first: (u8, f32), best: Mark },
 }
 
 pub struct Contest<'a, C> {
     pub collector: &'a mut C,
-    pub leaders: Leaders,
+    pub(super) board: Board,
+    /// Whether the entries now being read have any. If not, they promise everything.
+    pub has_sketches: bool,
     pub promises: Promises,
     pub scorer: Scorer,
     segments: &'a [&'a DenseSegment],
     sketches: Option<Sketches<'a>>,
     /// By segment: rows that need no test.
     gone: Vec<Option<Arc<FixedBitSet>>>,
-    /// Only rows that score less are offered.
-    above: f32,
+    /// Only rows with these scores are offered.
+    scores: Range<f32>,
     met: HashMap<(u32, u32), Met, FixedState>,
     /// How many tests have found eligible rows, and others.
     outcomes: (usize, usize),
@@ -115,12 +119,13 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         Self {
             gone: (0..segments.len()).map(|segment| collector.rows_to_skip(segment)).collect(),
             collector,
-            leaders: Leaders::none(),
+            board: Board::new(0, f32::INFINITY),
+            has_sketches: true,
             promises: Promises::new(&scorer, search.has_conditions),
             scorer,
             segments,
             sketches: None,
-            above: f32::INFINITY,
+            scores: ALL_SCORES,
             met: HashMap::with_capacity_and_hasher(USUAL_ROWS, FixedState::default()),
             outcomes: (0, 0),
             uncounted_tests: 0,
@@ -134,29 +139,24 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         (self.collector, self.scorer)
     }
 
-    pub fn begin(&mut self, leaders: Leaders, above: f32) {
-        (self.leaders, self.above) = (leaders, above);
+    pub(super) fn begin(&mut self, board: Board, scores: Range<f32>) {
+        self.board = board;
+        self.scores = scores;
         self.met.clear();
     }
 
-    /// Ends a pass whose band has so many rows. One that still lacks rows has scored them all.
-    pub fn end(&self, band_rows: usize) -> List {
-        let gate = self.gate();
-        let lowest = if self.leaders.lacking() > 0 { gate } else { self.leaders.lowest(band_rows) };
-        let members = self.met.iter().filter_map(|(&(segment, row), met)| match *met {
-            Met::Passed { score, merit, .. } if merit >= gate && (lowest..self.above).contains(&score) => {
-                Some(Member {
-                    segment: segment as usize,
-                    scored: Scored { row, score },
-                    is_sound: merit == score,
-                })
-            }
-            _ => None,
+    /// The pass's rows, ineligible ones too, whose scores are among those offered and which pass a test of score and trail.
+    pub(super) fn rows(&self, test: impl Fn(f32, Trail) -> bool) -> Vec<Tested> {
+        let rows = self.met.iter().filter_map(|(&(segment, row), met)| {
+            let &Met::Passed { score, first, best } = met else { return None };
+            let trail = Trail([first, (best.round, best.merit)]);
+            let tested = Tested { segment: segment as usize, scored: Scored { row, score }, trail };
+            (self.scores.contains(&score) && test(score, trail)).then_some(tested)
         });
-        List { members: members.collect(), lowest }
+        rows.collect()
     }
 
-    pub fn offer<'m>(&mut self, members: impl Iterator<Item = &'m Member>) -> Result<(), Stopped> {
+    pub(super) fn offer<'m>(&mut self, members: impl Iterator<Item = &'m Tested>) -> Result<(), Stopped> {
         for batch in Vec::from_iter(members).chunks(SETTLE_ROWS) {
             // All have passed the filter before.
             self.collector.expect(batch.iter().map(|member| (member.segment, member.scored.row)));
@@ -169,7 +169,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
     /// A row of less merit does not matter.
     #[inline]
     fn gate(&self) -> f32 {
-        if self.leaders.lacking() > 0 { f32::NEG_INFINITY } else { self.leaders.gate() }
+        self.board.gate()
     }
 
     /// Nor does an entry with less of a lead.
@@ -187,8 +187,8 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
 
     /// Takes all these entries, those of most promise first.
     pub fn enter(&mut self, passed: &mut Vec<Passed>, source: &mut impl Source) -> Result<(), Stopped> {
-        let mut batch = if self.leaders.lacking() > 0 {
-            FIRST_TIMES * self.leaders.lacking().max(SETTLE_ROWS)
+        let mut batch = if self.board.lacking() > 0 {
+            FIRST_TIMES * self.board.lacking().max(SETTLE_ROWS)
         } else {
             MOST_PASSED
         };
@@ -220,7 +220,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let mut bounded = Vec::with_capacity(passed.len().min(USUAL_ROWS));
         let hopeful = bounds.iter().zip(passed).filter(|&(&bound, _)| bound >= gate);
         bounded.extend(hopeful.map(|(bound, &own)| (bound.min(self.promises.promise(own.lead)), own)));
-        let mut batch = SETTLE_ROWS.max(self.leaders.lacking() * 5 / 4);
+        let mut batch = SETTLE_ROWS.max(self.board.lacking() * 5 / 4);
         while !bounded.is_empty() {
             let first = if 2 * bounded.len() > 3 * batch { bounded.len() - batch } else { 0 };
             if first > 0 {
@@ -284,7 +284,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
                 self.collector.weed(&mut hopeful);
                 continue;
             }
-            let first = hopeful.len().saturating_sub(batch_rows.max(self.leaders.lacking() * 9 / 8));
+            let first = hopeful.len().saturating_sub(batch_rows.max(self.board.lacking() * 9 / 8));
             if first > 0 {
                 hopeful.select_nth_unstable_by(first, ascending);
             }
@@ -332,7 +332,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
     fn is_news(&self, hopeful: &Hopeful, score: f32) -> bool {
         self.met.get(&(hopeful.segment, hopeful.row)).is_none_or(|met| match met {
             Met::Failed => false,
-            Met::Passed { merit, .. } => score.min(hopeful.promise) > *merit,
+            Met::Passed { best, .. } => score.min(hopeful.promise) > best.merit,
         })
     }
 
@@ -341,20 +341,21 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let is_sound = promise >= score;
         let merit = if is_sound { score } else { promise };
         let met = self.met.entry((segment, row)).or_insert(Met::Failed);
-        let earlier = match *met {
-            Met::Passed { merit: earlier, .. } if earlier >= merit => return,
-            Met::Passed { merit, found, .. } => Some((merit, found)),
-            Met::Failed => None,
+        let mark = self.board.mark(merit);
+        let (first, earlier) = match *met {
+            Met::Passed { best, .. } if best.merit >= merit => return,
+            Met::Passed { first, best, .. } => (first, Some(best)),
+            Met::Failed => ((mark.round, merit), None),
         };
         let segment = segment as usize;
-        let is_offered = is_sound && score < self.above && score >= self.collector.threshold();
+        let is_offered = is_sound && self.scores.contains(&score) && score >= self.collector.threshold();
         let is_surely_eligible = is_offered && self.collector.offer(segment, Scored { row, score });
-        *met = Met::Passed { score, merit, found: self.leaders.found };
+        *met = Met::Passed { score, first, best: mark };
         if !is_surely_eligible && self.collector.standing(segment, row) == Standing::Ineligible {
             self.outcomes.1 += 1;
         } else {
             self.outcomes.0 += 1;
-            self.leaders.raise(earlier, merit, is_sound);
+            self.board.raise(earlier, mark);
         }
     }
 }
@@ -365,10 +366,21 @@ impl<'a, C: DenseCollector> Sink<'a> for Contest<'a, C> {
     }
 
     fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
-        let least = self.least_lead();
-        let query = &self.promises.query;
-        let sketches = self.sketches.get_or_insert_with(|| Sketches::new(self.segments, query.is_of_signs));
-        sketches.screen(query, least, blocks, &mut self.passed);
+        if self.has_sketches {
+            let least = self.least_lead();
+            let query = &self.promises.query;
+            let sketches =
+                self.sketches.get_or_insert_with(|| Sketches::new(self.segments, query.is_of_signs));
+            sketches.screen(query, least, blocks, &mut self.passed);
+        } else {
+            let pass = |segment| move |entry| Passed { segment, entry, lead: f32::INFINITY };
+            for run in &blocks.runs {
+                self.passed.extend((run.first..run.first + run.count).map(pass(run.segment)));
+            }
+            for &list in &blocks.lists {
+                self.passed.extend(blocks.listed(list).iter().copied().map(pass(list.segment)));
+            }
+        }
         if self.passed.len() >= MOST_PASSED {
             self.finish()?;
         }
@@ -376,7 +388,7 @@ impl<'a, C: DenseCollector> Sink<'a> for Contest<'a, C> {
     }
 
     fn lacks_rows(&self) -> bool {
-        self.leaders.lacking() > 0
+        self.board.lacking() > 0
     }
 
     fn count_tests(&mut self) -> usize {

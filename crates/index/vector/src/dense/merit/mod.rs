@@ -1,37 +1,56 @@
-//! The search under a codebook of version 6.
+//! The search under a codebook of version 6, whose answer is the same however the rows are divided into partitions.
 //!
 //! An entry's **promise** is the most that its row is likely to score, going by its sketch and its cell's level. A row's
 //! **merit** is the lesser of its score and its best promise in the cells scanned. A pass finds exactly the eligible rows of
 //! most merit. That depends on each row alone, so entries may be read in any order, from the segments or from the table of
 //! cells, and any whose promise is below the merits found so far may be skipped.
 //!
-//! A pass's rows serve a **band** of scores, down to a rank just past what a gateway first asks for. If later seals or a
-//! deeper request exhaust it, a pass for four times as many serves the next band. A neighbour that the first pass missed
-//! stays missed, and so never displaces a hit.
+//! A pass's rows serve a **band** of scores, down to a rank just past the candidates. If later seals exhaust it, a pass for four
+//! times as many serves the next band. A neighbour that the first pass missed stays missed, and so never displaces a hit.
+//!
+//! The [`rule`] that ends a pass looks at the whole cluster's rows. A lone partition applies it as it goes. Any other goes a
+//! little further than its own rows call for, and returns a [`survey`], from which the gateway's [`umpire`] finds the band.
 
+mod board;
 mod contest;
 mod promise;
+mod rule;
+mod survey;
+mod umpire;
 
 use std::ops::Range;
 
-use contest::List;
+use board::Board;
 pub(super) use contest::{Contest, Entrant, Source};
 pub(super) use promise::Promises;
-use tidemark_core::SlotRange;
+pub(crate) use rule::Goal;
+pub use survey::{Band, Brief, Survey, Trail};
+use survey::{Home, Ladder, NextPass};
 use tidemark_segment::Stopped;
+pub use umpire::{Ruling, Umpire};
 
 use super::{
     DenseCollector, DenseSearch, DenseSegment,
     finder::{Finder, Tier},
     layer::Layer,
-    leaders::{
-        Found, Leaders, PROMISED_CANDIDATES, best_to_find, best_with_share, first_band_rows, trusted_rows,
-    },
+    leaders::part_of_all,
     rounds::Rounds,
     scan::{ALL_SCORES, Scan},
-    search::{BAND_GROWTH, MOST_BANDED},
     table::{TableReader, TableView},
 };
+use crate::cells::stopping::LEAST_FOLLOWED;
+
+/// A partition follows its share of the cluster's leaders, and this many standard deviations more.
+const FOLLOWED_MARGIN: f64 = 2.8;
+/// A partition's own leaders are only a sample of the cluster's, so it takes their excess for up to this much more than it is.
+const CAUTION: f64 = 0.4;
+
+/// What a partition has found in a pass that the cluster has yet to decide.
+pub struct Explored {
+    pub survey: Survey,
+    /// The pass's rows that the collector may have kept: each one's segment, number and trail.
+    pub trails: Vec<(usize, u32, Trail)>,
+}
 
 pub(super) struct MeritSearch<'a, C> {
     search: &'a DenseSearch<'a>,
@@ -41,23 +60,17 @@ pub(super) struct MeritSearch<'a, C> {
     table: Option<TableReader<'a>>,
 }
 
-/// How many rows a pass wants.
+/// When a partition ends a pass, unless it runs out of cells.
 #[derive(Clone, Copy)]
-struct Goal {
-    /// Those whose lateness stops it.
-    followed: usize,
-    /// The rank at which its band ends.
-    band: usize,
-    /// It goes on until so many eligible rows have been promised their whole scores. No band can miss those, so the
-    /// cluster's list is not short even if no other partition has any.
-    sound: usize,
-}
-
-impl Goal {
-    /// Later seals may leave only a band's last rows, so a pass follows as many as if all of the band were wanted.
-    fn new(band: usize, best: usize, sound: usize, slots: SlotRange) -> Self {
-        Self { followed: Leaders::followed(best.max(best_with_share(band, slots)), slots), band, sound }
-    }
+enum End {
+    After {
+        rounds: u8,
+    },
+    /// Once so many of its leaders have no more than this excess.
+    Within {
+        followed: usize,
+        excess: f32,
+    },
 }
 
 impl<'a, C: DenseCollector> MeritSearch<'a, C> {
@@ -72,53 +85,88 @@ impl<'a, C: DenseCollector> MeritSearch<'a, C> {
         Self { search, segments, contest, finder, table: table.map(TableReader::new) }
     }
 
-    pub fn run(mut self) -> Result<(), Stopped> {
-        let candidates = self.search.candidates as usize;
-        let slots = self.search.slots;
-        let mut best = candidates.max(PROMISED_CANDIDATES);
-        let goal = Goal::new(first_band_rows(best, slots), best, candidates, slots);
-        // With so few matches it would go through every cell, and skip no row. A zero vector favours no cell.
-        if self.search.query.is_zero() || self.finder.has_fewer_than(goal.sound.max(goal.followed)) {
-            return self.into_exact().scan_all(ALL_SCORES);
-        }
-        let mut listed = self.pass(goal, f32::INFINITY)?;
-        self.contest.offer(listed.members.iter().filter(|member| !member.is_sound))?;
-        // Nearly always, all that is wanted lies in the first band.
-        if self.contest.collector.threshold() >= listed.lowest {
-            return Ok(());
-        }
-        loop {
-            // A pass offers rows before it knows where its band ends, so those below are taken back.
-            self.contest.collector.start_over();
-            self.contest.offer(listed.members.iter())?;
-            best *= BAND_GROWTH;
-            if self.contest.collector.threshold() >= listed.lowest {
-                return self.scan_below(f32::NEG_INFINITY);
-            } else if best > MOST_BANDED {
-                return self.scan_below(listed.lowest);
-            }
-            // A pass misses most among its last rows. So half of them go unused.
-            let band = trusted_rows(best / 2, slots);
-            let next =
-                self.pass(Goal::new(band, best.max(best_to_find(band, slots)), best, slots), listed.lowest)?;
-            listed.members.extend(next.members);
-            listed.lowest = listed.lowest.min(next.lowest);
+    pub fn run(self) -> Result<Option<Explored>, Stopped> {
+        match self.search.brief {
+            // A zero vector favours no cell.
+            _ if self.search.query.is_zero() => self.into_exact().scan_all(ALL_SCORES).map(|()| None),
+            Some(brief) => self.run_part(brief),
+            None => self.run_alone().map(|()| None),
         }
     }
 
-    /// Offers every row that scores less than this. If the list is still short, so much is sealed that only the
-    /// neighbours that were missed can fill it, and the search becomes exact.
-    fn scan_below(self, score: f32) -> Result<(), Stopped> {
+    fn run_alone(mut self) -> Result<(), Stopped> {
         let candidates = self.search.candidates as usize;
-        let mut rounds = self.into_exact();
-        if score > f32::NEG_INFINITY {
-            rounds.scan_all(f32::NEG_INFINITY..score)?;
+        let mut members = Vec::new();
+        let mut above = f32::INFINITY;
+        for goal in (0..).map_while(|earlier| Goal::of_pass(earlier, candidates)) {
+            // With so few matches it would go through every cell, and skip no row.
+            if self.finder.has_fewer_than(goal.followed) {
+                break;
+            }
+            let end = End::Within { followed: goal.followed, excess: 1.0 };
+            let ladders =
+                self.pass(Board::new(goal.followed, f32::NEG_INFINITY), f32::NEG_INFINITY..above, end)?;
+            let band = goal.band(self.contest.board.leaders(), ladders[0].cells.len() as u8, above);
+            let is_first = above == f32::INFINITY;
+            above = band.lowest;
+            members.extend(self.contest.rows(|score, trail| band.has(score, trail)));
+            if is_first {
+                self.contest.offer(members.iter().filter(|row| !row.is_sound()))?;
+                // Nearly always, all that is wanted lies in the first band.
+                if self.contest.collector.threshold() >= above {
+                    return Ok(());
+                }
+            }
+            // A pass offers rows before it knows where its band ends, so those below are taken back.
+            self.contest.collector.start_over();
+            self.contest.offer(members.iter())?;
+            if self.contest.collector.threshold() >= above {
+                break;
+            }
         }
-        if rounds.is_full() || rounds.scan.collector.depth() > candidates {
+        let mut rounds = self.into_exact();
+        if rounds.scan.collector.threshold() < above {
+            rounds.scan_all(f32::NEG_INFINITY..above)?;
+        }
+        if rounds.is_full() || rounds.scan.collector.depth() > candidates || above == f32::INFINITY {
             return Ok(());
         }
+        // So much is sealed that only the neighbours that were missed can fill the list.
         rounds.scan.collector.start_over();
         rounds.scan_all(ALL_SCORES)
+    }
+
+    fn run_part(mut self, brief: &Brief) -> Result<Option<Explored>, Stopped> {
+        let mut above = f32::INFINITY;
+        for &band in &brief.bands {
+            if band == Band::REST {
+                return self.into_exact().scan_all(f32::NEG_INFINITY..above).map(|()| None);
+            }
+            self.pass(Board::new(0, band.gate), band.lowest..above, End::After { rounds: band.rounds })?;
+            let members = self.contest.rows(|score, trail| band.has(score, trail));
+            self.contest.offer(members.iter().filter(|row| !row.is_sound()))?;
+            above = band.lowest;
+        }
+        let (followed, floor, end) =
+            match (brief.next_pass, Goal::of_pass(brief.bands.len(), self.search.candidates as usize)) {
+                (NextPass::Skip, _) => return Ok(None),
+                (_, None) => return self.into_exact().scan_all(f32::NEG_INFINITY..above).map(|()| None),
+                (NextPass::Scan { rounds, floor }, Some(goal)) => {
+                    (goal.followed, floor, End::After { rounds })
+                }
+                (NextPass::Guess, Some(goal)) => {
+                    let (followed, end) = guess(goal, part_of_all(self.search.slots));
+                    (followed, f32::NEG_INFINITY, end)
+                }
+            };
+        let ladders = self.pass(Board::new(followed, floor), f32::NEG_INFINITY..above, end)?;
+        let threshold = self.contest.collector.threshold();
+        let rows = self.contest.rows(|score, _| score >= threshold);
+        self.contest.offer(rows.iter().filter(|row| !row.is_sound()))?;
+        Ok(Some(Explored {
+            survey: Survey { ladders, marks: self.contest.board.take_marks(), followed: followed as u32 },
+            trails: rows.iter().map(|row| (row.segment, row.scored.row, row.trail)).collect(),
+        }))
     }
 
     fn into_exact(self) -> Rounds<'a, C> {
@@ -126,37 +174,49 @@ impl<'a, C: DenseCollector> MeritSearch<'a, C> {
         Rounds::new(Scan::new(scorer, self.segments, collector), self.finder)
     }
 
-    /// Scans cells until they no longer yield. Meanwhile it offers the sound rows that score less than `above`.
-    fn pass(&mut self, goal: Goal, above: f32) -> Result<List, Stopped> {
-        self.contest.begin(Leaders::by_merit(goal.followed, goal.sound), above);
-        let in_use = self.search.assignment.in_use();
-        let mut layers = Vec::from_iter(in_use.map(|used| Layer::new(self.search, used)));
-        let mut has_strays = false;
-        loop {
-            // Strays may be the best rows, and end the search early. They wait only for a bar to screen them by.
-            if !has_strays && self.contest.leaders.lacking() == 0 {
-                has_strays = true;
+    /// Scans rounds of cells. Meanwhile it offers the sound rows that have these scores.
+    fn pass(&mut self, board: Board, scores: Range<f32>, end: End) -> Result<Vec<Ladder>, Stopped> {
+        self.contest.begin(board, scores);
+        let mut layers =
+            Vec::from_iter(self.search.assignment.in_use().map(|used| Layer::new(self.search, used)));
+        // A generation from before version 3 has no tolerance of its own.
+        let newest = layers.last().and_then(Layer::tolerance).unwrap_or_default();
+        let mut ladders = Vec::from_iter(layers.iter().map(|layer| Ladder {
+            tolerance: layer.tolerance().unwrap_or(newest),
+            all_cells: layer.levels().len() as u32,
+            cells: Vec::new(),
+        }));
+        for round in 0.. {
+            self.contest.board.round = round;
+            for (place, (layer, ladder)) in (0..).zip(layers.iter_mut().zip(&mut ladders)) {
+                self.contest.board.home = Home::Cells(place);
+                if let Some(levels) = layer.next_rung() {
+                    self.scan_levels(layer, &levels)?;
+                }
+                ladder.cells.push(layer.scanned_cells() as u32);
+            }
+            // Strays may be the best rows, and end the search early. They wait only for a gate to screen them by.
+            if round == 0 {
                 self.scan_strays()?;
             }
-            let mut has_advanced = false;
-            for layer in &mut layers {
-                if let Some(levels) = layer.next_round(&self.contest.leaders, false) {
-                    self.scan_levels(layer, &levels)?;
-                    has_advanced = true;
+            let is_over = match end {
+                End::After { rounds } => {
+                    round + 1 >= rounds || ladders.iter().all(|it| it.cells.last() == Some(&it.all_cells))
                 }
-            }
-            if !has_advanced {
+                End::Within { followed, excess } => {
+                    rule::excess(&ladders, round, self.contest.board.leaders(), followed) <= excess
+                }
+            };
+            if is_over {
                 break;
             }
         }
-        if !has_strays {
-            self.scan_strays()?;
-        }
-        Ok(self.contest.end(goal.band))
+        Ok(ladders)
     }
 
     fn scan_strays(&mut self) -> Result<(), Stopped> {
-        self.contest.leaders.found = Found::AmongStrays;
+        self.contest.board.home = Home::Strays;
+        self.contest.has_sketches = true;
         self.contest.promises.widen_margin(true);
         let bar = self.contest.promises.bar(Some(0.0));
         let is_read = match &mut self.table {
@@ -170,7 +230,7 @@ impl<'a, C: DenseCollector> MeritSearch<'a, C> {
     }
 
     fn scan_levels(&mut self, layer: &mut Layer<'_>, levels: &Range<u16>) -> Result<(), Stopped> {
-        self.contest.leaders.found = Found::InCells(layer.generation, layer.found_after());
+        self.contest.has_sketches = layer.has_sketches();
         self.contest.promises.widen_margin(false);
         let tiers: Vec<Tier> = Vec::from_iter(levels.clone().rev().map(|level| {
             let tier = level..level + 1;
@@ -188,4 +248,13 @@ impl<'a, C: DenseCollector> MeritSearch<'a, C> {
         }
         self.contest.finish()
     }
+}
+
+/// How many leaders a partition with this part of the rows follows, and where it ends, so that the umpire seldom has to ask again.
+fn guess(goal: Goal, part: f64) -> (usize, End) {
+    let share = goal.followed as f64 * part;
+    let likely = (share.ceil() as usize).max(LEAST_FOLLOWED);
+    let at_most = (share + FOLLOWED_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize + 1;
+    let excess = (1.0 + CAUTION * (1.0 - part).sqrt()).recip() as f32;
+    (at_most.clamp(likely, goal.followed), End::Within { followed: likely, excess })
 }

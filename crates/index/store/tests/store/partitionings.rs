@@ -1,0 +1,250 @@
+//! The same commits give the same dense answers, however the documents are divided into partitions.
+
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tidemark_core::{Commit, Commits, Condition, DocKey, Filter, Index, PerIndex, Scalar, SlotRange, View};
+use tidemark_env::MemoryDisk;
+use tidemark_requests::{Candidate, DenseStage, Gather, Gathered, Inquiry, best_first};
+use tidemark_store::{Store, StoreConfig, Tier};
+use tidemark_vector::{Corpus, Directive, Sample};
+
+use crate::{
+    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, eager_config, key},
+    queries::Search,
+};
+
+const DOCUMENTS: u32 = 12_000;
+const STEPS: u64 = 40;
+const RETAINED_COMMITS: u64 = 12;
+/// Some documents have this vector, and some nearly.
+const CROWD: [f32; DENSE_DIMS] = [0.9, -0.8, 0.7, 0.9, -0.9, 0.6, 0.8, -0.7];
+
+struct Cluster(Vec<(SlotRange, Store)>);
+
+#[derive(Debug, PartialEq)]
+struct Answer {
+    candidates: Vec<Candidate>,
+    left_out: PerIndex<Vec<DocKey>>,
+}
+
+impl Cluster {
+    fn new(partitions: u16, scarce_documents: usize) -> Self {
+        let open = |partition| {
+            let slots = SlotRange::of_partition(partition, partitions);
+            let config = StoreConfig {
+                shape: StoreConfig::new(slots, DENSE_DIMS, TOKEN_DIMS).shape,
+                // Every other partition has no table of cells.
+                min_projected_rows: [1, u32::MAX][usize::from(partition % 2)],
+                sampled_one_in: 32,
+                scarce_documents,
+                ..eager_config()
+            };
+            (slots, Store::open(Arc::new(MemoryDisk::new(0)), config).unwrap())
+        };
+        Self((0..partitions).map(open).collect())
+    }
+
+    fn follow(&self, history: &History, random: &mut StdRng) {
+        for (slots, store) in &self.0 {
+            for index in Index::ALL {
+                let mut commits = history.commits[index][store.applied()[index].0 as usize..].to_vec();
+                for (record, changes) in &mut commits {
+                    record.deletes.retain(|delete| slots.contains(delete.key));
+                    changes.puts.retain(|put| slots.contains(put.key));
+                }
+                store.apply(index, &commits);
+            }
+            match random.random_range(0..10) {
+                0 => compact(store),
+                _ => drop(store.maintain(Index::Dense, Tier::Disk).unwrap()),
+            }
+        }
+    }
+
+    /// Searches as a gateway does. Also returns how many further rounds that took.
+    fn search(&self, request: &Gather) -> (Answer, usize) {
+        let ask =
+            |place: usize, request: &Gather| self.0[place].1.gather(request, &|| false, &mut |_| ()).unwrap();
+        let mut inquiry = Inquiry::new(request, (0..self.0.len()).map(|place| ask(place, request)).collect());
+        let mut rounds = 0;
+        while let Some(round) = inquiry.next_round() {
+            inquiry.take(&round, round.places.iter().map(|&place| ask(place, &round.gather)));
+            rounds += 1;
+        }
+        (Answer::of(&inquiry.into_replies(), request.candidates as usize), rounds)
+    }
+}
+
+impl Answer {
+    fn of(replies: &[Gathered], wanted: usize) -> Self {
+        let mut candidates = Vec::from_iter(replies.iter().flat_map(|reply| reply.dense.candidates.clone()));
+        candidates.sort_by(|a, b| best_first((a.score, a.key), (b.score, b.key)));
+        candidates.truncate(wanted);
+        let left_out = PerIndex::from_fn(|index| {
+            let lacking =
+                replies.iter().flat_map(|reply| &reply.dense.left_out).filter(|it| it.lacking[index]);
+            let mut all = Vec::from_iter(lacking.map(|it| ((it.score, it.key), true)));
+            all.extend(candidates.iter().map(|it| ((it.score, it.key), false)));
+            all.sort_by(|a, b| best_first(a.0, b.0));
+            all.into_iter()
+                .take(wanted)
+                .filter_map(|((_, key), is_lacking)| is_lacking.then_some(key))
+                .collect()
+        });
+        Self { candidates, left_out }
+    }
+}
+
+fn vector(random: &mut StdRng) -> Vec<f32> {
+    match random.random_range(0..50) {
+        0 => CROWD.to_vec(),
+        1 => CROWD.iter().map(|value| value + random.random_range(-0.01..0.01)).collect(),
+        2..10 => Filing::from_seed(random.random()).vector,
+        _ => (0..DENSE_DIMS).map(|_| random.random_range(-1.0..1.0)).collect(),
+    }
+}
+
+/// The field `f` follows the vector, so that a filter may pass only rows that are far from the query.
+fn put(document: u32, revision: u64, random: &mut StdRng) -> Op {
+    let vector = vector(random);
+    let other_field = Some((((vector[0] + 1.0) * 500.0) as u32).to_string());
+    Op::Put(document, revision, Filing { other_field, vector, ..Filing::from_seed(random.random()) })
+}
+
+/// Two codebooks come in, with long moves, and change now and then.
+fn directives(store: &Store, step: u64, random: &mut StdRng) -> Vec<Directive> {
+    let assignment = store.assignment().0;
+    let mut generation = assignment.newest();
+    let mut directives = Vec::new();
+    if step == 1 || step == STEPS / 2 {
+        let mut sample = Sample::new(DENSE_DIMS);
+        store.sample(4000, &mut sample);
+        generation = generation.retrained();
+        let cells = random.random_range(100..400);
+        directives.push(tidemark_vector::train(generation, &sample, cells, step, &|| false).unwrap());
+    } else if let Some(moved) = assignment.moved() {
+        directives.push(Directive::Move { generation, below: moved + 64 });
+    } else if random.random_bool(0.1) {
+        directives.push(Directive::Settle { generation, shares: 0..128, least_fit: 0.5 });
+    }
+    directives.push(Directive::Tolerate { generation, tolerance: *[0.1, 0.4, 3.0].choose(random).unwrap() });
+    directives
+}
+
+fn any_search(whole: &Store, view: View, random: &mut StdRng) -> Gather {
+    let texts = ["court appeal", "court appeal", "court appeal", "tort NOT lien", "\"court appeal motion\""];
+    let search = Search {
+        text: texts.choose(random).unwrap().to_string(),
+        vector: if random.random_bool(0.1) { CROWD.to_vec() } else { vector(random) },
+        court: random.random_bool(0.2).then(|| random.random_range(0..4)),
+        same_revision: random.random_bool(0.1),
+        candidates: *[10, 100, 100, 100, 250].choose(random).unwrap(),
+        ..Search::default()
+    };
+    let mut request = search.request(view, search.statistics(whole, view).unwrap());
+    if random.random_bool(0.3) {
+        let first = random.random_range(0..900);
+        let ends = [first, first + [10, 25, 100].choose(random).unwrap()];
+        let [low, high] = ends.map(|end| Bound::Included(Scalar::Integer(end)));
+        request.filter = Arc::new(Filter(vec![("f".into(), Condition::Range(low, high))]));
+    }
+    request
+}
+
+/// The token index starts with only `with_tokens` documents. Returns how often each thing happened.
+fn compare(seed: u64, with_tokens: u32, scarce_documents: usize) -> BTreeMap<&'static str, usize> {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let clusters = [1, 2, 3, 8, 32].map(|partitions| Cluster::new(partitions, scarce_documents));
+    let whole = &clusters[0].0[0].1;
+    let mut history = History::new();
+    let puts = Vec::from_iter((0..DOCUMENTS).map(|document| put(document, 1, random)));
+    for index in Index::ALL {
+        let count = if index == Index::Token { with_tokens } else { DOCUMENTS };
+        history.commit(index, puts[..count as usize].to_vec());
+    }
+    clusters.iter().for_each(|cluster| cluster.follow(&history, random));
+
+    let mut holds: Vec<Commits> = Vec::new();
+    let mut counts = BTreeMap::new();
+    let mut count = |name, happened: bool| *counts.entry(name).or_default() += usize::from(happened);
+    for step in 0..STEPS {
+        let revision = step + 2;
+        history.directives = directives(whole, step, random).iter().map(Directive::encode).collect();
+        history.floor = history.newest().map(|commit| Commit(commit.0.saturating_sub(RETAINED_COMMITS)));
+        // Each index gets its own edits and new documents.
+        for index in Index::ALL {
+            let edit = |_| put(random.random_range(0..DOCUMENTS * 2), revision, random);
+            history.commit(index, Vec::from_iter((0..60).map(edit)));
+        }
+        // The last steps seal nearly everything, which leaves holds short of candidates.
+        let share = if step + 8 < STEPS { 0.002 } else { 0.5 };
+        let sealed = (0..DOCUMENTS).filter(|_| random.random_bool(share));
+        history.commit(Index::Keyword, Vec::from_iter(sealed.map(|document| Op::Delete(document, revision))));
+        // So does this to one end of the slots, and the partitions are then uneven.
+        if step == STEPS * 2 / 3 {
+            let low =
+                (0..DOCUMENTS).filter(|&document| SlotRange::of_partition(0, 3).contains(key(document)));
+            history.commit(Index::Token, low.map(|document| Op::Delete(document, revision)));
+        }
+        if step % 6 == 3 {
+            holds.push(history.newest());
+            history.hold(history.newest());
+        }
+        clusters.iter().for_each(|cluster| cluster.follow(&history, random));
+
+        for _ in 0..12 {
+            let newest = history.newest();
+            let at = match random.random_range(0..4) {
+                0 => newest.map(|commit| Commit(commit.0.saturating_sub(random.random_range(0..10)).max(1))),
+                1 => *holds.choose(random).unwrap_or(&newest),
+                _ => newest,
+            };
+            let request = any_search(whole, View { at, seals: newest }, random);
+            let request = Gather { depth: request.candidates, ..request };
+            let expected = clusters[0].search(&request).0;
+            let exact = request.dense.clone().map(|stage| DenseStage { exact: true, ..stage });
+            let best = clusters[0].search(&Gather { dense: exact, ..request.clone() }).0;
+            assert_eq!(expected.candidates.len(), best.candidates.len(), "seed {seed}, step {step}");
+            count("inexact", expected.candidates != best.candidates);
+            count("with documents left out", expected.left_out.values().any(|keys| !keys.is_empty()));
+            for cluster in &clusters[1..] {
+                let share = request.candidates / cluster.0.len() as u32;
+                let depth = (share + random.random_range(1..30)).min(request.candidates);
+                let (found, rounds) = cluster.search(&Gather { depth, ..request.clone() });
+                let place =
+                    format!("seed {seed}, step {step}, {} partitions, {rounds} more rounds", cluster.0.len());
+                assert_eq!(found.candidates.len(), expected.candidates.len(), "{place}");
+                for (rank, (found, expected)) in found.candidates.iter().zip(&expected.candidates).enumerate()
+                {
+                    assert_eq!(found, expected, "{place}, rank {rank}");
+                }
+                assert!(with_tokens < DOCUMENTS || found.left_out == expected.left_out, "{place}");
+                count("in one round", rounds == 0);
+                count("in over three rounds", rounds > 2);
+            }
+        }
+    }
+    counts
+}
+
+fn seeds() -> impl Iterator<Item = u64> {
+    0..std::env::var("TIDEMARK_SEEDS").map_or(1, |seeds| seeds.parse().unwrap())
+}
+
+#[test]
+fn dense_answers_are_the_same_with_any_number_of_partitions() {
+    for seed in seeds() {
+        let counts = compare(seed, DOCUMENTS, 0);
+        assert!(counts.values().all(|&count| count >= 50), "seed {seed}: {counts:?}");
+    }
+}
+
+/// Small partitions then search in two passes and large ones in one, so which documents are left out may differ.
+#[test]
+fn dense_candidates_are_the_same_while_the_token_index_holds_next_to_nothing() {
+    for seed in seeds() {
+        let counts = compare(seed, 300, 100);
+        assert!(counts["inexact"] >= 20, "seed {seed}: {counts:?}");
+    }
+}
