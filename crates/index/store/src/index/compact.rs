@@ -106,8 +106,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let files = &snapshot.segments[..snapshot.count_through(checkpointed)];
         let mut weights = self.weigh(&snapshot, 0..files.len(), &snapshot.retention.keeping(checkpointed));
         for (weight, file) in weights.iter_mut().zip(files) {
-            let dead = file.dead_rows().filter(|&(_, died, _)| died <= checkpointed);
-            let dead_bytes: u64 = dead.map(|(_, _, bytes)| bytes).sum();
+            let dead_bytes = file.dead_bytes(checkpointed);
             let bytes = weight.kept_bytes + weight.garbage_bytes;
             (weight.kept_bytes, weight.garbage_bytes) = (bytes.saturating_sub(dead_bytes), dead_bytes);
         }

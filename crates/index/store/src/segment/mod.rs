@@ -28,7 +28,7 @@ pub use commit_list::CommitList;
 use fixedbitset::FixedBitSet;
 pub use gone::Gone;
 use locator::Locator;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::{Commit, PutVersion, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
 pub use write::{Blanks, Merge, NewRow, NewSeals, build};
@@ -82,6 +82,8 @@ struct Deaths {
     counted: usize,
     held: Arc<[Commit]>,
     waste: Waste,
+    /// A number of `rows`, and the bytes of that many.
+    sized: (usize, u64),
 }
 
 pub struct Segment<F> {
@@ -167,6 +169,18 @@ impl<F: Format> Segment<F> {
         (deaths.waste, deaths.counted) = (waste, counted + uncounted.len());
         deaths.held = retention.held.clone();
         waste
+    }
+
+    /// The bytes of the rows that had died by `commit`. Takes time only for the deaths since the last call's commit.
+    pub fn dead_bytes(&self, commit: Commit) -> u64 {
+        let mut deaths = self.deaths.lock();
+        let dead = deaths.rows.partition_point(|&row| self.died(row) <= commit);
+        let (known, known_bytes) = if deaths.sized.0 <= dead { deaths.sized } else { (0, 0) };
+        let further = deaths.rows[known..dead].to_vec();
+        let further_bytes: u64 =
+            MutexGuard::unlocked(&mut deaths, || further.iter().map(|&row| self.row_bytes(row)).sum());
+        deaths.sized = (dead, known_bytes + further_bytes);
+        known_bytes + further_bytes
     }
 
     /// The birth, death and size of each row that has died.
@@ -395,27 +409,44 @@ mod tests {
     use super::*;
     use crate::table::{Contender, Document};
 
-    #[test]
-    fn a_row_may_die_any_number_of_commits_after_its_birth() {
+    /// Rows of equal size, all born at commit 7.
+    fn segment_of(rows: u32) -> Segment<TokenSegment> {
         let stamp = CommitStamp { commit: Commit(7), ..CommitStamp::default() };
         let version = Document::default()
             .put(Index::Token, &stamp, Contender::sent_before(stamp.commit, 1), &Default::default())
             .unwrap()
             .version;
-        let content = tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap();
-        let put = &Put {
-            key: DocKey::of("a"),
-            id: "a".into(),
+        let puts = Vec::from_iter((0..rows).map(|row| Put {
+            key: DocKey::of(&row.to_string()),
+            id: row.to_string(),
             revision: Revision(1),
             stamp: PutStamp::ZERO,
-            content,
-        };
+            content: tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap(),
+        }));
+        let row =
+            |(put, row)| NewRow { ordinal: Ordinal(row), version: &version, written: stamp.commit, put };
+        let span = Span { first: Commit(7), last: Commit(7) };
+        build(span, &Vec::from_iter(puts.iter().zip(0..).map(row)), &NewSeals::default()).unwrap()
+    }
+
+    #[test]
+    fn a_row_may_die_any_number_of_commits_after_its_birth() {
         for later in [1, u64::from(u32::MAX) - 2, u64::from(u32::MAX) - 1, u32::MAX.into(), 1 << 40] {
-            let rows = [NewRow { ordinal: Ordinal(0), version: &version, written: stamp.commit, put }];
-            let span = Span { first: Commit(7), last: Commit(7) };
-            let segment = build::<TokenSegment>(span, &rows, &NewSeals::default()).unwrap();
+            let segment = segment_of(1);
             segment.end(0, Commit(7 + later));
             assert!(segment.is_visible(0, Commit(6 + later)) && !segment.is_visible(0, Commit(7 + later)));
+        }
+    }
+
+    #[test]
+    fn dead_bytes_are_right_in_whatever_order_commits_are_asked_about() {
+        let segment = segment_of(4);
+        for (row, died) in [(2, 8), (0, 10), (3, 10)] {
+            segment.end(row, Commit(died));
+        }
+        assert!(segment.row_bytes(0) > 0);
+        for (commit, dead) in [(7, 0), (9, 1), (10, 3), (12, 3), (8, 1), (11, 3)] {
+            assert_eq!(segment.dead_bytes(Commit(commit)), dead * segment.row_bytes(0), "at {commit}");
         }
     }
 }
