@@ -3,12 +3,12 @@
 //! A search makes three rounds: [`Prepare`] (beside the barrier), [`Gather`] and [`Fetch`]. [`GatherHits`] mostly saves
 //! the last.
 
-use std::{marker::PhantomData, time::Duration};
+use std::{marker::PhantomData, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, Commits, DocKey, PerIndex, SlotRange,
+    Commit, Commits, DocKey, Filter, PerIndex, SlotRange, View,
     record::{Delete, Put},
 };
 pub use tidemark_requests::*;
@@ -115,6 +115,13 @@ macro_rules! calls {
     )*};
 }
 
+/// Asks whether the keyword index holds an unsealed document that passes a filter, even one that another index lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnyPasses {
+    pub view: View,
+    pub filter: Arc<Filter>,
+}
+
 // Sent inside `Addressed`.
 calls! {
     400 Search: Prepare => Prepared;
@@ -135,6 +142,7 @@ calls! {
     419 Bulk: LackedDeletes => Vec<Delete>;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
+    440 Search: AnyPasses => bool;
 }
 
 // Sent bare.

@@ -7,8 +7,9 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps, GetStandings,
-    HoldCosts, Inventory, LackedDeletes, List, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
+    AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps,
+    GetStandings, HoldCosts, Inventory, LackedDeletes, List, LookUp, Missing, Prepare, Read, ReadError,
+    ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -62,6 +63,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Search,
         |call| call.selection.view,
         |call, job| job.read(|store| store.count(call, job.stop)),
+    );
+    routes.add::<AnyPasses>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.any_passes(call.view, &call.filter, job.stop)),
     );
     routes.add::<HoldCosts>(
         Search,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{DocKey, limits::MAX_VALUE_BYTES};
+use tidemark_core::{DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{Count, Counted, FacetPart, FacetWanted, PageWanted, ReadError, SortPlace};
 use tidemark_segment::Stopped;
@@ -24,6 +24,16 @@ const VALUE_BYTES: usize = 8;
 type Part<'a> = (&'a Segment<KeywordFormat>, &'a FixedBitSet);
 
 impl Store {
+    /// Whether the keyword index holds an unsealed document that passes, even one that another index lacks.
+    pub fn any_passes(
+        &self,
+        view: View,
+        filter: &Filter,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<bool, ReadError> {
+        self.with_view(view, |reader| Ok(reader.any_passes(filter, stop)?))
+    }
+
     pub fn count(&self, request: &Count, stop: &dyn Fn() -> bool) -> Result<Counted, ReadError> {
         let mut stages = request.selection.keyword.iter().chain(&request.selection.further.keyword);
         if stages.any(|stage| stage.statistics.frequencies.len() != stage.query.terms().len()) {

@@ -8,7 +8,7 @@
 //! With `since`, only the [new](super::since) documents and the suspects are matched against the text.
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{DocKey, Index, PerIndex, Timestamp};
+use tidemark_core::{DocKey, Filter, Index, PerIndex, Timestamp};
 use tidemark_keyword::{Source, matching_rows};
 use tidemark_requests::{KeywordStage, Selection};
 use tidemark_segment::Stopped;
@@ -58,6 +58,28 @@ impl Reader<'_> {
         let mut selected = self.select_among(self.rows_of(&wanted), selection, stop)?;
         self.keep_rows_of(&new, &mut selected.rows);
         Ok(selected)
+    }
+
+    /// Unlike a count, it stops at the first row, and never looks at the suspects. The small, new segments come first.
+    pub fn any_passes(&self, filter: &Filter, stop: &dyn Fn() -> bool) -> Result<bool, Stopped> {
+        for segment in self.keyword.snapshot.segments.iter().rev() {
+            check(stop)?;
+            let matcher = segment.format.fields.matcher(filter);
+            if matcher.at_most() == 0 {
+                continue;
+            }
+            for (place, row) in matcher.rows().ones().map(|row| row as u32).enumerate() {
+                if place % BATCH == 0 {
+                    check(stop)?;
+                }
+                if segment.is_visible(row, self.view.at.keyword)
+                    && self.standing(segment.ordinal(row), false).is_some()
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// By segment, the rows that the keyword index holds of the documents with these ordinals.

@@ -55,6 +55,9 @@ fn check_since(
     };
 
     let matches = model.matches(view, search, has_text);
+    if !has_text {
+        assert_eq!(store.any_passes(view, &selection.filter, &|| false).unwrap(), !matches.is_empty());
+    }
     let eligible = matches.iter().filter(|(_, _, lacks)| !lacks.values().any(|&lacks| lacks));
     let is_wanted = |document| since.is_none_or(|since| model.is_new(view, since, document));
     if let Some(at) = since {

@@ -1,6 +1,6 @@
 //! Tells a search with no hits which parts of its filter no filing passes, as when a field's name is misspelt.
 //!
-//! Every question goes to the search's own view, as a count of eligible filings. So the warnings are the same whether
+//! Every question goes to the search's own view, and passes over sealed filings. So the warnings are the same whether
 //! a filing was sealed or never existed, and they say nothing that a search with `facets` would not.
 //!
 //! A warning never repeats the value that was sought. That value may be a sealed filing's, and clients log warnings.
@@ -13,7 +13,9 @@ use std::{
 
 use tidemark_api::{Warning, WarningCode};
 use tidemark_core::{Condition, Filter, Scalar, View, spelling};
-use tidemark_wire::shard::{Count, Counted, FacetWanted, Fetch, GapsWanted, PageWanted, Selection};
+use tidemark_wire::shard::{
+    AnyPasses, Count, FacetWanted, Fetch, GapsWanted, PageWanted, Selection, ShardCall,
+};
 use tokio::time::{Instant, timeout};
 
 use super::attempt::Attempt;
@@ -99,23 +101,22 @@ impl Attempt<'_> {
 
     async fn any_passes(&self, view: View, filter: Arc<Filter>) -> Result<bool, Failure> {
         // A filing that an index has yet to receive shows that the filter is spelt rightly.
-        let passes = |reply: &Counted| reply.total > 0 || reply.left_out.values().any(|&count| count > 0);
-        Ok(self.first_reply(&count(view, filter), passes).await?.is_some())
+        Ok(self.first_reply(&AnyPasses { view, filter }, |&passes| passes).await?.is_some())
     }
 
     /// Asks one partition, and the others only if its reply is of no use.
-    async fn first_reply(
+    async fn first_reply<C: ShardCall>(
         &self,
-        count: &Count,
-        is_of_use: impl Fn(&Counted) -> bool,
-    ) -> Result<Option<Counted>, Failure> {
+        call: &C,
+        is_of_use: impl Fn(&C::Reply) -> bool,
+    ) -> Result<Option<C::Reply>, Failure> {
         let first = self.any_partition();
-        let reply = self.pin.ask(first, count).await?;
+        let reply = self.pin.ask(first, call).await?;
         if is_of_use(&reply) || self.pin.partitions() == 1 {
             return Ok(Some(reply).filter(is_of_use));
         }
         let others = Vec::from_iter((0..self.pin.partitions()).filter(|&partition| partition != first));
-        Ok(self.pin.ask_each(others, count).await?.into_iter().find(is_of_use))
+        Ok(self.pin.ask_each(others, call).await?.into_iter().find(is_of_use))
     }
 
     /// `conditions` are all those on one field, and no filing meets them.
