@@ -21,3 +21,25 @@ The cost is that more restores end closed: those whose seals by filter are all s
 
 The manual says to export the old cluster's later seals to the new one. That import widened the restored veils again, and hid a correction that was already shown. It now looks up an ancestor's veils, and
 leaves those that the cluster has. A veil that is new to the importer is still widened: [two histories](veils-hide-too-much-or-too-little.md#what-cant-be-fixed) look alike there.
+
+## A put that had lost won
+
+A store remembers each row that an erasure removed under a veil, so that older puts stay out. Backups did not have these removals. In a test, a corrected revision 2 was shown with the vectors of revision 1.
+The same happened with no erasure: a restore leaves out a row that a later seal covers, and a replayed revision 1 was then shown in place of the backup's revision 2.
+
+| Option | Outcome |
+| --- | --- |
+| Restore a delete of the lower revisions | Rejected on paper. Receipts would withhold the revisions that a sparing veil leaves |
+| Put a blank row, and remove it | Rejected on paper. An interrupted restore leaves the blank |
+| **Restore the removals, as a directive that needs no row** | Chosen. The store's files had room for them already |
+
+A restored removal also ends an older row that a writer put during the restore. It never ends a row of its own version, as an erasure's does: with stamp 0, that could be a writer's new put.
+Followers copy no removals, since a later one concerns a row that the backup has, or one that is newer than the backup.
+
+One case is left. If a writer puts vectors with `only_if_newer` during the restore, before their removal arrives, the removal is dropped. A late stamped copy of that same revision can then replace them, as it can any such put.
+
+## An import's correction was lost
+
+`tidemark import` sends a text file with `only_if_newer` if the index lacks its revision. That gives it stamp 0, which loses to a removal, so the fix above would have dropped such corrections.
+A test showed that they were being lost already, with no restore. A put that matches a rule leaves a veil and no row, the veil hid the import's put, and the command reported success.
+A read now says `veiled` for such a filing, and the import then sends a stamp.

@@ -44,6 +44,7 @@ pub struct HeldDocument {
     #[schema(value_type = Option<u64>)]
     pub deleted_revision: Option<Revision>,
     /// Only a seal by filter keeps the content back. If that is a vector, a public correction of the text will use it again.
+    /// A text can be veiled with no `revision`, if it was never stored or has been erased.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub veiled: bool,
     #[serde(skip_serializing_if = "Option::is_none")]

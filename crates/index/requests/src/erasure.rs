@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Commits, DocKey, PerIndex, PutVersion, record::Delete};
+use tidemark_core::{Commit, Commits, DocKey, PerIndex, PutVersion, record::Delete, stored::or_default};
 
 /// Looks for the rows that these commits' deletes have sealed, and that an index or a hold still keeps.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,11 +36,24 @@ pub struct Removal {
 
 /// A directive of version 5, by which an erasure ends veiled rows in any index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Removals(pub Vec<Removal>);
+pub struct Removals {
+    pub rows: Vec<Removal>,
+    /// A restore names rows that the old cluster had held, and that it does not bring. Each acts as if it were put and then removed.
+    #[serde(deserialize_with = "or_default")]
+    pub are_restored: bool,
+}
 
 impl Removals {
     /// Every directive begins with its version less one.
     const LEAD: u32 = 4;
+
+    pub fn erased(rows: Vec<Removal>) -> Self {
+        Self { rows, are_restored: false }
+    }
+
+    pub fn restored(rows: Vec<Removal>) -> Self {
+        Self { rows, are_restored: true }
+    }
 
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(&(Self::LEAD, self)).expect("writing to memory cannot fail").into()

@@ -1,9 +1,11 @@
 //! One index at one commit, in pages for a backup.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Index, Revision, Veil, record::Delete};
+use tidemark_core::{Commit, DocKey, Index, PutVersion, Revision, Veil, record::Delete};
 
-/// Lists, by key, the documents that one index holds, has deleted or has veiled at a commit. Seals are not applied.
+use crate::Removal;
+
+/// Lists, by key, the documents that one index holds, has deleted, has veiled or has erased at a commit. Seals are not applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub index: Index,
@@ -21,11 +23,17 @@ pub struct Stocked {
     pub veils: Vec<Veil>,
     /// One of them covers the put that is held.
     pub is_veiled: bool,
+    /// The highest row that was removed under a veil, unless a delete or the held put has passed it.
+    pub removed: Option<PutVersion>,
 }
 
 impl Stocked {
     pub fn delete(&self) -> Option<Delete> {
         self.deleted_revision.map(|revision| Delete { key: self.key, revision })
+    }
+
+    pub fn removal(&self) -> Option<Removal> {
+        self.removed.map(|version| Removal { key: self.key, version })
     }
 }
 

@@ -92,11 +92,11 @@ impl Documents {
             (start..end).map(Ordinal)
         };
         let deleted = Vec::from_iter(ordinals.filter(|&ordinal| self.table.has_only_tombstones(ordinal)));
-        // No veil is ever looked up in a file, so an entry stays for as long as a readable view needs one of its veils.
-        let oldest = self.oldest_saved.lock().keyword;
+        // No veil or removal is ever looked up in a file, so an entry stays for as long as a readable view needs one.
+        let oldest = *self.oldest_saved.lock();
         let is_saved = |document: &Document| {
-            document.veiled_through(Commit::NEVER).vectors <= document.deleted(Index::Keyword, oldest)
-                && document.has_deleted_all_removed()
+            document.veiled_through(Commit::NEVER).vectors <= document.deleted(Index::Keyword, oldest.keyword)
+                && document.has_deleted_all_removed(&oldest)
                 && document
                     .tombstones()
                     .iter()

@@ -16,6 +16,7 @@ use tidemark_core::{
 };
 use tidemark_seals::RuleId;
 use tidemark_wire::{
+    erasure::Removal,
     log::Awaited,
     map::{EightBitSettings, Settings},
     receipts::ReceiptKey,
@@ -46,12 +47,15 @@ pub struct Manifest<S = Settings> {
     /// The clusters that `cluster` was restored from, directly or not.
     #[serde(deserialize_with = "or_default")]
     pub(crate) ancestors: BTreeSet<u128>,
+    /// The rows that erasures had taken from under veils. Format 5 ends before this field.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) removals: Vec<Series>,
 }
 
 impl From<Manifest<EightBitSettings>> for Manifest {
     fn from(old: Manifest<EightBitSettings>) -> Self {
-        let Manifest { id, cluster, settings, at, puts, outer_at, ancestors } = old;
-        Self { id, cluster, settings: settings.into(), at, puts, outer_at, ancestors }
+        let Manifest { id, cluster, settings, at, puts, outer_at, ancestors, removals } = old;
+        Self { id, cluster, settings: settings.into(), at, puts, outer_at, ancestors, removals }
     }
 }
 
@@ -112,7 +116,7 @@ impl From<SealsOfFormat1> for Seals {
     }
 }
 
-/// Numbered files of one index's puts, deletes or veils.
+/// Numbered files of one index's puts, deletes, veils or removals.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
     pub index: Index,
@@ -225,6 +229,7 @@ impl Backup {
             Ok(())
         };
         self.orders().await?;
+        self.removals().try_for_each(async |_| Ok(())).await?;
         self.veils().try_for_each(|veils| count(veils.len())).await?;
         self.deletes().try_for_each(|(_, deletes)| count(deletes.len())).await?;
         self.puts().try_for_each(|(_, puts)| count(puts.len())).await
@@ -273,6 +278,10 @@ impl Backup {
         let series =
             self.seals.veils.iter().filter(|series| !series.prefix.starts_with(&self.later_folder()));
         read_files(series, async |name| self.archive.read(&name).await).map_ok(|(_, veils)| veils)
+    }
+
+    pub(crate) fn removals(&self) -> impl Stream<Item = Result<(Index, Vec<Removal>)>> {
+        read_files(self.manifest.removals.iter(), async |name| self.archive.read(&name).await)
     }
 
     /// Where followers put their files.

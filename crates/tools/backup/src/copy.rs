@@ -40,7 +40,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     let earlier_writers = cluster.writers().await?;
     let (asked, was_closed) = (cluster.env.now(), cluster.may_lack_seals().await?);
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
-    let (Copied { at, puts, deletes, veils }, mut age) =
+    let (Copied { at, puts, deletes, veils, removals }, mut age) =
         copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
     age.await_also(cluster.writers().await?);
@@ -57,6 +57,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
             puts,
             outer_at,
             ancestors,
+            removals,
         },
         seals: Seals {
             through: at,
@@ -97,6 +98,7 @@ pub(crate) struct Copied {
     pub puts: Vec<Series>,
     pub deletes: Vec<Series>,
     pub veils: Vec<Series>,
+    pub removals: Vec<Series>,
 }
 
 impl Copier<'_> {
@@ -117,9 +119,11 @@ impl Copier<'_> {
             Err(error) = self.keep_holding(at, &hold) => Err(error),
         };
         self.release(hold.take()).await;
-        let (found, (puts, deletes, mut veils)): (_, (_, _, Vec<Series>)) = outcome?;
+        let (found, (puts, deletes, mut veils, mut removals)): (_, (_, _, Vec<Series>, Vec<Series>)) =
+            outcome?;
         veils.retain(|series| series.files > 0);
-        Ok((Copied { at, puts, deletes, veils }, found))
+        removals.retain(|series| series.files > 0);
+        Ok((Copied { at, puts, deletes, veils, removals }, found))
     }
 
     /// Holds `at`, or else the newest commits. Returns them with the hold's id.
@@ -148,15 +152,16 @@ impl Copier<'_> {
         let _ = self.cluster.log.release_hold(&hold, None, Instant::now() + RELEASE_TIME).await;
     }
 
-    /// Returns the puts, deletes and veils of one index in one partition.
+    /// Returns the puts, deletes, veils and removals of one index in one partition.
     async fn copy(
         &self,
         partition: u16,
         index: Index,
         at: &PerIndex<CommitStamp>,
-    ) -> Result<(Series, Series, Series)> {
+    ) -> Result<(Series, Series, Series, Series)> {
         let series = |kind| Series::new(index, format!("{}/{index}/{partition}/{kind}", self.folder));
-        let [mut puts, mut deletes, mut veils] = ["puts", "deletes", "veils"].map(series);
+        let [mut puts, mut deletes, mut veils, mut removals] =
+            ["puts", "deletes", "veils", "removals"].map(series);
         let mut request = Inventory { index, at: at[index].commit, after: None, limit: INVENTORY_PAGE };
         loop {
             let page = self.cluster.ask(partition, at, request.clone()).await?;
@@ -165,6 +170,10 @@ impl Copier<'_> {
             }
             for chunk in Vec::from_iter(page.iter().flat_map(|entry| &entry.veils)).chunks(MAX_BATCH_OPS) {
                 veils.append(self.archive, chunk).await?;
+            }
+            let removed = Vec::from_iter(page.iter().filter(|_| self.with_puts).filter_map(Stocked::removal));
+            for chunk in removed.chunks(MAX_BATCH_OPS) {
+                removals.append(self.archive, chunk).await?;
             }
             let held: Vec<_> =
                 page.iter().filter(|entry| self.with_puts && entry.is_held).map(|entry| entry.key).collect();
@@ -179,7 +188,7 @@ impl Copier<'_> {
             }
             match page.get(INVENTORY_PAGE as usize - 1) {
                 Some(last) => request.after = Some(last.key),
-                None => return Ok((puts, deletes, veils)),
+                None => return Ok((puts, deletes, veils, removals)),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Filling an empty cluster from a backup, through its log.
 //!
-//! Every delete, veil and seal order is saved before the first put is sent. A restored put keeps its stamp, which is lower
+//! Every delete, veil, removal and seal order is saved before the first put is sent. A restored put keeps its stamp, which is lower
 //! than any that the new cluster gives. So it is harmless to send everything again, and writers may work meanwhile.
 //!
 //! Each index's sequencer knows of the restore while it runs. That tells a second run that the documents it finds are
@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use tidemark_core::{Commit, Index, Model, PerIndex, TokenBits, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
+    erasure::Removals,
     log::StandIn,
     map::Settings,
     shard::{Progress, Room},
@@ -76,6 +77,11 @@ impl<'a> Restore<'a> {
             sealing.judge_again(self.backup).await?;
         }
         sealing.unite(self.backup, progress).await?;
+        let remove = async |(index, rows)| {
+            let directives = vec![Removals::restored(rows).encode()];
+            sealing.submit(index, Submission { directives, ..Submission::default() }).await.map(drop)
+        };
+        self.backup.removals().try_for_each_concurrent(FILES_AT_ONCE, remove).await?;
         let put = |(index, puts)| self.put(index, puts, sealing, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
         let followed = self.unite_last_seals(sealing).await?;
@@ -192,10 +198,7 @@ impl<'a> Restore<'a> {
         let rows = puts.len() as u64;
         let mut commit = Commit::ZERO;
         for submission in submissions(index, puts) {
-            commit = match index {
-                Index::Keyword => sealing.submit_judged(submission).await?.commit,
-                Index::Dense | Index::Token => self.cluster.submit(index, submission).await?.commit,
-            };
+            commit = sealing.submit(index, submission).await?.commit;
         }
         let obstacle = |progress: &Progress| match progress.room {
             Room::DeletesOnly => Some("its disk is nearly full"),

@@ -12,6 +12,7 @@ use tidemark_core::{CommitStamp, DocKey, Index, Seals, Veil, View, record::Put};
 use tidemark_log::{LogError, Submission};
 use tidemark_seals::{EndedOrder, Kinship, OldCluster, Orders, Row, Source, Verdict};
 use tidemark_wire::{
+    erasure::{Removal, Removals},
     log::Rejection,
     shard::{Content, GetStandings, Held, Read, ShardCall, Standing},
 };
@@ -93,13 +94,27 @@ impl<'a> Sealing<'a> {
         Ok(())
     }
 
-    /// Saves the keyword puts that the cluster's orders admit, and veils for the others.
-    pub async fn submit_judged(&self, submission: Submission) -> Result<CommitStamp> {
+    pub async fn submit(&self, index: Index, submission: Submission) -> Result<CommitStamp> {
+        match index {
+            Index::Keyword => self.submit_judged(submission).await,
+            Index::Dense | Index::Token => self.cluster.submit(index, submission).await,
+        }
+    }
+
+    /// Saves the keyword puts that the cluster's orders admit. Each of the others gets a veil, and a removal that keeps out
+    /// the texts which it had replaced.
+    async fn submit_judged(&self, submission: Submission) -> Result<CommitStamp> {
         loop {
             let orders = self.cluster.seal_orders().await?;
             let mut judged = Submission { screened: Some(orders.standing.version), ..submission.clone() };
             let verdicts = self.judge(&orders, &judged.puts).await?;
-            judged.puts.retain(|put| verdicts.get(&put.key).is_none_or(|verdict| verdict.admits));
+            let left_out =
+                judged.puts.extract_if(.., |put| verdicts.get(&put.key).is_some_and(|it| !it.admits));
+            let left_out =
+                Vec::from_iter(left_out.map(|put| Removal { key: put.key, version: put.version() }));
+            if !left_out.is_empty() {
+                judged.directives.push(Removals::restored(left_out).encode());
+            }
             judged.veils = verdicts.into_values().flat_map(|verdict| verdict.veils).collect();
             let submit = async |_| match self.cluster.try_submit(Index::Keyword, judged.clone()).await {
                 Err(LogError::Rejected(Rejection::RulesChanged)) => Ok(None),

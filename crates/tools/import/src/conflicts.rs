@@ -95,11 +95,15 @@ fn is_near(sent: &[f32], stored: &[f32]) -> bool {
     sent.len() == stored.len() && distance <= ROUNDING.powi(2) * length
 }
 
-/// Those of the documents for which no put among `ops` is meant to replace the revision that is held.
+/// Those of the documents for which no put among `ops` is meant to replace the revision that is held. A veiled text
+/// may be of that revision though the index holds none, and only a put with a stamp corrects it.
 pub fn replacing_nothing(held: Vec<HeldDocument>, ops: &[Op]) -> HashSet<String> {
     let puts: HashSet<_> =
         ops.iter().filter(|op| op.op == OpKind::Put).map(|op| (&op.id, Some(op.revision))).collect();
-    held.into_iter().filter(|held| !puts.contains(&(&held.id, held.revision))).map(|held| held.id).collect()
+    held.into_iter()
+        .filter(|held| !held.veiled && !puts.contains(&(&held.id, held.revision)))
+        .map(|held| held.id)
+        .collect()
 }
 
 /// Whether what the cluster holds under the filing's id can be a reason not to write it.

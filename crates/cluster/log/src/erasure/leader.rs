@@ -280,7 +280,7 @@ impl Leader {
         // The sequencer can't see that this batch has no puts to screen.
         let screened =
             (index == Index::Keyword).then(|| self.group.read(|state| state.seal_orders().version()));
-        let directives = vec![Removals(rows.to_vec()).encode()];
+        let directives = vec![Removals::erased(rows.to_vec()).encode()];
         let submission = Submission { directives, screened, ..Submission::default() };
         Ok(self.client.submit(index, submission, soon()).await?.commit)
     }

@@ -6,27 +6,55 @@ use tidemark_core::{Commit, DocKey, Index};
 use tidemark_requests::{Removal, Removals};
 
 use super::{IndexStore, Outcome, Step};
-use crate::{documents::Documents, formats::IndexFormat, table::NotedRemoval};
+use crate::{
+    documents::Documents,
+    formats::IndexFormat,
+    table::{Document, NotedRemoval, Version},
+};
 
 impl<F: IndexFormat> IndexStore<F> {
-    /// Ends the rows that a commit's directives name. One that has been replaced or deleted meanwhile needs no removal.
+    /// Ends the rows that a commit's directives name.
     pub(super) fn decide_removals(&self, step: &Step<'_>, outcome: &mut Outcome) {
         let commit = step.record.stamp.commit;
-        let named = step.directives.iter().filter_map(|it| Removals::decode(it)).flat_map(|it| it.0);
-        let is_held = |removal: &Removal| {
-            self.config.shape.slots.contains(removal.key)
-                && self.documents.look_up(removal.key, |document, _| {
-                    document.held(F::INDEX, commit).is_some_and(|held| held.put_version() == removal.version)
-                })
-        };
-        for removal in named.filter(is_held) {
-            let key = |removal: &Removal| removal.key;
-            self.documents.with_entries(&[removal], key, |_, ordinal| {
+        for Removals { rows, are_restored } in step.directives.iter().filter_map(|it| Removals::decode(it)) {
+            for removal in rows.into_iter().filter(|it| self.config.shape.slots.contains(it.key)) {
                 let noted = NotedRemoval { index: F::INDEX, commit, version: removal.version };
-                outcome.end(ordinal, self.documents.remove(ordinal, noted), commit);
-                outcome.superseded.push((commit, ordinal));
-                outcome.seals.removals.push((commit, removal));
-            });
+                if self
+                    .documents
+                    .look_up(removal.key, |document, _| is_needed(document, &noted, are_restored))
+                {
+                    self.remove(removal.key, noted, outcome);
+                    outcome.seals.removals.push((commit, removal));
+                }
+            }
+        }
+    }
+
+    fn remove(&self, key: DocKey, removal: NotedRemoval, outcome: &mut Outcome) {
+        let commit = removal.commit;
+        let remove = |_: &DocKey, ordinal| {
+            let mut document = self.documents.table.lock(ordinal);
+            if document.held(F::INDEX, commit).is_none() {
+                return document.add_removal(removal);
+            }
+            drop(document);
+            outcome.end(ordinal, self.documents.remove(ordinal, removal), commit);
+            outcome.superseded.push((commit, ordinal));
+        };
+        self.documents.with_entries(&[key], |&key| key, remove);
+    }
+}
+
+/// A row that has been replaced or deleted meanwhile needs no removal. A restored removal also ends a row that it would have
+/// kept out, since writers may work during a restore.
+fn is_needed(document: &Document, removal: &NotedRemoval, is_restored: bool) -> bool {
+    let &NotedRemoval { index, commit, version } = removal;
+    match document.held(index, commit).map(Version::put_version) {
+        held if !is_restored => held == Some(version),
+        Some(held) => held < version && removal.keeps_out(held),
+        None => {
+            version.revision > document.deleted(index, commit)
+                && Some(version) > document.highest_removed(index, commit)
         }
     }
 }
@@ -48,10 +76,11 @@ impl SavedRemovals {
 
     /// Gives an entry to each document that got none for its rows, unless deletes have made its removals needless.
     pub fn note_those_without_rows(&self, documents: &Documents) {
+        let oldest = *documents.oldest_saved.lock();
         let needs_entry = |(key, removals): &(&DocKey, &Vec<NotedRemoval>)| {
             documents.look_up(**key, |document, entry| {
                 let is_needed =
-                    |it: &NotedRemoval| it.version.revision > document.deleted(it.index, Commit::NEVER);
+                    |it: &NotedRemoval| it.version.revision > document.deleted(it.index, oldest[it.index]);
                 entry.is_none() && removals.iter().any(is_needed)
             })
         };

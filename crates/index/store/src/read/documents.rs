@@ -228,6 +228,12 @@ impl Store {
             held.deleted_revision =
                 document.tombstone_at(F::INDEX, at).map(|tombstone| tombstone.revision.get());
             let seals = *seals?;
+            if F::INDEX == Index::Keyword && version.is_none() {
+                // The text was never stored, or has been removed. A correction must still outrank it.
+                let removed = document.highest_removed(F::INDEX, at).unwrap_or_default().revision;
+                held.is_veiled =
+                    removed.max(document.veiled_through(seals.keyword).vectors) > document.sealed(&seals);
+            }
             let version = version.filter(|version| version.revision() > document.sealed(&seals))?;
             if version.revision() <= document.veiled_through(seals.keyword).vectors {
                 let mut view = View { at: Commits { keyword: text_at, ..seals }, seals };

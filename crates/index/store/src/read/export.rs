@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, DocKey, Index, PerIndex, PutStamp, Veil,
+    Commit, DocKey, Index, PerIndex, PutStamp, PutVersion, Veil,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -91,15 +91,15 @@ impl Store {
             let document = table.lock(ordinal);
             let held = document.held(index, at);
             let deleted_revision = document.tombstone_at(index, at).map(|tombstone| tombstone.revision.get());
+            let is_above_held = |&version: &PutVersion| held.is_none_or(|held| held.put_version() < version);
+            let removed = document.highest_removed(index, at).filter(is_above_held);
             let mut stocked =
-                Stocked { key, is_held: held.is_some(), deleted_revision, ..Stocked::default() };
+                Stocked { key, is_held: held.is_some(), deleted_revision, removed, ..Stocked::default() };
             if index == Index::Keyword {
                 stocked.veils = document.needed_veils(at).map(|noted| noted.veil.clone()).collect();
                 stocked.is_veiled = held.is_some_and(|text| document.is_veiled(text, at));
             }
-            if document.key == key
-                && (stocked.is_held || deleted_revision.is_some() || !stocked.veils.is_empty())
-            {
+            if document.key == key && stocked != (Stocked { key, ..Stocked::default() }) {
                 page.add(stocked);
             }
         }

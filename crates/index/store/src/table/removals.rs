@@ -3,10 +3,10 @@
 //! A delete would seal the row's whole revision and all below it, which is more than a veil does. A *removal* only ends the
 //! row: the index then holds nothing, and the veils go on deciding what is sealed. So a correction may keep its revision.
 //!
-//! A removal is remembered for good, since the puts that had lost to its row must not win once that is gone.
+//! A removal is remembered for good, since the puts that had lost to its row must not win once that is gone. Backups carry it too.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index, PutStamp, PutVersion};
+use tidemark_core::{Commit, Commits, Index, PutStamp, PutVersion};
 
 use super::{Document, Version};
 
@@ -14,8 +14,20 @@ use super::{Document, Version};
 pub struct NotedRemoval {
     pub index: Index,
     pub commit: Commit,
-    /// What the index held until that commit.
+    /// What the index held until that commit, or had held in the cluster that it is restored from.
     pub version: PutVersion,
+}
+
+impl NotedRemoval {
+    /// Whether a put is a late copy of the row that was removed, or had lost to it.
+    ///
+    /// A put with stamp 0 asks to be stored only if the index lacks its revision. That may bring back a correction's vectors.
+    pub fn keeps_out(&self, put: PutVersion) -> bool {
+        let fills_a_lack = self.index != Index::Keyword
+            && put.stamp == PutStamp::ZERO
+            && put.revision == self.version.revision;
+        put <= self.version && !fills_a_lack
+    }
 }
 
 impl Document {
@@ -25,7 +37,7 @@ impl Document {
         &all[all.partition_point(|it| it.index < index)..all.partition_point(|it| it.index <= index)]
     }
 
-    /// Adds one that is known to have ended a row, in any order.
+    /// Adds one, in any order. It ends whatever the index held before its commit.
     pub fn add_removal(&mut self, removal: NotedRemoval) {
         let all = &mut self.veils.get_or_insert_default().removals;
         let place = all.partition_point(|it| (it.index, it.commit) < (removal.index, removal.commit));
@@ -43,20 +55,20 @@ impl Document {
         self.removals(index).iter().any(|it| (first.next()..=last).contains(&it.commit))
     }
 
-    /// Whether a put is a late copy of a row that was removed, or had lost to one.
-    ///
-    /// A put with stamp 0 asks to be stored only if the index lacks its revision. That may bring back a correction's vectors.
     pub(super) fn is_below_a_removal(&self, index: Index, put: PutVersion) -> bool {
-        let fills_a_lack = |removed: PutVersion| {
-            index != Index::Keyword && put.stamp == PutStamp::ZERO && put.revision == removed.revision
-        };
-        self.removals(index).iter().any(|it| put <= it.version && !fills_a_lack(it.version))
+        self.removals(index).iter().any(|it| it.keeps_out(put))
     }
 
-    /// Whether each index's own deletes keep out all the puts that its removals do.
-    pub fn has_deleted_all_removed(&self) -> bool {
-        Index::ALL.into_iter().all(|index| {
-            self.removals(index).iter().all(|it| it.version.revision <= self.deleted(index, Commit::NEVER))
+    /// The highest version that the index had removed by `commit`, unless it had deleted that revision too.
+    pub fn highest_removed(&self, index: Index, commit: Commit) -> Option<PutVersion> {
+        let removed = self.removals(index).iter().filter(|it| it.commit <= commit).map(|it| it.version);
+        removed.max().filter(|version| version.revision > self.deleted(index, commit))
+    }
+
+    /// Whether each index's own deletes by `commits` keep out all the puts that its removals do.
+    pub fn has_deleted_all_removed(&self, commits: &Commits) -> bool {
+        commits.iter().all(|(index, &commit)| {
+            self.removals(index).iter().all(|it| it.version.revision <= self.deleted(index, commit))
         })
     }
 }

@@ -70,6 +70,7 @@ pub enum Op {
     Delete(u32, u64),
     Veil(Veil),
     Remove(Removal),
+    RestoreRemoval(Removal),
 }
 
 impl Op {
@@ -165,7 +166,9 @@ impl History {
             } else if let Op::Veil(veil) = op {
                 record.veils.push(veil);
             } else if let Op::Remove(removal) = op {
-                changes.directives.push(Removals(vec![removal]).encode());
+                changes.directives.push(Removals::erased(vec![removal]).encode());
+            } else if let Op::RestoreRemoval(removal) = op {
+                changes.directives.push(Removals::restored(vec![removal]).encode());
             }
         }
         self.commits[index].push((record, changes));

@@ -50,6 +50,16 @@ struct State {
     removed: Vec<Removal>,
 }
 
+fn fills_a_lack(index: Index, put: PutVersion, removed: &Removal) -> bool {
+    index != Index::Keyword && put == PutVersion { stamp: PutStamp::ZERO, ..removed.version }
+}
+
+impl State {
+    fn highest_removed(&self, document: u32) -> Option<PutVersion> {
+        self.removed.iter().filter(|it| it.key == key(document)).map(|it| it.version).max()
+    }
+}
+
 pub struct Model {
     pub documents: u32,
     states: PerIndex<Vec<State>>,
@@ -80,6 +90,14 @@ impl Model {
                     removal == Removal { key: key(document), version: held.version() }
                 };
                 state.removed.extend(state.held.extract_if(.., is_named).map(|_| removal));
+            } else if let &Op::RestoreRemoval(removal) = op {
+                let had_lost = |held: &Held| {
+                    held.version() < removal.version && !fills_a_lack(index, held.version(), &removal)
+                };
+                state.held.retain(|&document, held| key(document) != removal.key || !had_lost(held));
+                if state.held.keys().all(|&document| key(document) != removal.key) {
+                    state.removed.push(removal);
+                }
             }
         }
         let before = state.held.clone();
@@ -91,11 +109,11 @@ impl Model {
             let wins = before.get(&document).is_none_or(|held| order(held).is_gt())
                 && state.held.get(&document).is_none_or(|held| order(held).is_ge());
             let deleted = state.deleted.get(&document).copied().unwrap_or(0);
-            let is_late = state.removed.iter().filter(|it| it.key == key(document)).any(|removed| {
-                let fills_a_lack = index != Index::Keyword
-                    && version == PutVersion { stamp: PutStamp::ZERO, ..removed.version };
-                version <= removed.version && !fills_a_lack
-            });
+            let is_late = state
+                .removed
+                .iter()
+                .filter(|it| it.key == key(document))
+                .any(|removed| version <= removed.version && !fills_a_lack(index, version, removed));
             if revision > deleted && wins && !is_late {
                 let veils = state.veils.get(&key(document)).map_or(&[][..], Vec::as_slice);
                 let unbroken = before.get(&document).filter(|old| !old.is_plainly_under(veils));
@@ -200,6 +218,21 @@ impl Model {
                 .iter()
                 .map(|term| if term.repeats > 0 { frequency(&term.text) } else { 0 })
                 .collect(),
+        }
+    }
+
+    /// Checks the removals that a backup would copy.
+    fn check_removals(&self, store: &Store, view: View, index: Index) {
+        let request = Inventory { index, at: view.at[index], after: None, limit: self.documents };
+        let inventory = store.inventory(&request, &|| false).unwrap();
+        let state = self.at(view, index);
+        for document in 0..self.documents {
+            let expected = state.highest_removed(document).filter(|&version| {
+                Some(version) > state.held.get(&document).map(Held::version)
+                    && Some(&version.revision.0) > state.deleted.get(&document)
+            });
+            let key = key(document);
+            assert_eq!(inventory.iter().find(|it| it.key == key).and_then(|it| it.removed), expected);
         }
     }
 
@@ -323,7 +356,13 @@ impl Model {
                 assert_eq!(found.revision, state.held.get(&document).map(|held| Revision(held.revision)));
                 assert_eq!(found.deleted_revision, state.deleted.get(&document).copied().map(Revision));
                 let is_undeleted = found.revision > Some(Revision(self.sealed(view, document)));
-                assert_eq!(found.is_veiled, is_undeleted && found.content.is_none());
+                let veiled = self.veils(view, document).iter().map(|veil| veil.version);
+                let lacks_veiled_text = index == Index::Keyword
+                    && found.revision.is_none()
+                    && veiled
+                        .chain(state.highest_removed(document))
+                        .any(|it| it.revision.0 > self.sealed(view, document));
+                assert_eq!(found.is_veiled, (is_undeleted && found.content.is_none()) || lacks_veiled_text);
                 match (found.content, self.unsealed(view, document)[index].map(|held| &held.filing)) {
                     (None, None) => {}
                     (Some(Content::Keyword { text, fields }), Some(filing)) => {
@@ -359,6 +398,7 @@ impl Model {
         let request =
             Inventory { index: Index::Keyword, at: view.at.keyword, after: None, limit: self.documents };
         let inventory = store.inventory(&request, &|| false).unwrap();
+        Index::ALL.into_iter().for_each(|index| self.check_removals(store, view, index));
         for (document, standing) in (0..).zip(standings) {
             let shown = self.unsealed(view, document).keyword;
             let found = listed.iter().find(|it| it.key == key(document));

@@ -11,11 +11,11 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tidemark_core::{
-    Commit, Commits, Index, PerIndex, PutStamp, SlotRange, Timestamp, Veil, View,
+    Commit, Commits, Index, PerIndex, PutStamp, PutVersion, Revision, SlotRange, Timestamp, Veil, View,
     record::{Changes, Record},
 };
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{Candidate, Gathered, ReadError};
+use tidemark_requests::{Candidate, Gathered, ReadError, Removal};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_text::Statistics;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
@@ -24,7 +24,7 @@ use crate::{
     exhaustive,
     history::{
         DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, WORDS, coarse_vector, compact, copy_of, eager_config,
-        open, put, veil,
+        key, open, put, veil,
     },
     model::Model,
     queries::Search,
@@ -37,6 +37,8 @@ enum Extras {
     /// Many puts have blank token vectors. Searches take other paths as soon as a store has one.
     Blanks,
     Veils,
+    /// Veils, and the removals that a restore brings.
+    Restores,
     /// Most documents are deleted from every index, reach the cold store, and now and then come back.
     Turnover,
 }
@@ -121,10 +123,14 @@ impl World {
             0 => Op::Delete(document, revision),
             2 | 3 if self.extras == Extras::Turnover => Op::Delete(document, *newest),
             1 => Op::Delete(document, (revision - 1).max(1)),
-            2 if self.extras == Extras::Veils && index == Index::Keyword => {
+            2 if matches!(self.extras, Extras::Veils | Extras::Restores) && index == Index::Keyword => {
                 Op::Veil(self.random_veil(document, revision))
             }
             6 | 7 if let Some(removal) = self.model.erased(index, document) => Op::Remove(removal),
+            8 if self.extras == Extras::Restores => {
+                let version = PutVersion { revision: Revision(revision), stamp: self.random_stamp(index) };
+                Op::RestoreRemoval(Removal { key: key(document), version })
+            }
             2 if self.extras == Extras::Blanks => {
                 let filing = Filing::from_seed(self.random.random());
                 Op::Put(document, revision, Filing { tokens: vec![0.0; filing.tokens.len()], ..filing })
@@ -408,6 +414,11 @@ fn random_histories_with_blank_token_vectors_agree_with_the_model() {
 #[test]
 fn random_histories_with_veils_agree_with_the_model() {
     check_random_histories(Extras::Veils);
+}
+
+#[test]
+fn random_histories_with_restored_removals_agree_with_the_model() {
+    check_random_histories(Extras::Restores);
 }
 
 #[test]

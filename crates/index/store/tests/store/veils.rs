@@ -2,7 +2,7 @@
 
 use tidemark_core::{Commit, Index, PerIndex, PutStamp, Revision, Timestamp, Veil, View, Waiver};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{FindSealed, Missing, MissingDocument, Read};
+use tidemark_requests::{FindSealed, Held, Missing, MissingDocument, Read};
 use tidemark_store::Store;
 
 use crate::{
@@ -273,7 +273,10 @@ fn an_erasure_removes_a_veiled_filing_and_leaves_its_revision_to_a_correction() 
         erase_all(&mut history, &store);
         assert_eq!(files_with(&disk, id(FILING).as_bytes()), [""; 0]);
         let store = restart(store, &disk);
-        assert_eq!(read(&store, history.view(), Index::Keyword, [FILING])[0], Default::default());
+        assert_eq!(
+            read(&store, history.view(), Index::Keyword, [FILING])[0],
+            Held { is_veiled: true, ..Held::default() }
+        );
 
         let corrected = later(&mut history, Index::Keyword, in_court(1, PUBLIC_COURT));
         history.feed(&store);

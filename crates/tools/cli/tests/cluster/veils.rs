@@ -65,6 +65,20 @@ async fn an_import_neither_overwrites_veiled_vectors_nor_leaves_them_in_a_redact
 }
 
 #[tokio::test]
+async fn a_text_file_corrects_a_filing_of_which_only_a_veil_was_saved() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let desk = Desk::new();
+    veil_docket(&cluster).await;
+    let draft =
+        json!({"op": "put", "id": "a.txt", "revision": 1, "text": "draft", "fields": {"docket": "sealed"}});
+    cluster.try_write("keyword", json!({"ops": [draft], "wait": "searchable"})).await.unwrap();
+    std::fs::write(desk.path().join("a.txt"), "immunity").unwrap();
+    desk.run(&cluster, "import a.txt --revision 1 --blank-vectors").await.unwrap();
+    let read = cluster.read("keyword", json!({"ids": ["a.txt"], "session": cluster.load(&[]).await})).await;
+    assert_eq!(read["documents"][0]["text"], "immunity", "{read}");
+}
+
+#[tokio::test]
 async fn an_erasure_removes_what_veils_hide_and_spares_a_correction() {
     let settings = Settings { partitions: 1, retention_ms: 2000, ..SETTINGS };
     let mut cluster = Cluster::start_with(settings, |_| {}).await;

@@ -196,3 +196,57 @@ async fn a_veiled_draft_that_writers_deliver_again_after_a_restore_is_never_show
     send_watermark(&target, "keyword", "fleet").await;
     assert_eq!(shown(&target).await, names([]));
 }
+
+/// The revision that each index shows of the first filing.
+async fn revisions(cluster: &Cluster) -> Value {
+    let read = json!({"ids": [name(0)], "session": cluster.load(&[]).await});
+    let mut revisions = Vec::new();
+    for index in ["keyword", "dense", "token"] {
+        revisions.push(cluster.read(index, read.clone()).await["documents"][0]["revision"].take());
+    }
+    revisions.into()
+}
+
+#[tokio::test]
+async fn vectors_that_had_lost_to_an_erased_row_still_lose_after_each_restore() {
+    let mut cluster = start().await;
+    cluster.load(&[in_docket(0, 2, "sealed")]).await;
+    let rule = json!({"filter": {"docket": "sealed"}, "imported": true});
+    cluster.post("/v1/seal-rules", rule).await.unwrap();
+    eventually("the sweep", async || shown(&cluster).await.is_empty().then_some(())).await;
+    cluster.post("/v1/erasures", json!({})).await.unwrap();
+    catch_up_and_finish_deleting(&cluster).await;
+
+    for restores in 0..3 {
+        if restores > 0 {
+            let folder = tempfile::tempdir().unwrap();
+            let place = Place::folder(folder.path());
+            place.run("backup create", Some(&cluster)).await.unwrap();
+            cluster = restore(&place, &cluster).await;
+        }
+        cluster.load(&[in_docket(0, 1, "open")]).await;
+        cluster.load_into(&["keyword"], &[in_docket(0, 2, "corrected")]).await;
+        send_watermark(&cluster, "keyword", "fleet").await;
+        assert_eq!(revisions(&cluster).await, json!([2, null, null]), "after {restores} restores");
+    }
+    cluster.load(&[in_docket(0, 2, "corrected")]).await;
+    assert_eq!(revisions(&cluster).await, json!([2, 2, 2]));
+}
+
+#[tokio::test]
+async fn a_text_that_had_lost_to_a_row_which_the_restore_leaves_out_still_loses() {
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    let desk = Desk::new();
+    let place = Place::folder(&desk.path().join("backup"));
+    source.load(&[in_docket(0, 2, "old")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let session = source.load_into(&["keyword"], &[in_docket(0, 2, "corrected")]).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    desk.run(&source, "seal --where docket=old --forever").await.unwrap();
+
+    let target = restore(&place, &source).await;
+    target.load(&[in_docket(0, 1, "open")]).await;
+    assert_eq!(shown(&target).await, names([]));
+    target.load_into(&["keyword"], &[in_docket(0, 2, "corrected")]).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
