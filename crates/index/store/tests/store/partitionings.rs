@@ -187,7 +187,7 @@ fn compare(seed: u64, with_tokens: u32, scarce_documents: usize) -> BTreeMap<&'s
                 (0..DOCUMENTS).filter(|&document| SlotRange::of_partition(0, 3).contains(key(document)));
             history.commit(Index::Token, low.map(|document| Op::Delete(document, revision)));
         }
-        if step % 6 == 3 {
+        if step.is_multiple_of(3) {
             holds.push(history.newest());
             history.hold(history.newest());
         }

@@ -17,8 +17,8 @@ use super::{
     trial::Trial,
 };
 use crate::{
-    Assignment, Codebook, CodebookVersion, Crew, Directive, Generation, Reach, cells::Rules,
-    dense::row_width, kernel::BLOCK_CELLS,
+    Assignment, Codebook, CodebookVersion, Crew, Directive, Generation, cells::Rules, dense::row_width,
+    kernel::BLOCK_CELLS,
 };
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
@@ -155,11 +155,12 @@ impl Trainer {
         let rules = codebook.and_then(|codebook| codebook.rules());
         if documents < LEAST_ROWS {
             self.measured = None;
-            // An erasure waits for such a codebook to go.
-            if codebook.is_some_and(|codebook| codebook.may_copy_rows()) {
+            // A split waits for an earlier codebook to go, and so may an erasure.
+            if codebook.is_some_and(|codebook| codebook.version() < CodebookVersion::NEWEST) {
                 return self.retrain(corpus, generation, 0.0, now, stop);
             }
-            return scan_everything(&assignment, rules);
+            let scan_everything = Directive::Tolerate { generation, tolerance: 0.0 };
+            return rules.is_some_and(|rules| rules.tolerance != 0.0).then_some(scan_everything);
         }
         let (cells, most_cells) = (cells_for(self.dims, documents), cells_for(self.dims, usize::MAX));
         let since = now.saturating_sub(then).max(Duration::from_secs(1));
@@ -399,18 +400,4 @@ fn cells_for(dims: usize, documents: usize) -> usize {
 
 fn sampled_rows(dims: usize, cells: usize) -> usize {
     (cells * SAMPLED_ROWS_A_CELL).min(TRAINING_BYTES / row_width(dims))
-}
-
-/// The directive that has a small index scanned whole, unless it is already.
-fn scan_everything(assignment: &Assignment, rules: Option<Rules>) -> Option<Directive> {
-    let (generation, reach, tolerance) = (assignment.newest(), Reach::EVERYTHING, 0.0);
-    match rules {
-        Some(rules) => {
-            (rules.tolerance != tolerance).then_some(Directive::Tolerate { generation, tolerance })
-        }
-        None => assignment
-            .in_use()
-            .any(|used| used.reach != reach)
-            .then_some(Directive::Tune { generation, reach }),
-    }
 }

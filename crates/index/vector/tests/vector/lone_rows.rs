@@ -62,3 +62,14 @@ fn a_codebook_that_may_copy_rows_is_replaced_however_few_are_left() {
         assert!(assignment.generations().iter().all(|it| !codebooks[it].may_copy_rows()), "{rows} rows");
     }
 }
+
+#[test]
+fn a_small_index_does_not_keep_a_codebook_under_which_it_cannot_be_split() {
+    let random = &mut StdRng::seed_from_u64(3);
+    for version in 3..=5 {
+        let mut partition = filed(&noise(random, 40 * DIMS, 1.0), &codebook(version, NO_BLANKS));
+        partition.settle(&mut Trainer::new(DIMS, 1), 0);
+        let (assignment, codebooks) = partition.assignment();
+        assert!(!assignment.depends_on_partitions(&codebooks), "version {version}");
+    }
+}

@@ -9,8 +9,8 @@ use super::{
     survey::{Band, Brief, Mark, NEVER, NextPass, Survey},
 };
 
-/// A round seldom divides the excess by less than this.
-const SLOW_FALL: f32 = 1.15;
+/// Most rounds divide the excess by at least this.
+const SLOW_FALL: f32 = 1.25;
 /// A partition is asked for at most this many more rounds at once.
 const MOST_FURTHER_ROUNDS: f32 = 4.0;
 
