@@ -35,4 +35,14 @@ If the two histories used the very same numbers, a lost stamp that comes again i
 
 An import at first dropped the stamp of a veil that lay in the cluster's future. That was wrong in both directions. Without a stamp the veil no longer hid its revision's earlier puts. And once restarts had
 stepped the numbers past it, the stamp was kept, and could hide a correction from after the recovery. Now a stamp that is in the future, or that a step other than a recovery's went over, is put back to just before the last recovery below it.
-A lost stamp that a later recovery's own step went over is still kept, since that recovery's lost commits may have had it.
+A lost stamp that a later recovery's own step went over was still kept, since that recovery's lost commits may have had it. A simulation showed such a veil hiding a correction from between the two recoveries.
+
+The stamp alone can't tell those cases apart, so the veil's word must say more.
+
+| The word also has | Verdict |
+| --- | --- |
+| The time of its export | It trusts the clocks of two histories |
+| Its history's last recovery | That shows a stranger, but not where it parted |
+| **All its history's recoveries** | Chosen. A stamp beyond the first recovery that the list lacks is put back to just before that one |
+
+That costs a word one byte, and about eight for each recovery. Seals files are now of version 5. A word from an earlier release has no list, and is judged by its stamp as before.

@@ -113,6 +113,11 @@ impl ReadTerms {
             || self.is_catching_up
     }
 
+    /// The commits at which the index resumed after forced recoveries, oldest first.
+    pub fn resumptions(&self, index: Index) -> Vec<Commit> {
+        self.lost.iter().filter(|(own, _)| *own == index).map(|(_, lost)| lost.end).collect()
+    }
+
     pub fn is_lost(&self, index: Index, commit: Commit) -> bool {
         is_among(&self.lost, index, commit) || self.is_skipped(index, commit)
     }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A fact, and the cluster whose stamps and commits it names. Its text is one word, `FACT~CLUSTER`, with two
-/// tildes for an uncorrected veil.
+/// tildes for an uncorrected veil. A veil's recoveries come before its cluster: `FACT~1000500-2000900.CLUSTER`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ExportedFact {
     pub fact: Fact,
@@ -20,11 +20,14 @@ pub struct ExportedFact {
     pub cluster: Option<u128>,
     /// It is a veil, and its cluster showed no correction of the filing.
     pub is_uncorrected: bool,
+    /// It is a veil, and its history's keyword index had resumed at these commits. They tell that history from the others
+    /// of its cluster. Earlier releases did not list them.
+    pub recoveries: Option<Vec<Commit>>,
 }
 
 impl ExportedFact {
     pub fn new(fact: Fact, cluster: Option<u128>) -> Self {
-        Self { fact, cluster, is_uncorrected: false }
+        Self { fact, cluster, is_uncorrected: false, recoveries: None }
     }
 
     /// The fact as the cluster `importer` saves it. `is_kin` says that its stamps hold there.
@@ -46,7 +49,11 @@ impl fmt::Display for ExportedFact {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.fact.fmt(f)?;
         let tildes = if self.is_uncorrected { "~~" } else { "~" };
-        self.cluster.map_or(Ok(()), |cluster| write!(f, "{tildes}{cluster:032x}"))
+        let Some(cluster) = self.cluster else { return Ok(()) };
+        let listed =
+            |commits: &Vec<Commit>| Vec::from_iter(commits.iter().map(|it| it.0.to_string())).join("-") + ".";
+        let recoveries = self.recoveries.as_ref().map(listed).unwrap_or_default();
+        write!(f, "{tildes}{recoveries}{cluster:032x}")
     }
 }
 
@@ -57,11 +64,16 @@ impl FromStr for ExportedFact {
         if let Some((fact, cluster)) = text.split_once('~') {
             let is_uncorrected = cluster.starts_with('~');
             let cluster = cluster.strip_prefix('~').unwrap_or(cluster);
+            let (recoveries, cluster) = match cluster.split_once('.') {
+                Some((list, cluster)) => (Some(commits_in(list).ok_or(InvalidFact)?), cluster),
+                None => (None, cluster),
+            };
             let cluster = u128::from_str_radix(cluster, 16).ok().filter(|_| cluster.len() == 32);
             return Ok(Self {
                 fact: fact.parse()?,
                 cluster: Some(cluster.ok_or(InvalidFact)?),
                 is_uncorrected,
+                recoveries,
             });
         }
         let fact = match text.parse() {
@@ -70,6 +82,10 @@ impl FromStr for ExportedFact {
         };
         Ok(Self::new(fact, None))
     }
+}
+
+fn commits_in(list: &str) -> Option<Vec<Commit>> {
+    list.split_terminator('-').map(|number| number.parse().ok().map(Commit)).collect()
 }
 
 /// Reads a past seal as 0.3.0 exported it. Its audit log added the time of the sweep, and a commit after a dot.
@@ -130,8 +146,11 @@ mod tests {
     #[test]
     fn a_word_that_is_cut_short_is_not_taken_for_another_clusters() {
         let fact = Fact::Veil(Veil::whole(DocKey::of("a"), Revision(3)));
-        for is_uncorrected in [false, true] {
-            let exported = ExportedFact { fact: fact.clone(), cluster: Some(7), is_uncorrected };
+        let two = vec![Commit(1_000_500), Commit(2_000_900)];
+        for (is_uncorrected, recoveries) in
+            [(false, None), (true, None), (false, Some(vec![])), (true, Some(two))]
+        {
+            let exported = ExportedFact { fact: fact.clone(), cluster: Some(7), is_uncorrected, recoveries };
             let text = exported.to_string();
             assert_eq!(text.parse(), Ok(exported));
             assert!((0..text.len()).all(|length| text[..length].parse::<ExportedFact>().is_err()));

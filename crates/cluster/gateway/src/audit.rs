@@ -8,7 +8,7 @@ use std::fmt::{Arguments, Write};
 
 use tidemark_api::{ApiError, Seal};
 use tidemark_core::{DocKey, Index, Revision, record::Delete};
-use tidemark_seals::{ExportedFact, Fact, Veil};
+use tidemark_seals::{ExportedFact, Fact};
 
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
 const EVENT_BYTES: usize = 8 << 10;
@@ -161,16 +161,9 @@ impl DeleteList {
     }
 
     /// The entry has no `@`, so that nobody repeats it as a delete.
-    pub fn push_veil(&mut self, cluster: u128, id: Option<&str>, veil: &Veil) {
+    pub fn push_veil(&mut self, id: Option<&str>, veil: &ExportedFact) {
         let quoted = id.map(|id| on_one_line(&serde_json::to_string(id).expect("text is plain data")));
-        add(
-            &mut self.veils,
-            format_args!(
-                " veil({})={}",
-                quoted.unwrap_or_default(),
-                ExportedFact::new(Fact::Veil(veil.clone()), Some(cluster))
-            ),
-        );
+        add(&mut self.veils, format_args!(" veil({})={veil}", quoted.unwrap_or_default()));
     }
 
     pub fn without_veils(self) -> Self {

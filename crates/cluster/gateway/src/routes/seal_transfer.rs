@@ -74,6 +74,7 @@ impl Page {
             self.push(ExportedFact {
                 fact: Fact::Veil(veil.clone()),
                 cluster: Some(self.cluster),
+                recoveries: Some(seen.terms.resumptions(Index::Keyword)),
                 is_uncorrected: !is_corrected
                     && !seen.terms.may_lack_correction(veil, seen.keyword_source_time),
             });
@@ -97,6 +98,14 @@ impl Page {
 struct OrderList {
     standing: Vec<StandingOrder>,
     ended: Vec<EndedOrder>,
+}
+
+impl Services {
+    /// A veil that is about to be saved, as the audit log has it. Making one passes a barrier, which knows of its stamp.
+    pub(crate) fn exported(&self, veil: &Veil) -> ExportedFact {
+        let recoveries = self.views.barriers.seen().map(|seen| seen.terms.resumptions(Index::Keyword));
+        ExportedFact { recoveries, ..ExportedFact::new(Fact::Veil(veil.clone()), Some(self.cluster)) }
+    }
 }
 
 impl Gateway {
@@ -197,18 +206,22 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
 
 /// A veil from a history that no forced recovery had heard of can have a stamp above the corrections that came since. It is put back
 /// to just before the recovery, so that it still hides the filing's earlier puts.
-fn in_own_history(seen: &Seen, stamp: PutStamp) -> PutStamp {
+///
+/// `known` lists the recoveries that the veil's history had been through. None of its puts came after any other.
+fn in_own_history(seen: &Seen, stamp: PutStamp, known: Option<&[Commit]>) -> PutStamp {
     let numbering = &seen.terms.numbering;
     let commit = numbering.inner(Index::Keyword, stamp.commit());
-    let mut resumptions = seen.terms.lost.iter().filter(|it| it.0 == Index::Keyword).map(|it| it.1.end);
+    let resumptions = seen.terms.resumptions(Index::Keyword);
+    let mut below = resumptions.iter().filter(|&&resumed| resumed <= commit);
+    let missed = known.and_then(|known| below.clone().find(|resumed| !known.contains(resumed)));
     let is_in_future = commit > seen.newest.keyword.commit;
     // A recovery's own step goes over the numbers that it has lost, and those are in order.
-    let is_passed = numbering.is_stepped_over(Index::Keyword, stamp.commit())
-        && resumptions.clone().all(|resumed| resumed != commit.next());
-    if stamp == PutStamp::MAX || !(is_in_future || is_passed) {
+    let is_passed =
+        numbering.is_stepped_over(Index::Keyword, stamp.commit()) && !resumptions.contains(&commit.next());
+    if stamp == PutStamp::MAX || !(missed.is_some() || is_in_future || is_passed) {
         return stamp;
     }
-    match resumptions.rfind(|&resumed| resumed <= commit) {
+    match missed.or(below.next_back()) {
         Some(resumed) => PutStamp::at(numbering.outer(Index::Keyword, Commit(resumed.0 - 1))),
         None if is_in_future => PutStamp::ZERO,
         None => stamp,
@@ -230,9 +243,10 @@ async fn unite(
         exported.is_uncorrected &= !matches!(&exported.fact, Fact::Veil(veil) if inherited.contains(veil));
         let is_kin = exported.cluster.is_none_or(|cluster| lineage.contains(&cluster));
         let orders = if is_kin { &mut of_kin } else { &mut of_strangers };
+        let known = exported.recoveries.take().filter(|_| exported.cluster == Some(services.cluster));
         match exported.imported(services.cluster, is_kin) {
             Fact::Veil(mut veil) => {
-                veil.version.stamp = in_own_history(&seen, veil.version.stamp);
+                veil.version.stamp = in_own_history(&seen, veil.version.stamp, known.as_deref());
                 veils.push(veil);
             }
             Fact::Standing(order) => orders.standing.push(order),
@@ -287,7 +301,7 @@ async fn save(
     let saves = Index::ALL.into_iter().filter_map(|index| {
         let (deletes, mut listed) = std::mem::take(&mut deletes[index]);
         let veils = if index == Index::Keyword { std::mem::take(&mut veils) } else { Vec::new() };
-        veils.iter().for_each(|veil| listed.push_veil(services.cluster, None, veil));
+        veils.iter().for_each(|veil| listed.push_veil(None, &services.exported(veil)));
         let has_any = !deletes.is_empty() || !veils.is_empty();
         has_any.then(|| {
             services.ingest.save(index, Submission { deletes, veils, ..Submission::default() }, listed)

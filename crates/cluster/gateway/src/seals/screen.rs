@@ -129,7 +129,7 @@ impl Services {
             to.deletes.push(delete);
         }
         for veil in verdict.veils {
-            listed.push_veil(self.cluster, Some(id), &veil);
+            listed.push_veil(Some(id), &self.exported(&veil));
             to.veils.push(veil);
         }
     }

@@ -6,12 +6,16 @@ use std::{sync::Arc, time::Duration};
 use serde_json::{from_value, json};
 use tidemark_api::{Op, ReadRequest, SealImport, SealQuery, WriteRequest};
 use tidemark_check::Gateway;
-use tidemark_core::{Commit, Index, Revision};
+use tidemark_core::{Commit, Index, Revision, WholeThrough};
 use tidemark_sim::{Client, Cluster, Shape, within};
 use tidemark_wire::{Address, map::Role};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::{beyond_the_copies::force_recovery, corrections::stamped, support::*};
+use crate::{
+    beyond_the_copies::{force_recovery, open},
+    corrections::stamped,
+    support::*,
+};
 
 const INDEX: Index = Index::Keyword;
 
@@ -64,6 +68,27 @@ impl Story {
         away.iter().for_each(|shard| self.cluster.kill(shard));
         self.recover_on(1).await;
         assert!(away.is_empty() || self.newest().await < lost, "no stamp is above the log's numbers");
+    }
+
+    /// Gives the second log node two empty fellow voters, loses them, and recovers on it again.
+    async fn recover_again(&self) -> WholeThrough {
+        let others = [&self.logs[0], &self.logs[2]];
+        for log in others {
+            self.cluster.cut_power(log);
+            self.cluster.bed.disk(log).restore(&Default::default());
+            self.cluster.boot(log);
+        }
+        sleep(seconds(60)).await;
+        others.iter().for_each(|log| self.cluster.kill(log));
+        sleep(seconds(3)).await;
+        let env = self.cluster.bed.env("recovery:1");
+        let deadline = Instant::now() + seconds(20);
+        let whole =
+            tidemark_log::force_recovery(&env, &self.cluster.operator, &self.logs[1..2], deadline).await;
+        let whole = whole.unwrap().unwrap();
+        open(&self.client).await;
+        sleep(seconds(15)).await;
+        whole
     }
 
     async fn newest(&self) -> Commit {
@@ -276,6 +301,28 @@ async fn a_lost_historys_exported_veil_hides_earlier_puts_and_no_correction_when
         let texts = [story.text_of("a").await, story.text_of("hidden").await];
         assert_eq!(texts, [Some("corrected".into()), None], "after {restarts} restarts");
     }
+}
+
+/// The lost history's stamps are among the numbers that a third recovery steps over, as those of its own lost commits are.
+#[tokio::test(start_paused = true)]
+async fn a_lost_historys_exported_veil_spares_the_correction_after_a_further_recovery() {
+    let story = Story::begin(1, 2).await;
+    let (lost, peer) = story.shards.split_at(1);
+    story.save("hidden", "earlier").await;
+    sleep(seconds(15)).await;
+    story.cluster.kill(&peer[0]);
+    story.first_recovery().await;
+    story.add_rule().await;
+    story.save("hidden", "sealed").await;
+    story.save("a", "sealed").await;
+    sleep(seconds(15)).await;
+    let seals = story.export_seals().await;
+    story.second_recovery(lost).await;
+    story.boot(peer).await;
+    story.save("a", "corrected").await;
+    story.recover_again().await;
+    story.import_seals(seals).await;
+    assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
 }
 
 /// A known issue: each recovery skips a million of the log's own numbers, so the shard waits in silence for the log to reach it.
