@@ -99,7 +99,28 @@ The leader's test of overlap now looks both ways, so a slow draft that is plainl
 It got 503 if the gateway's last probe of its sockets was older than the draft. A write's answer now waits for a probe, which is one byte through a socket pair.
 A gateway also remembered only its newest acknowledgement, so a later one hid the draft's. It now remembers as many as the voters do.
 
+## A stamped copy that was refused
+`late_calls::a_stamped_copy_that_was_kept_whole…` got a needless 503 in 3 of 48 crowded runs. We first took it for the correction's, and looked for stalls of the second gateway. 900 corrections, some on two crowded cores, met none.
+The line number in the logs showed that it was the late copy of the stamped draft. The correction was in doubt, and the leader only asked whether its upper bound reached the copy's stamp.
+The test of overlap in both directions ends that: the copy is plainly earlier, so it is saved and loses.
+
+## A rush of suspects
+When 600 held-up batches met a new leader, 156 got 429 in one run, and a new put took 5 s.
+
+| Cause | Change |
+| --- | --- |
+| A shard refuses work that would wait 160 ms, and a look-up took that for final | Every look-up that a write depends on asks again until its deadline |
+| Each suspect fetched content at once | They take turns with other reads of content, eight at a partition |
+| Each cleared suspect became a submission of its own, ahead of the new batches | They have their own queue, and are joined again. Only a batch that is turned away three times goes alone |
+
 ## Limits
+**A correction through a gateway that stalls.** Take two runs. In both, gateway B does not run from time 0 to 3, and then reads a batch U with neither stamp nor session. Gateway A saves other content, S, from time 1 to 2.
+
+1. U was sent just after time 0 and abandoned, and S corrects it.
+2. U was sent just before time 3, and corrects S.
+
+B sees the same in both, so U gets 503. The kernel's times don't help in general, since it keeps only that of a socket's newest segment.
+
 **A stamped batch against one in doubt.** Take two runs. In both, a batch U without a stamp lies unread from time 0 to 3, and is saved. A batch S takes its stamp at time 2, and arrives at time 4.
 
 1. U was sent at time 1, and S corrects it.

@@ -186,6 +186,10 @@ impl Env {
         }
         for (number, job) in jobs {
             let (env, results) = (self.clone(), batch.expect());
+            if self.0.speed.as_ref().is_some_and(|speed| speed.is_overloaded()) {
+                results.end(number, Ok(Err(Unserved::Overloaded)));
+                continue;
+            }
             let job = move || results.run(number, deadline.into_std(), job, None);
             self.spawn(async move { env.run(Lane::Search, job).await });
         }

@@ -23,6 +23,7 @@ pub struct Speed {
 #[derive(Default)]
 struct State {
     paused: bool,
+    is_overloaded: bool,
     held_back: Vec<Waker>,
     cpu_time: Duration,
     disk_time: Duration,
@@ -52,6 +53,15 @@ impl Speed {
     /// Each job that waits for the disk takes a random time, up to this.
     pub fn set_disk_time(&self, longest: Duration) {
         self.state.lock().disk_time = longest;
+    }
+
+    /// Has the process refuse all searches and look-ups, as it does while their queue is too long.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.state.lock().is_overloaded = is_overloaded;
+    }
+
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.state.lock().is_overloaded
     }
 
     pub(crate) fn longest_job(&self, lane: Lane) -> Duration {

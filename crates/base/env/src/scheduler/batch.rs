@@ -47,7 +47,7 @@ struct State<T> {
 }
 
 impl<T> Results<T> {
-    fn end(&self, number: u16, outcome: thread::Result<Result<T, Unserved>>) {
+    pub fn end(&self, number: u16, outcome: thread::Result<Result<T, Unserved>>) {
         let mut state = self.state.lock();
         state.ready.push((number, outcome));
         state.unfinished -= 1;

@@ -1,7 +1,8 @@
 //! Joins the batches that arrive close together into one submission to the log.
 //!
 //! A submission lands whole in one commit, so each of its batches does. Every index has one queue for
-//! batches with puts and one for those without, so that deletes never wait behind puts.
+//! batches with puts and one for those without, so that deletes never wait behind puts. A third takes the batches
+//! that the leader has turned away, so that a rush of those holds up no new batch.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -34,6 +35,8 @@ const MAX_SUBMITTING: usize = 16;
 const QUEUE_BYTES: usize = 192 << 20;
 /// What a request costs beyond its content, so that empty ones are bounded too.
 const REQUEST_BYTES: usize = 2 << 10;
+/// A batch is usually turned away twice at most: once for a neighbour, and once for itself.
+const JOINED_ATTEMPTS: usize = 3;
 /// Outlasts an election several times over.
 pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -77,6 +80,8 @@ impl From<Unsaved> for ApiError {
 
 pub struct Queues {
     puts: Queue,
+    /// It shares the room of `puts`.
+    turned_away: Queue,
     deletes: Queue,
 }
 
@@ -95,12 +100,17 @@ struct Entry {
 
 impl Queues {
     pub fn start(env: &Env, log: &LogClient, metrics: &Arc<Metrics>, index: Index) -> Self {
-        let start = || {
+        let start = |room| {
             let (sender, receiver) = mpsc::unbounded_channel();
             env.spawn(coalesce(env.clone(), log.clone(), metrics.clone(), index, receiver));
-            Queue { sender, room: Arc::new(Semaphore::new(QUEUE_BYTES)) }
+            Queue { sender, room }
         };
-        Self { puts: start(), deletes: start() }
+        let room_for_puts = Arc::new(Semaphore::new(QUEUE_BYTES));
+        Self {
+            puts: start(room_for_puts.clone()),
+            turned_away: start(room_for_puts),
+            deletes: start(Arc::new(Semaphore::new(QUEUE_BYTES))),
+        }
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -111,7 +121,11 @@ impl Queues {
     pub async fn submit(&self, submission: Submission) -> Result<CommitStamp, Unsaved> {
         // The deletes that rules make may be rejected, which must not hold up the others.
         let is_plain = submission.puts.is_empty() && submission.screened.is_none();
-        let queue = if is_plain { &self.deletes } else { &self.puts };
+        let queue = match submission.times_turned_away {
+            0 if is_plain => &self.deletes,
+            0 => &self.puts,
+            _ => &self.turned_away,
+        };
         let puts = submission.puts.iter().map(|put| size_of_val(put) + put.id.len() + put.content.len());
         let bytes = REQUEST_BYTES
             + puts.sum::<usize>()
@@ -177,9 +191,10 @@ async fn coalesce(
     }
 }
 
-/// A batch with a last commit would fail its neighbours by being late.
+/// A batch with a last commit would fail its neighbours by being late. One that keeps being turned away may have a neighbour
+/// to blame each time.
 fn goes_alone(submission: &Submission) -> bool {
-    submission.goes_alone || submission.last_commit.is_some()
+    submission.times_turned_away >= JOINED_ATTEMPTS || submission.last_commit.is_some()
 }
 
 fn join<'a>(

@@ -80,7 +80,7 @@ async fn look_despite_lag(
     let applied = || views.waves.latest().survey.watermark[index];
     loop {
         let before = applied();
-        let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
+        let mut wanted = Wanted::for_write(LOOK_UP_TIMEOUT);
         wanted.session[index] = through;
         match copies_unless_rivalled(views, &wanted, index, puts, after).await {
             Err(_) if before < through && before < applied() => {}
@@ -136,7 +136,7 @@ pub async fn with_other_content(
     for mut rest in puts.chunk_by(|one, other| partition(one) == partition(other)) {
         while !rest.is_empty() {
             let keys = rest.iter().map(|put| put.key).collect();
-            let held = pin.ask(partition(rest[0]), &ExportPuts { index, at, keys }).await?;
+            let held = pin.ask_in_turn(partition(rest[0]), ExportPuts { index, at, keys }, true).await?;
             let pairs = held.iter().zip(rest);
             let others = pairs.filter(|(held, put)| !is_same_content(index, &held.content, &put.content));
             found.extend(others.map(|(_, put)| put.key));

@@ -29,8 +29,8 @@ use crate::{
 /// Several times the usual lag bound, yet within the time for which the commit stays readable.
 const SEARCHABLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A batch is turned away once for a neighbour, and once for each rival or new leader that comes while it looks for the last.
-const MOST_ATTEMPTS: usize = 8;
+/// A batch is turned away up to three times for neighbours, and once for each rival or new leader that comes while it looks for the last.
+const MOST_ATTEMPTS: usize = 10;
 
 /// The answer has the numbers that clients see, as `session` does.
 fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
@@ -163,8 +163,8 @@ async fn save_unless_rivalled(
             Err(Unsaved::TurnedAway { is_suspect }) if attempt < MOST_ATTEMPTS => is_suspect,
             outcome => return Ok(outcome?),
         };
-        let Submission { puts, arrivals, goes_alone, .. } = Arc::make_mut(batch);
-        *goes_alone = is_suspect || attempt > 1;
+        let Submission { puts, arrivals, times_turned_away, .. } = Arc::make_mut(batch);
+        *times_turned_away = attempt;
         for arrival in arrivals.iter_mut().filter(|_| is_suspect) {
             look_for_rivals(&services.views, index, puts, arrival).await?;
         }
@@ -187,7 +187,7 @@ async fn superseded(
     puts: &[Put],
     put_stamp: PutStamp,
 ) -> Result<Vec<String>, ApiError> {
-    let mut wanted = Wanted::within(SEARCHABLE_TIMEOUT);
+    let mut wanted = Wanted::for_write(SEARCHABLE_TIMEOUT);
     wanted.at[index] = Some(stamp.commit);
     let commits = session_after(Commits::default(), index, stamp.commit).0;
     let readable = views.readable(commits, wanted.deadline).await;

@@ -66,7 +66,7 @@ impl Pin<'_> {
     }
 
     /// A call that brings content first waits for a turn at its partition.
-    async fn ask_in_turn<C: ShardCall>(
+    pub async fn ask_in_turn<C: ShardCall>(
         &self,
         partition: u16,
         call: C,

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_api::ApiError;
+use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::Env;
 use tidemark_log::LogClient;
@@ -109,7 +109,9 @@ impl Views {
             self.open_requests.try_acquire().map_err(|_| overloaded("too many requests are waiting"))?;
         let mut pause = FIRST_PAUSE;
         loop {
-            match attempt(self.pin(wanted).await?).await {
+            let outcome = attempt(self.pin(wanted).await?).await;
+            let has_time = || Instant::now() + 2 * pause < wanted.deadline;
+            match outcome {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Wait) if Instant::now() + FIRST_PAUSE >= wanted.deadline => {
                     return Err(unavailable(
@@ -117,7 +119,9 @@ impl Views {
                     ));
                 }
                 Err(Failure::Wait) => pause = pause.min((wanted.deadline - Instant::now()) / 4),
-                Err(Failure::Retry(_)) if Instant::now() + 2 * pause < wanted.deadline => {}
+                Err(Failure::Retry(_)) if has_time() => {}
+                Err(Failure::Final(error))
+                    if wanted.waits_out_overload && error.code == ErrorCode::Overloaded && has_time() => {}
                 Err(Failure::Retry(error) | Failure::Final(error)) => return Err(error),
             }
             self.metrics.repins.inc();

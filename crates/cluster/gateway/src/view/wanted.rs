@@ -18,6 +18,8 @@ pub struct Wanted {
     pub seals: Commits,
     pub max_staleness_ms: Option<u64>,
     pub tolerate_missing: u8,
+    /// Whether to ask again when a shard is overloaded.
+    pub waits_out_overload: bool,
     pub arrived: Instant,
     pub deadline: Instant,
 }
@@ -32,9 +34,15 @@ impl Wanted {
             seals: none,
             max_staleness_ms: None,
             tolerate_missing: 0,
+            waits_out_overload: false,
             arrived,
             deadline,
         }
+    }
+
+    /// For a look-up that a write depends on. Refusing it would shed no load, since the whole batch would come again.
+    pub fn for_write(timeout: Duration) -> Self {
+        Self { waits_out_overload: true, ..Self::within(timeout) }
     }
 
     /// With the part that a read has in `seals`, since it waits for one index alone. A cursor's `seals` come with `at`.

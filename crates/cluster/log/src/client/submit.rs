@@ -41,8 +41,8 @@ pub struct Submission {
     pub last_commit: Option<LastCommit>,
     /// One for each writer's batch that the puts come from.
     pub arrivals: Vec<Arrival>,
-    /// It is not to be joined with others, since the log has turned it away before.
-    pub goes_alone: bool,
+    /// How often the leader has suspected it of a rival, or a batch that it was joined with.
+    pub times_turned_away: usize,
 }
 
 impl LogClient {
@@ -75,7 +75,7 @@ impl LogClient {
             screened,
             last_commit,
             arrivals,
-            goes_alone: _,
+            times_turned_away: _,
         } = submission;
         let id = self.env.random_id();
         let expires = self.expiry(index, last_commit, deadline).await?;

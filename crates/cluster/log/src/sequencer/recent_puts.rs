@@ -178,6 +178,7 @@ mod tests {
             (&held_up, &held_up, true),
             (&held_up, &arrival("a", 1, 30..=30), true),
             (&held_up, &Arrival { is_stamped: true, ..exact.clone() }, true),
+            (&held_up, &Arrival { is_stamped: true, ..arrival("a", 1, 19..=19) }, false),
             (&exact, &exact, false),
             (&held_up, &arrival("a", 1, 31..=31), false),
             (&arrival("a", 1, 19..=19), &held_up, false),

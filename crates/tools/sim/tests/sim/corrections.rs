@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_api::{Op, ReadRequest, WriteRequest};
+use tidemark_api::{Op, ReadRequest, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision, Timestamp};
 use tidemark_gateway::{Head, Moment};
@@ -272,6 +272,17 @@ async fn a_stamped_batch_that_came_while_another_lay_unread_wins_only_if_it_is_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stamped_copy_from_before_a_correction_lay_unread_loses_and_is_not_refused() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let second = cluster.clients().remove(1);
+    let draft = stamped(&first, put("a", "draft")).await;
+    first.write(INDEX, draft.clone()).await.unwrap();
+    assert!(send_slowly(&second, put("a", "corrected"), Duration::from_millis(60), Duration::ZERO).await);
+    first.write(INDEX, draft).await.unwrap();
+    assert_eq!(text_of(&first, "a").await.as_deref(), Some("corrected"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_filing_that_comes_during_an_outage_is_saved_when_that_ends() {
     let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     cluster.bed.network.isolate(&client.address);
@@ -463,4 +474,21 @@ async fn a_draft_that_waited_through_a_suspension_undoes_no_correction() {
     let body = serde_json::to_vec(&put("a", "draft")).unwrap().into();
     client.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await.unwrap_err();
     assert_eq!(text_of(&client, "a").await.as_deref(), Some("corrected"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_must_ask_an_overloaded_shard_waits_for_it() {
+    let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let shard = cluster.bed.speed(&cluster.with_role(Role::Shard)[0]);
+    shard.set_overloaded(true);
+    let relief = async {
+        sleep(seconds(3)).await;
+        shard.set_overloaded(false);
+    };
+    // Only the shard can tell that the second is a copy of the first.
+    let send = || send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO);
+    let searchable = WriteRequest { wait: Some(Wait::Searchable), ..put("b", "new") };
+    let (first, second, searchable, ()) =
+        tokio::join!(send(), send(), client.write(INDEX, searchable), relief);
+    assert_eq!((first, second, searchable.is_ok()), (true, true, true));
 }

@@ -85,9 +85,13 @@ fn of_batches_that_waited_while_the_log_was_trimmed_only_the_overtaken_are_refus
                 gateway.write_upload(Index::Keyword, body.into(), head).await
             })
         });
-        let fresh = timeout(seconds(1), write(&client, Index::Keyword, put("fresh", "draft")));
-        let (answers, fresh) = tokio::join!(join_all(waited), fresh);
-        fresh.unwrap().unwrap();
+        let fresh = async {
+            for number in 0..40 {
+                let write = write(&client, Index::Keyword, put(&format!("fresh-{number}"), "draft"));
+                timeout(Duration::from_millis(150), write).await.unwrap().unwrap();
+            }
+        };
+        let (answers, ()) = tokio::join!(join_all(waited), fresh);
         for (number, answer) in answers.iter().enumerate() {
             assert_eq!(answer.is_ok(), number % 2 == 1, "batch {number}: {answer:?}");
         }
