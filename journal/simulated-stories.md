@@ -61,3 +61,6 @@ The failure's message listed no copies, so the store was the first suspect. It n
 ## Runs
 2,000 seeds of `stories` passed before that fix and the stricter oracle, and 21 after them. A seed costs about 4 s of CPU on a crowded machine.
 Each older load passed 200 new seeds. No run has a restore, which needs HTTP, or a put without a stamp under faults.
+
+After the fix for late copies, seeds 71000 to 72999 gave no wrong answer. In seed 72930 an erasure had not finished after 240 s, because the log nodes kept their batches.
+Both replicas of one partition had moved to new addresses, and were ready. The likely cause, not confirmed, is `needed_to_trim`: it counts the dead addresses' zones for a day, and so may wait for a copy in a second zone.

@@ -46,3 +46,15 @@ The stamp alone can't tell those cases apart, so the veil's word must say more.
 | **All its history's recoveries** | Chosen. A stamp beyond the first recovery that the list lacks is put back to just before that one |
 
 That costs a word one byte, and about eight for each recovery. Seals files are now of version 5. A word from an earlier release has no list, and is judged by its stamp as before.
+
+## A shard that followed two lost recoveries
+
+If a third is forced while it is down, it waits in silence. That is still so. The cause was thought to be its commit numbers, which are a million ahead of the log's.
+
+[This patch](shard-ahead-of-the-log.patch) deals with those. A shard that is ahead closes the cluster, and the log skips past its numbers. The next forced recovery then answers for all
+the writes since the first, because the shard passes over their lower numbers. The other 254 tests of the simulation passed with it, but its own did not: the shard joins, opens its store, and logs nothing more.
+
+The code suggests an earlier obstacle. The shard remembers a roster of era 2, and the third recovery began era 1, so the shard's barrier takes that log for an old disk. A fix also needs these:
+
+- A shard must be able to close a log of an earlier era without following it.
+- `force-recovery` must begin an era above those that the shards and gateways have seen. It now asks only log nodes.

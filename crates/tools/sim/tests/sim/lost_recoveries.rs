@@ -325,7 +325,7 @@ async fn a_lost_historys_exported_veil_spares_the_correction_after_a_further_rec
     assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
 }
 
-/// A known issue: each recovery skips a million of the log's own numbers, so the shard waits in silence for the log to reach it.
+/// A known issue: the shard has seen a later era and higher commit numbers than the log has, and waits in silence.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the shard neither serves nor closes the cluster")]
 async fn a_shard_that_followed_two_lost_recoveries_serves_or_closes_the_cluster() {
