@@ -3,7 +3,19 @@
 from ._async import AsyncClient, AsyncWriter
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable
 from ._requests import Delete, Op, Put, Query
-from ._results import Document, Held, Hit, Hold, OpenedReceipt, Page, Saved, SearchWarning, Snippet, Stage
+from ._results import (
+    Document,
+    Held,
+    Hit,
+    Hold,
+    OpenedReceipt,
+    Page,
+    Passage,
+    Saved,
+    SearchWarning,
+    Snippet,
+    Stage,
+)
 from ._session import Commits, Index
 from ._sync import Client, Writer
 
@@ -22,6 +34,7 @@ __all__ = [
     "Op",
     "OpenedReceipt",
     "Page",
+    "Passage",
     "Put",
     "Query",
     "Saved",

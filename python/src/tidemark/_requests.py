@@ -53,6 +53,9 @@ class Query(TypedDict, total=False):
     cursor: str
     syntax: Literal["legal", "plain"]
     ranking: Literal["legal", "stages"]
+    plurals: bool
+    collapse: str
+    passages: int
     keyword_only: bool
     same_revision: bool
     exact: bool

@@ -59,6 +59,23 @@ class Snippet:
 
 
 @dataclass(frozen=True, slots=True)
+class Passage:
+    text: str
+    highlights: list[tuple[int, int]]
+    """Each is a slice of `text`."""
+    start: int
+    end: int
+    """With `start`, the slice of the filing's text that this is."""
+    page: int | str | None
+    """That of the last star page mark before it. Only a page such as `364A` is a string."""
+
+    @classmethod
+    def from_json(cls, passage: Json) -> "Passage":
+        highlights = [(start, end) for start, end in passage["highlights"]]
+        return cls(passage["text"], highlights, passage["start"], passage["end"], passage["page"])
+
+
+@dataclass(frozen=True, slots=True)
 class Hit:
     id: str
     score: float
@@ -68,13 +85,16 @@ class Hit:
     snippet: Snippet | None
     reason: str | None = None
     """Why the legal ranking put it ahead of the rest, such as `cited_case`."""
+    passages: tuple[Passage, ...] = ()
+    """If the search asked. The best is first."""
 
     @classmethod
     def from_json(cls, hit: Json) -> "Hit":
         found = hit.get("snippet")
         snippet = Snippet.from_json(found) if found else None
-        reason = hit.get("reason")
-        return cls(hit["id"], hit["score"], hit["scores"], hit["revisions"], hit["fields"], snippet, reason)
+        passages = tuple(map(Passage.from_json, hit.get("passages", ())))
+        always = {key: hit[key] for key in ("id", "score", "scores", "revisions", "fields")}
+        return cls(**always, snippet=snippet, reason=hit.get("reason"), passages=passages)
 
 
 @dataclass(frozen=True, slots=True)

@@ -45,8 +45,8 @@ pub use seals::{
     SealRuleRequest, SealRuleResponse, Sweep, SweepProgress, WithholdRequest,
 };
 pub use search::{
-    Direction, Hit, Ranking, Reason, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax,
-    Warning, WarningCode,
+    Direction, Hit, Passage, Ranking, Reason, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages,
+    StarPage, Syntax, Warning, WarningCode,
 };
 pub use session::Session;
 pub use status::{

@@ -1,6 +1,6 @@
 //! `POST /v1/search`
 
-use std::{collections::BTreeMap, ops::Not};
+use std::{collections::BTreeMap, fmt, ops::Not};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, PerIndex, Revision, Timestamp};
@@ -97,6 +97,15 @@ pub struct SearchRequest {
     pub syntax: Option<Syntax>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ranking: Option<Ranking>,
+    /// Each word of `text` also finds its plural or singular, unless it has a `#` before it.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub plurals: bool,
+    /// Only the first hit for each value of this field is listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub collapse: Option<String>,
+    /// Each hit gains up to this many passages; 1 to 10.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub passages: Option<u64>,
     /// Also leave out documents whose three revisions differ.
     #[serde(skip_serializing_if = "Not::not")]
     pub same_revision: bool,
@@ -229,6 +238,9 @@ pub struct Hit {
     pub fields: Fields,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub snippet: Option<Snippet>,
+    /// If the search asked. The best is first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub passages: Option<Vec<Passage>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
     /// That of the keyword row. Only a receipt keeps it.
@@ -256,6 +268,37 @@ pub struct Snippet {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(no_recursion)]
     pub elsewhere: Vec<Snippet>,
+}
+
+/// A part of a filing's text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Passage {
+    pub text: String,
+    /// Start and end in code points of this `text`, the end exclusive.
+    #[schema(value_type = Vec<Vec<u32>>)]
+    pub highlights: Vec<(u32, u32)>,
+    /// In code points of the filing's text.
+    pub start: u32,
+    pub end: u32,
+    /// That of the last star page mark before the passage, if there is one.
+    pub page: Option<StarPage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum StarPage {
+    Number(u32),
+    /// Such as `364A`.
+    Lettered(String),
+}
+
+impl fmt::Display for StarPage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Number(page) => page.fmt(f),
+            Self::Lettered(page) => page.fmt(f),
+        }
+    }
 }
 
 pub type Stages = PerIndex<Stage>;

@@ -18,6 +18,8 @@ pub const MAX_QUERY_TEXT_BYTES: usize = 256 * MAX_QUERY_WORDS;
 pub const MAX_QUERY_TOKENS: usize = 256;
 /// Each is looked up in every segment of every partition.
 pub const MAX_FILTER_VALUES: usize = 10_000;
+/// For each hit.
+pub const MAX_PASSAGES: u8 = 10;
 /// Of `$not` and `$any` inside one another.
 pub const MAX_FILTER_DEPTH: usize = 8;
 /// The conditions inside all of a filter's `$not` and `$any`. Each takes a pass over a bit for every document.

@@ -120,6 +120,7 @@ export function describeOptions(request) {
   const candidates = request.candidates ?? Math.max(CANDIDATES, request.limit ?? 0);
   const options = [
     request.syntax === "plain" && "pasted text, no operators",
+    request.collapse !== undefined && request.collapse !== null && `one result for each ${request.collapse}`,
     candidates !== CANDIDATES && `list up to ${count(candidates)}`,
     request.max_staleness_ms && `current to within ${duration(request.max_staleness_ms)}`,
     request.text && request.vector && "with a vector",
@@ -127,6 +128,7 @@ export function describeOptions(request) {
     request.keyword_only && "keywords only",
     request.same_revision && "one revision in all indexes",
     request.since && `only what was new since commits ${request.since}`,
+    request.text && request.plurals === false && "exact words, no plurals",
     request.exact && "every vector scanned",
   ];
   return options.filter(Boolean).join("; ");

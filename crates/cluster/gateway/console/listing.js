@@ -27,7 +27,13 @@ const REASONS = new Map([
 const SEALED = "This filing has been sealed.";
 
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
-const quoted = (passage) => marked(passage.text, highlighted(passage));
+const quoted = (passage, label) => element("p", { className: "snippet" }, label && element("small", {}, label), ...marked(passage.text, highlighted(passage)));
+
+/** Each is a paragraph. Joined to the one before, it would read as one quotation with an omission. */
+function quotations({ passages, snippet }) {
+  if (passages) return passages.map((passage) => quoted(passage, passage.page === null ? "No page: " : `At ${passage.page}: `));
+  return snippet ? [quoted(snippet), ...(snippet.elsewhere ?? []).map((passage) => quoted(passage, "Elsewhere: "))] : [];
+}
 
 export class Listing {
   root = byId("listing").content.firstElementChild.cloneNode(true);
@@ -167,9 +173,7 @@ export class Listing {
       element("button", { className: "title", onclick: () => show(open) }, shortened(titleOf(hit), TITLE_CHARACTERS)),
       REASONS.has(hit.reason) && element("small", { className: "reason" }, REASONS.get(hit.reason)),
       element("p", { className: "facts" }, ...facts.flatMap((fact) => [" · ", element("span", {}, fact)]).slice(1)),
-      hit.snippet && element("p", { className: "snippet" }, ...quoted(hit.snippet)),
-      // Joined to the snippet, a further passage would read as one quotation with an omission.
-      ...(hit.snippet?.elsewhere ?? []).map((passage) => element("p", { className: "snippet" }, element("small", {}, "Elsewhere: "), ...quoted(passage))),
+      ...quotations(hit),
       element("button", { onclick: () => show(cite) }, "Cite"),
     );
     item.dataset.id = hit.id;

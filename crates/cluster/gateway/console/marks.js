@@ -67,8 +67,18 @@ function wantedTokens(query) {
   return wanted;
 }
 
+const spelled = (word) => [...word].join(BREAK);
+
+/** A pattern for a word in the singular and the regular plural. */
+function inflected(word) {
+  if (word.length < 3 || UNMARKED.has(word) || /[^a-z]|[iu]s$|^news?$/.test(word)) return spelled(word);
+  if (/[^aeou](y|ies)$/.test(word)) return `${spelled(word.replace(/(y|ies)$/, ""))}${BREAK}(?:y|ies)`;
+  if (/(ss|x|z|ch|sh)(es)?$/.test(word)) return `${spelled(word.replace(/es$/, ""))}(?:es)?`;
+  return `${spelled(word.replace(/s$/, ""))}s?`;
+}
+
 /** A pattern for each word, root and phrase that a search looks for. */
-export function termsOf({ text, syntax }) {
+export function termsOf({ text, syntax, plurals }) {
   const query = fold(text ?? "").replace(/['’]s\b/g, "");
   const items = syntax === "plain" ? query.match(WORD) : wantedTokens(query);
   const patterns = (items ?? []).flatMap((item) => {
@@ -76,7 +86,8 @@ export function termsOf({ text, syntax }) {
     if (!words.length || CONNECTOR.test(item) || (words.length === 1 && UNMARKED.has(words[0]))) return [];
     // Initials may be written with nothing between them.
     const gap = (word, place) => (place === 0 ? "" : word.length === 1 ? `(?:${GAP})?` : GAP);
-    const letters = words.map((word, place) => gap(word, place) + [...word].join(BREAK)).join("");
+    const isExact = (word) => !plurals || /[!*]/.test(item) || query.toLowerCase().includes(`#${word}`);
+    const letters = words.map((word, place) => gap(word, place) + (isExact(word) ? spelled(word) : inflected(word))).join("");
     const ending = /[!*]["“”)]*$/.test(item) ? `${IN_WORD}*` : `(?:(?!${IN_WORD})|${BEFORE_CALL})`;
     return [`(?<!${IN_WORD})${letters}${ending}`];
   });

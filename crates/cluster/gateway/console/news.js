@@ -9,10 +9,10 @@ import { showRequest } from "./search.js";
 export async function showNews(listing, params, length) {
   const [cited] = (await openLink(listing, params)) ?? [];
   if (!cited) return;
-  const { text, syntax, ranking, filter, same_revision, sort } = cited.request;
+  const { text, syntax, ranking, plurals, passages, filter, same_revision, sort } = cited.request;
   const stages = INDEXES.map((index) => cited.stages[index]);
   const request = {
-    ...{ text, syntax, ranking, same_revision },
+    ...{ text, syntax, ranking, plurals, passages, same_revision },
     filter: filter ?? {},
     sort: sort ?? { filed: "desc" },
     since: stages.map((stage) => stage.commit).join("."),

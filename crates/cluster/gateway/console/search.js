@@ -251,6 +251,10 @@ function requestOf(params) {
     filter: filterOf(params),
     syntax: params.has("plain") ? "plain" : undefined,
     ranking: "legal",
+    // A link that names its commits must give the hits that it gave when it was made.
+    plurals: !params.has("exact") && !params.has("at"),
+    collapse: params.has("collapse") ? "docket" : undefined,
+    passages: params.has("passages") ? 3 : undefined,
     candidates: params.has("deep") ? MAX_CANDIDATES : CANDIDATES,
     sort: params.get("order") ? { filed: params.get("order") } : undefined,
     at: params.has("at") ? commitsOf(params) : undefined,

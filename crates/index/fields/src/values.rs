@@ -151,6 +151,39 @@ impl FieldsSegment {
         Ok(values.collect())
     }
 
+    /// The values that `rows` have, as filters spell them, and by row the place of its own among them. A list has the first
+    /// of its elements by bytes. A row with no value has a place past the last.
+    pub fn least_values(
+        &self,
+        name: &str,
+        rows: &FixedBitSet,
+        stop: Stop<'_>,
+    ) -> Result<(Vec<Cow<'_, str>>, Vec<u32>), Stopped> {
+        self.least_by(name, rows, term::spelled, stop)
+    }
+
+    /// The distinct keys of the values of `rows`, ascending, and by row the place of its least, or else their number.
+    fn least_by<'a, K: Ord>(
+        &'a self,
+        name: &str,
+        rows: &FixedBitSet,
+        key: impl Fn(&'a [u8]) -> K,
+        stop: Stop<'_>,
+    ) -> Result<(Vec<K>, Vec<u32>), Stopped> {
+        let Some(field) = self.field(name) else { return Ok((Vec::new(), vec![0; self.rows()])) };
+        let mut keys = Vec::new();
+        let mut of_term = vec![0; field.term_count()];
+        for (key, place, _) in field.terms_by(rows, key, stop)? {
+            if keys.last() != Some(&key) {
+                keys.push(key);
+            }
+            of_term[place] = keys.len() as u32 - 1;
+        }
+        let mut of_row = vec![keys.len() as u32; self.rows()];
+        field.each_value(rows, |row, term| of_row[row] = of_row[row].min(of_term[term]));
+        Ok((keys, of_row))
+    }
+
     /// A list takes the place of whichever of its elements comes first.
     pub fn ranks(
         &self,
@@ -159,18 +192,7 @@ impl FieldsSegment {
         rows: &FixedBitSet,
         stop: Stop<'_>,
     ) -> Result<Ranks<'_>, Stopped> {
-        let Some(field) = self.field(name) else {
-            return Ok(Ranks { keys: vec![SortKey::absent()], of_row: vec![0; self.rows()] });
-        };
-        let (mut keys, mut of_term) = (Vec::new(), vec![0; field.term_count()]);
-        for (key, place, _) in field.terms_by(rows, |term| SortKey::of(term, is_descending), stop)? {
-            if keys.last() != Some(&key) {
-                keys.push(key);
-            }
-            of_term[place] = keys.len() as u32 - 1;
-        }
-        let mut of_row = vec![keys.len() as u32; self.rows()];
-        field.each_value(rows, |row, term| of_row[row] = of_row[row].min(of_term[term]));
+        let (mut keys, of_row) = self.least_by(name, rows, |term| SortKey::of(term, is_descending), stop)?;
         keys.push(SortKey::absent());
         Ok(Ranks { keys, of_row })
     }

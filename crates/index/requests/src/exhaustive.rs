@@ -1,6 +1,6 @@
 //! Counting and ordering every eligible document that matches a search.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commits, DocKey, Filter, PerIndex, View};
@@ -50,6 +50,26 @@ pub struct PageWanted {
     pub is_descending: bool,
     pub after: Option<SortPlace>,
     pub limit: u32,
+    pub collapse: Option<Collapse>,
+}
+
+/// Narrows a page to the partition's first document of each group, counted from the start of the order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Collapse {
+    pub field: String,
+    /// Only these groups are wanted, and no document that lacks the field.
+    pub only: Option<BTreeSet<Group>>,
+}
+
+/// The documents that have one value in the field that a search collapses by. It is a hash, since a value may be long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Group(DocKey);
+
+impl Group {
+    /// `value` is as filters spell it. For a list, it is the first element by bytes.
+    pub fn of(value: &str) -> Self {
+        Self(DocKey::of(value))
+    }
 }
 
 /// Bytes that order a document by its field, whichever the direction, and then its key.
@@ -63,6 +83,8 @@ pub struct Counted {
     pub facets: Vec<FacetPart>,
     /// In order.
     pub page: Vec<SortPlace>,
+    /// If the page is collapsed, the group of each of its documents.
+    pub groups: Vec<Option<Group>>,
     pub gaps: OldestGaps,
 }
 

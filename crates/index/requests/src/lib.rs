@@ -25,7 +25,9 @@ pub use documents::{
 };
 pub use erasure::{FindSealed, Removal, Removals, SealedFound};
 pub use error::ReadError;
-pub use exhaustive::{Count, Counted, FacetPart, FacetWanted, Further, PageWanted, Selection, SortPlace};
+pub use exhaustive::{
+    Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, PageWanted, Selection, SortPlace,
+};
 pub use export::{ExportPuts, Inventory, Stocked};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList, best_first};
 pub use inquiry::{Again, Inquiry};

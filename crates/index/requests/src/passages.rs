@@ -27,6 +27,7 @@ pub struct ReadPassages {
     /// Each filing, with its place in `candidates` if its citations are wanted.
     pub keys: Vec<(DocKey, Option<u16>)>,
     /// The query's rarest words, each with its share of their weight. There are [`Self::MOST_WORDS`] at most.
+    /// A word that may have several forms has spaces between them: `damage damages`.
     pub words: Arc<Vec<(String, f32)>>,
     pub candidates: Arc<Vec<Facts>>,
 }

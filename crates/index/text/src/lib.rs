@@ -4,6 +4,7 @@
 //! giving [`Condition::holds`] its own [`Places`].
 
 mod citations;
+mod inflection;
 mod matching;
 mod name;
 mod phrase;
@@ -23,6 +24,6 @@ pub use query::{
     Authorities, Citing, Condition, Connector, EarlierQuery, FieldName, FieldQuery, Fielded, Pattern,
     Problem, Query, QueryError, Reach, Release, Slot, Syntax, Term, TermId, Tester, citations_in,
 };
-pub use snippet::{Snippet, Snippets, snippet};
+pub use snippet::{Passage, Snippet, Snippets, snippet};
 pub use statistics::Statistics;
 pub use words::{List, Mark, Marks, Rules, Unit, Word, Words, for_each_word, query_words, words};

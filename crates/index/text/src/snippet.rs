@@ -3,9 +3,12 @@
 //! A held search must quote what it did before, so any new way of choosing has to leave older holds theirs.
 
 mod elsewhere;
+mod passages;
+mod star_pages;
 
 use std::ops::Range;
 
+pub use passages::Passage;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,6 +44,17 @@ pub struct Snippet {
     pub highlights: Vec<[u32; 2]>,
     /// Under [`Query::quoting_elsewhere`], passages with what the query requires and this one lacks.
     pub elsewhere: Vec<Snippet>,
+    /// Under [`Query::quoting_passages`].
+    pub passages: Option<Vec<Passage>>,
+}
+
+/// A snippet, and where its text has it.
+#[derive(Default)]
+struct Cut {
+    snippet: Snippet,
+    /// The positions of the words that it shows.
+    words: Range<u32>,
+    bytes: Range<usize>,
 }
 
 /// A place where some part of the query is found.
@@ -94,7 +108,11 @@ impl<'q> Snippets<'q> {
             if found.0.is_empty() { match_parts(query, common, places) } else { found }
         })?;
         matches.sort_by_key(|found| found.span);
-        let (mut snippet, shown) = cut(text, scan, &matches, window(query, &matches, &weights), WORDS);
+        let best = window(query, &matches, &weights).map(|(_, span)| span);
+        let Cut { mut snippet, words: shown, .. } = cut(text, scan, &matches, best, WORDS, 0..u32::MAX);
+        if query.passages > 0 {
+            snippet.passages = Some(passages::best(query, text, scan, (&matches, &weights), stop)?);
+        }
         if query.quotes_elsewhere && query.binds() {
             let sought = unless_stopped(scan, stop, |places| elsewhere::sought(telling, places))?;
             snippet.elsewhere = elsewhere::passages(text, scan, &sought, shown);
@@ -112,38 +130,39 @@ fn nearby_positions(window: Option<Span>, matches: &[Match], words: u32) -> Rang
     touching.fold(shown.clone(), |all, span| all.start.min(span.first)..all.end.max(span.last + 1))
 }
 
-/// The run of matches that the snippet shows.
-fn window(query: &Query, matches: &[Match], weights: &[u32]) -> Option<Span> {
+/// The run of matches that the snippet shows, and its weight.
+fn window(query: &Query, matches: &[Match], weights: &[u32]) -> Option<(u32, Span)> {
     let mut best = best_window(matches, weights, WORDS - LEAD_WORDS);
     if query.binds() && !query.has_first_snippets {
         let stretched = best_window(matches, weights, STRETCHED_WORDS - LEAD_WORDS);
         best = stretched.filter(|stretched| best.is_some_and(|best| stretched.0 > best.0)).or(best);
     }
-    best.map(|(_, window)| window)
+    best
 }
 
-/// A passage of about `words` words around the window, and the positions of the words that it shows.
+/// A passage of about `words` words around the window, which stays `within` these positions.
 fn cut(
     text: &str,
     scan: &mut Scan<'_>,
     matches: &[Match],
     window: Option<Span>,
     words: u32,
-) -> (Snippet, Range<u32>) {
+    within: Range<u32>,
+) -> Cut {
     let nearby = nearby_positions(window, matches, words);
     let offsets = scan.offsets(text, nearby.clone());
     let Some(last_offsets) = offsets.last() else { return Default::default() };
     let offsets_of = |position: u32| *offsets.get((position - nearby.start) as usize).unwrap_or(last_offsets);
     let (first, last) = match window {
         Some(window) => {
-            let earliest = window.first.saturating_sub(LEAD_WORDS);
+            let earliest = window.first.saturating_sub(LEAD_WORDS).max(within.start);
             let starts = scan.marked(Mark::Sentence);
             let sentence = starts[..starts.partition_point(|&start| start <= window.first)].last();
             let mut first = sentence.map_or(earliest, |&start| start.max(earliest));
             while offsets_of(window.first).0 - offsets_of(first).0 > MAX_BYTES / 2 {
                 first += 1;
             }
-            (first, window.last.max(first + words - 1))
+            (first, window.last.max(first + words - 1).min(within.end - 1))
         }
         None => (0, words - 1),
     };
@@ -174,7 +193,8 @@ fn cut(
         }
     }
     let past_last = nearby.start + offsets.partition_point(|word| word.1 <= end) as u32;
-    (Snippet { text: text[start..end].to_owned(), highlights, elsewhere: Vec::new() }, first..past_last)
+    let snippet = Snippet { text: text[start..end].to_owned(), highlights, ..Snippet::default() };
+    Cut { snippet, words: first..past_last, bytes: start..end }
 }
 
 fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {
@@ -186,7 +206,10 @@ fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {
     }
     patterns.extend(query.groups());
     for pattern in &patterns {
-        for_each_term(pattern, &mut |term| plain_uses[term] = plain_uses[term].saturating_sub(1));
+        for_each_term(pattern, &mut |term| {
+            let forms = query.forms.iter().filter(|form| form.written == term).map(|form| form.added);
+            forms.chain([term]).for_each(|term| plain_uses[term] = plain_uses[term].saturating_sub(1));
+        });
     }
     let plain = (0..plain_uses.len()).filter(|&term| plain_uses[term] > 0);
     let is_common = |&id: &TermId| {

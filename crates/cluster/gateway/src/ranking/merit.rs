@@ -116,11 +116,12 @@ pub fn rarest_words(query: &Query, statistics: &Statistics) -> Vec<(String, f32)
     let words = query.terms().iter().enumerate().filter(|&(id, term)| {
         term.repeats > 0 && !term.root && !term.is_implied() && statistics.frequencies[id] > 0
     });
-    let mut words = Vec::from_iter(words.map(|(id, term)| (&term.text, idf(statistics, id))));
+    let mut words =
+        Vec::from_iter(words.filter_map(|(id, _)| Some((query.forms_of(id)?, idf(statistics, id)))));
     words.sort_by(|a, b| b.1.total_cmp(&a.1));
     words.truncate(ReadPassages::MOST_WORDS);
     let all: f64 = words.iter().map(|(_, idf)| idf).sum();
-    words.into_iter().map(|(word, idf)| (word.clone(), (idf / all) as f32)).collect()
+    words.into_iter().map(|(forms, idf)| (forms.join(" "), (idf / all) as f32)).collect()
 }
 
 /// Turns blended scores into merits, by the first hits' best passages and ages, and by which of them cite which.

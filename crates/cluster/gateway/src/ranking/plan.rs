@@ -6,7 +6,10 @@ use serde::Serialize;
 use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning, WarningCode};
 use tidemark_core::{
     Condition, Filter,
-    limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
+    limits::{
+        MAX_CANDIDATES, MAX_FIELDS_BYTES, MAX_HITS, MAX_PASSAGES, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS,
+        MAX_TOLERATED_MISSING,
+    },
 };
 use tidemark_text::{EarlierQuery, FieldQuery, Fielded, Query, QueryError, Release};
 use tidemark_vector::Vectors;
@@ -40,7 +43,11 @@ pub struct Plan {
     pub candidates: u32,
     pub same_revision: bool,
     pub exact: bool,
+    /// What the hits' snippets and passages are made with, if the search wants either.
     pub snippets: Option<Arc<Query>>,
+    pub shows_snippets: bool,
+    /// The field for each of whose values only the first hit is kept.
+    pub collapse: Option<String>,
     pub cursors: Cursors,
     /// Where an earlier page ended.
     pub resume: Option<Place>,
@@ -186,11 +193,19 @@ impl Plan {
                 "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
             ))
         })?;
-        let SearchRequest { same_revision, exact, .. } = request;
+        let SearchRequest { same_revision, exact, plurals, .. } = request;
+        let passages =
+            request.passages.map(|count| check_range("passages", count, MAX_PASSAGES.into())).transpose()?;
+        let shows_snippets = request.snippets || request.elsewhere;
+        let collapse = request.collapse.take();
+        if let Some(field) = &collapse {
+            check_at_most("`collapse`", field.len(), MAX_FIELDS_BYTES, "bytes")?;
+        }
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
         let syntax = text_syntax(request.syntax);
-        let read = request.text.as_deref().map(|text| Query::understand(text, syntax)).transpose();
+        let understand = if plurals { Query::understand_with_plurals } else { Query::understand };
+        let read = request.text.as_deref().map(|text| understand(text, syntax)).transpose();
         let read = read.map(|read| {
             read.map(|(query, rest)| match &fielded {
                 Some(fielded) => (query.binding(), fielded.understood(&rest)),
@@ -224,6 +239,8 @@ impl Plan {
             let cursors = if is_legal { cursors.within("legal") } else { cursors };
             let cursors =
                 since.iter().fold(cursors, |cursors, since| cursors.within(&format!("since {since}")));
+            let cursors =
+                collapse.iter().fold(cursors, |cursors, field| cursors.within(&format!("collapse {field}")));
             fielded.iter().fold(cursors, |cursors, fielded| cursors.within(&fielded.understood("")))
         };
         let mut reading = read.map(|read| {
@@ -231,7 +248,7 @@ impl Plan {
             (cursors_of(query.as_ref().map(Listed::Current)), query, understood)
         });
         let releases = match &request.cursor {
-            _ if fielded.is_some() => &[],
+            _ if fielded.is_some() || plurals => &[],
             None => release.as_slice(),
             Some(cursor) if reading.as_ref().is_ok_and(|(cursors, ..)| cursors.wrote(cursor)) => &[],
             // A list that began with an earlier release's reading goes on with it, or its pages would not fit together.
@@ -280,12 +297,18 @@ impl Plan {
             tolerate_missing,
             ..Wanted::within(timeout)
         };
+        let mut snippets = (shows_snippets || passages.is_some()).then(|| query.clone().unwrap_or_default());
+        if request.elsewhere {
+            snippets = snippets.map(|query| Arc::unwrap_or_clone(query).quoting_elsewhere().into());
+        }
+        if let Some(count) = passages {
+            snippets = snippets.map(|query| Arc::unwrap_or_clone(query).quoting_passages(count as u8).into());
+        }
         Ok(Self {
             wanted,
-            snippets: match request.elsewhere {
-                true => Some(Arc::new(query.as_deref().cloned().unwrap_or_default().quoting_elsewhere())),
-                false => request.snippets.then(|| query.clone().unwrap_or_default()),
-            },
+            snippets,
+            shows_snippets,
+            collapse,
             query,
             legal,
             field_queries: fielded.map(|fielded| fielded.fields).unwrap_or_default(),

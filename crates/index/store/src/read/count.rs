@@ -8,9 +8,10 @@ use std::{
 use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
-use tidemark_requests::{Count, Counted, FacetPart, FacetWanted, PageWanted, ReadError, SortPlace};
+use tidemark_requests::{Count, Counted, FacetPart, FacetWanted, Group, PageWanted, ReadError, SortPlace};
 use tidemark_segment::Stopped;
 
+use super::collapse::Collapsed;
 use crate::{
     Store,
     formats::KeywordFormat,
@@ -21,7 +22,8 @@ use crate::{
 /// What a facet's value takes besides its text.
 const VALUE_BYTES: usize = 8;
 
-type Part<'a> = (&'a Segment<KeywordFormat>, &'a FixedBitSet);
+pub(super) type Part<'a> = (&'a Segment<KeywordFormat>, &'a FixedBitSet);
+type Page<'a> = Vec<(SortKey<'a>, DocKey)>;
 
 impl Store {
     /// Whether the keyword index holds an unsealed document that passes, even one that another index lacks.
@@ -43,11 +45,18 @@ impl Store {
             let selected = reader.select(&request.selection, stop)?;
             let parts = parts(reader, &selected.rows);
             let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, stop);
-            let page = request.page.as_ref().map(|wanted| page(&parts, wanted, stop));
-            let page = page.transpose()?.unwrap_or_default();
+            let page = request.page.as_ref().map(|wanted| page_with_groups(&parts, wanted, stop));
+            let (page, groups) = page.transpose()?.unwrap_or_default();
             let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
             let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps)?);
-            Ok(places(&page).map(|page| Counted { total, left_out: selected.left_out, facets, page, gaps }))
+            Ok(places(&page).map(|page| Counted {
+                total,
+                left_out: selected.left_out,
+                facets,
+                page,
+                groups,
+                gaps,
+            }))
         })?
     }
 }
@@ -104,11 +113,23 @@ fn places(page: &[(SortKey<'_>, DocKey)]) -> Result<Vec<SortPlace>, ReadError> {
     Ok(places)
 }
 
-fn page<'a>(
+fn page_with_groups<'a>(
     parts: &[Part<'a>],
     wanted: &PageWanted,
     stop: &dyn Fn() -> bool,
-) -> Result<Vec<(SortKey<'a>, DocKey)>, Stopped> {
+) -> Result<(Page<'a>, Vec<Option<Group>>), Stopped> {
+    let Some(collapse) = &wanted.collapse else { return Ok((page(parts, wanted, stop)?, Vec::new())) };
+    let collapsed = Collapsed::of(parts, wanted, collapse, stop)?;
+    let page = page(&Vec::from_iter(parts.iter().map(|part| part.0).zip(&collapsed.rows)), wanted, stop)?;
+    let groups = collapsed.groups_of(page.iter().map(|place| place.1));
+    Ok((page, groups))
+}
+
+fn page<'a>(
+    parts: &[(&'a Segment<KeywordFormat>, &FixedBitSet)],
+    wanted: &PageWanted,
+    stop: &dyn Fn() -> bool,
+) -> Result<Page<'a>, Stopped> {
     let (mut page, limit) = (Vec::new(), wanted.limit as usize);
     for (segment, rows) in parts {
         let Ranks { keys, of_row } =

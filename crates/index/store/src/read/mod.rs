@@ -1,6 +1,7 @@
 //! The requests other than a search's stages: statistics, counts, fetches, listings and exports.
 
 mod cases;
+mod collapse;
 mod count;
 mod documents;
 mod export;

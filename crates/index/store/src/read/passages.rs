@@ -58,7 +58,9 @@ impl Store {
             let mut all = vec![None; found.len()];
             for rows in rows.chunk_by(|a, b| a.0.segment == b.0.segment) {
                 let segment = &reader.keyword.snapshot.segments[rows[0].0.segment].format.text;
-                let mut words = Vec::from_iter(covers.terms.iter().map(|term| Probe::of_term(segment, term)));
+                let mut words = Vec::from_iter(
+                    covers.terms.iter().map(|(bit, term)| (*bit, Probe::of_term(segment, term))),
+                );
                 let mut probes = Probes::new(segment, &citations.terms);
                 for &(found, place) in rows {
                     check(stop)?;
@@ -80,7 +82,8 @@ fn term(word: &str) -> Term {
 
 /// The covers of one filing's passages.
 struct Covers {
-    terms: Vec<Term>,
+    /// Each form of each word, with the word's bit.
+    terms: Vec<(usize, Term)>,
     /// The cover of each set of the first half of the words, and of the second half.
     halves: [[f32; 1 << Self::HALF]; 2],
     /// For each block, a bit for each of the words that it has. Empty blocks come first, so that every block ends a passage.
@@ -98,14 +101,18 @@ impl Covers {
                 half[set] = half[set & (set - 1)] + share;
             }
         }
-        Self { terms: words.iter().map(|(word, _)| term(word)).collect(), halves, blocks: Vec::new() }
+        let terms = words
+            .iter()
+            .enumerate()
+            .flat_map(|(bit, (forms, _))| forms.split(' ').map(move |form| (bit, term(form))));
+        Self { terms: terms.collect(), halves, blocks: Vec::new() }
     }
 
-    fn read(&mut self, words: &mut [Probe<'_>], row: u32, length: u32) {
+    fn read(&mut self, words: &mut [(usize, Probe<'_>)], row: u32, length: u32) {
         self.blocks.clear();
         self.blocks.resize((length / BLOCK_WORDS) as usize + PASSAGE_BLOCKS, 0);
         let blocks = &mut self.blocks[PASSAGE_BLOCKS - 1..];
-        for (bit, word) in words.iter_mut().enumerate() {
+        for &mut (bit, ref mut word) in words {
             word.positions(row)
                 .iter()
                 .for_each(|position| blocks[(position / BLOCK_WORDS) as usize] |= 1 << bit);

@@ -48,7 +48,13 @@ fn check_since(
             selection: selection.clone(),
             facets: vec![FacetWanted { field: "court".into(), from: from.into() }],
             facet_bytes: 10,
-            page: Some(PageWanted { field: "court".into(), is_descending, after, limit: search.candidates }),
+            page: Some(PageWanted {
+                field: "court".into(),
+                is_descending,
+                after,
+                limit: search.candidates,
+                collapse: None,
+            }),
             gaps: Default::default(),
         };
         store.count(&request, &|| false).unwrap()

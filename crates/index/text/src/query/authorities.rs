@@ -57,7 +57,10 @@ fn spaced(text: &str) -> Option<String> {
 impl Authorities {
     /// `query` is what `text` was parsed to.
     pub fn of(text: &str, query: &Query) -> Self {
-        let reworded = spaced(text).and_then(|text| Some((Query::parse(&text, Syntax::Legal).ok()?, text)));
+        let parse = |text: &str| {
+            Query::parse_into(text, Syntax::Legal, Terms::default(), !query.forms.is_empty(), None)
+        };
+        let reworded = spaced(text).and_then(|text| Some((parse(&text).ok()?, text)));
         let Some((other, text)) = reworded else { return Self::as_read(text, query) };
         let authorities = Self::as_read(&text, &other);
         let citing = match authorities.citing {
@@ -140,8 +143,15 @@ impl Query {
 
     /// As [`Self::of_citations`], and this query's words outside its own citations add to the score.
     pub fn citing_instead(&self, written: &[&str]) -> Option<Self> {
-        let words = self.terms.iter().filter(|term| term.group.is_none() && term.repeats > 0);
-        let mut all = Self { terms: words.cloned().collect(), ..Self::default() };
+        let words = self
+            .terms
+            .iter()
+            .cloned()
+            .enumerate()
+            .filter(|(_, term)| term.group.is_none() && term.repeats > 0);
+        let (kept, terms): (Vec<_>, _) = words.unzip();
+        let forms = self.forms.iter().filter_map(|form| form.among(&kept)).collect();
+        let mut all = Self { terms, forms, ..Self::default() };
         let mut patterns = Vec::new();
         for citation in written.iter().take(MOST_LOOKED_UP) {
             let Ok(mut one) = Self::parse(citation, Syntax::Legal) else { continue };

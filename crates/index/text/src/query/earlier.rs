@@ -47,7 +47,7 @@ pub struct EarlierQuery {
 
 impl EarlierQuery {
     pub fn parse(text: &str, syntax: Syntax, release: Release) -> Result<Self, QueryError> {
-        let (query, understood) = Query::understand_as(text, syntax, Some(release))?;
+        let (query, understood) = Query::understand_as(text, syntax, Some(release), false)?;
         let tidied = |mut query: Query| {
             query.drop_unused_terms();
             query
@@ -76,7 +76,7 @@ fn each<T>(parts: &[T]) -> Vec<Earlier<'_, T>> {
 
 impl Serialize for EarlierQuery {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        let Query { terms, condition, binds, groups, has_first_snippets, quotes_elsewhere: _ } = &self.query;
+        let Query { terms, condition, binds, groups, has_first_snippets, .. } = &self.query;
         match self.release {
             Release::Third => (terms, condition, binds, groups, has_first_snippets).serialize(out),
             Release::Second => (terms, condition.as_ref().map(Earlier), binds, each(groups)).serialize(out),

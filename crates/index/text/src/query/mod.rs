@@ -11,6 +11,7 @@ mod operator;
 mod order;
 mod outline;
 mod parser;
+mod plurals;
 mod reading;
 mod sentence;
 mod spelling;
@@ -134,6 +135,8 @@ pub struct Query {
     condition: Option<Condition>,
     binds: bool,
     groups: Vec<Pattern>,
+    pub(crate) forms: Vec<plurals::Form>,
+    pub(crate) passages: u8,
     pub(crate) has_first_snippets: bool,
     pub(crate) quotes_elsewhere: bool,
 }
@@ -141,27 +144,33 @@ pub struct Query {
 impl Query {
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
-        Self::parse_into(text, syntax, Terms::default(), None)
+        Self::parse_into(text, syntax, Terms::default(), false, None)
     }
 
     /// As [`Self::parse`], and also says how the text was understood, in a form that parses to the same query.
     pub fn understand(text: &str, syntax: Syntax) -> Result<(Self, String), QueryError> {
-        Self::understand_as(text, syntax, None)
+        Self::understand_as(text, syntax, None, false)
+    }
+
+    /// As [`Self::understand`], and each word that has no `#` before it also finds its plural or singular.
+    pub fn understand_with_plurals(text: &str, syntax: Syntax) -> Result<(Self, String), QueryError> {
+        Self::understand_as(text, syntax, None, true)
     }
 
     fn understand_as(
         text: &str,
         syntax: Syntax,
         release: Option<Release>,
+        plurals: bool,
     ) -> Result<(Self, String), QueryError> {
         let mut understood = String::new();
-        let query = Self::parse_into(text, syntax, Terms::of(release), Some(&mut understood))?;
+        let query = Self::parse_into(text, syntax, Terms::of(release), plurals, Some(&mut understood))?;
         // Writing a query out can take it past a limit, or drop a sign that decided how a word was read. So it is parsed
         // again, unless it has only gained braces around the whole. Those matter only to a parenthesis before a page.
         let inside_braces = understood.strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
         let is_same = understood == text
             || (inside_braces == Some(text) && !text.trim_end_matches(')').contains(')'))
-            || Self::parse_into(&understood, syntax, Terms::of(release), None)
+            || Self::parse_into(&understood, syntax, Terms::of(release), plurals, None)
                 .is_ok_and(|again| again == query);
         Ok((query, if is_same { understood } else { text.to_owned() }))
     }
@@ -170,6 +179,7 @@ impl Query {
         text: &str,
         syntax: Syntax,
         terms: Terms,
+        plurals: bool,
         understood: Option<&mut String>,
     ) -> Result<Self, QueryError> {
         if text.len() > MAX_QUERY_TEXT_BYTES {
@@ -177,8 +187,8 @@ impl Query {
             return Err(QueryError::new(text, at, Problem::TooLong));
         }
         match syntax {
-            Syntax::Legal => parser::parse_legal(text, terms, understood),
-            Syntax::Plain => parser::parse_plain(text, terms, understood),
+            Syntax::Legal => parser::parse_legal(text, terms, plurals, understood),
+            Syntax::Plain => parser::parse_plain(text, terms, plurals, understood),
         }
     }
 
@@ -209,7 +219,12 @@ impl Query {
 
     /// The query that scores every document as this one does, and that any one term is enough for.
     pub fn without_condition(&self) -> Self {
-        Self { terms: self.terms.clone(), groups: self.groups.clone(), ..Self::default() }
+        Self {
+            terms: self.terms.clone(),
+            groups: self.groups.clone(),
+            forms: self.forms.clone(),
+            ..Self::default()
+        }
     }
 
     /// The query whose snippets are those of version 0.1.0, which marked common words too and never stretched one.

@@ -224,7 +224,7 @@ mod tests {
         #[test]
         fn a_well_formed_query_is_written_out_as_the_same_query(text in queries()) {
             let mut written = String::new();
-            if let Ok(query) = Query::parse_into(&text, Syntax::Legal, Terms::default(), Some(&mut written)) {
+            if let Ok(query) = Query::parse_into(&text, Syntax::Legal, Terms::default(), false, Some(&mut written)) {
                 prop_assert!(Query::parse(&written, Syntax::Legal) == Ok(query), "{written}");
             }
         }

@@ -14,9 +14,10 @@ use std::{iter::Peekable, vec};
 use super::{
     Condition, Pattern, Problem, Query, QueryError,
     error::{MAX_CONNECTORS, MAX_DEPTH},
-    lexer::{Cited, Token},
+    lexer::{Cited, Token, is_quote},
     order,
     outline::{Outline, plain_words},
+    plurals::is_exact,
     reading::{self, Reading},
     spelling::{Phrase, earlier_word, runs, unsplit_words},
     terms::Terms,
@@ -26,6 +27,7 @@ use crate::{citations::Role, matching::distinct};
 pub(super) fn parse_plain(
     text: &str,
     mut terms: Terms,
+    plurals: bool,
     understood: Option<&mut String>,
 ) -> Result<Query, QueryError> {
     let words = terms.read(text, 0..text.len())?;
@@ -36,15 +38,20 @@ pub(super) fn parse_plain(
         let id = terms.id(&word, false, None);
         terms.list[id].repeats += 1;
     }
+    for word in words.iter().filter(|word| plurals && !is_exact(text, word.place.start)) {
+        let id = terms.id(&word.text, false, None);
+        terms.add_forms(id).into_iter().for_each(|form| terms.list[form].repeats += 1);
+    }
     if let Some(understood) = understood {
         *understood = plain_words(text, &words);
     }
-    Ok(Query { terms: terms.list, ..Query::default() })
+    Ok(Query { terms: terms.list, forms: terms.forms, ..Query::default() })
 }
 
 pub(super) fn parse_legal(
     text: &str,
     terms: Terms,
+    plurals: bool,
     understood: Option<&mut String>,
 ) -> Result<Query, QueryError> {
     let Reading { tokens, terms } = reading::read(text, terms)?;
@@ -60,7 +67,7 @@ pub(super) fn parse_legal(
     let has_operator = tokens.iter().any(|(_, token)| token.is_operator());
     let citations = if binds { None } else { only_citations(&tokens) };
     let mut parser =
-        Parser { text, tokens: tokens.into_iter().peekable(), terms, binds, depth: 0, negations: 0 };
+        Parser { text, tokens: tokens.into_iter().peekable(), terms, plurals, binds, depth: 0, negations: 0 };
     let Part { condition, outline, .. } = parser.query()?;
     if let Some((at, _)) = parser.tokens.next() {
         return Err(QueryError::new(text, at, Problem::UnopenedParenthesis));
@@ -73,8 +80,8 @@ pub(super) fn parse_legal(
     }
     let binds = binds || citations.is_some();
     let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
-    let Terms { list: terms, groups, release, .. } = parser.terms;
-    let mut query = Query { terms, condition, binds, groups, ..Query::default() };
+    let Terms { list: terms, groups, forms, release, .. } = parser.terms;
+    let mut query = Query { terms, condition, binds, groups, forms, ..Query::default() };
     if has_operator && release.is_none() {
         query.drop_unused_terms();
     }
@@ -173,6 +180,7 @@ struct Parser<'a> {
     text: &'a str,
     tokens: Peekable<vec::IntoIter<(usize, Token)>>,
     terms: Terms,
+    plurals: bool,
     /// The query has a quote, an operator or a connector.
     binds: bool,
     depth: usize,
@@ -276,13 +284,22 @@ impl Parser<'_> {
     fn primary(&mut self) -> Result<Part, QueryError> {
         let at = self.place();
         match self.tokens.next() {
+            Some((_, Token::Bare(phrase, Role::Words | Role::Incidental))) => Ok(self.words(phrase, true)),
             Some((_, Token::Bare(phrase, _))) => Ok(self.phrase(phrase, true)),
-            Some((_, Token::Quoted(phrase))) => Ok(self.phrase(phrase, false)),
+            Some((_, Token::Quoted(phrase))) => Ok(self.words(phrase, false)),
             Some((_, Token::Cited(cited))) => Ok(self.cited(cited)),
             Some((_, Token::Open)) => self.group(at),
             Some((_, Token::Close)) if self.depth == 0 => Err(self.error(at, Problem::UnopenedParenthesis)),
             _ => Err(self.error(at, Problem::MissingOperand)),
         }
+    }
+
+    /// A phrase that is no citation or name.
+    fn words(&mut self, phrase: Phrase, optional: bool) -> Part {
+        let is_exact = !optional && self.text[..phrase.place.start].trim_end_matches(is_quote).ends_with('#');
+        let phrase =
+            if self.plurals && !is_exact { phrase.with_forms(self.text, &mut self.terms) } else { phrase };
+        self.phrase(phrase, optional)
     }
 
     fn phrase(&mut self, phrase: Phrase, optional: bool) -> Part {

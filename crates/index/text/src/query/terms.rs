@@ -8,6 +8,7 @@ use tidemark_core::limits::MAX_QUERY_WORDS;
 use super::{
     Pattern, Problem, QueryError, Release, Term, TermId,
     error::{MAX_ROOTS, MIN_ROOT_CHARACTERS},
+    plurals::Form,
 };
 use crate::{
     Mark, Words,
@@ -20,6 +21,7 @@ use crate::{
 pub(super) struct Terms {
     pub list: Vec<Term>,
     pub groups: Vec<Pattern>,
+    pub forms: Vec<Form>,
     /// If there is one, the query is read as this earlier release read it.
     pub release: Option<Release>,
     ids: HashMap<(String, bool, Option<usize>), TermId>,

@@ -19,6 +19,7 @@ impl Query {
 
     pub(super) fn for_each_id(&mut self, visit: &mut impl FnMut(&mut TermId)) {
         self.groups.iter_mut().for_each(|group| group.for_each_id(visit));
+        self.forms.iter_mut().flat_map(|form| [&mut form.written, &mut form.added]).for_each(&mut *visit);
         if let Some(condition) = &mut self.condition {
             condition.for_each_id(visit);
         }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::{MAX_MATCHES, Match, Part, Snippet, cut};
+use super::{Cut, MAX_MATCHES, Match, Part, Snippet, cut};
 use crate::{Pattern, Places, Query, scan::Scan, spans::Span};
 
 const MOST_PASSAGES: usize = 2;
@@ -67,8 +67,9 @@ pub(super) fn passages(
             && passages.len() < MOST_PASSAGES
             && let Some(&nearest) = spans.iter().min_by_key(distance)
         {
-            let (passage, words) = cut(text, scan, &matches, Some(nearest), PASSAGE_WORDS);
-            passages.push(passage);
+            let Cut { snippet, words, .. } =
+                cut(text, scan, &matches, Some(nearest), PASSAGE_WORDS, 0..u32::MAX);
+            passages.push(snippet);
             shown.push(words);
         }
     }

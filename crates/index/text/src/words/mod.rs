@@ -31,7 +31,7 @@ pub(crate) use boundary::is_abbreviation;
 pub(crate) use fold::is_unspaced_word;
 pub use marks::{List, Mark, Marks};
 pub(crate) use nominative::{EARLY_REPORTERS, nominative_end};
-pub(crate) use pages::MAX_PRINTED_WORDS;
+pub(crate) use pages::{MAX_PRINTED_WORDS, page_mark_end, starred_end};
 pub(crate) use ranges::{blocks_with, is_implied};
 use reader::Reader;
 

@@ -27,7 +27,7 @@ const TITLE_BYTES: Range<usize> = 8..100;
 pub(super) type Skip = fn(&str, usize) -> usize;
 
 /// The end of the page's number that begins at `start`, after a star: `*692`, `*364A`, or the digits of `*692nity`.
-pub(super) fn starred_end(text: &str, start: usize) -> Option<usize> {
+pub(crate) fn starred_end(text: &str, start: usize) -> Option<usize> {
     let digits = leading_digits(text[start..].get(..6).unwrap_or(&text[start..]));
     if !text[..start].ends_with('*') || !(1..=5).contains(&digits) {
         return None;
@@ -42,7 +42,7 @@ pub(super) fn starred_end(text: &str, start: usize) -> Option<usize> {
 }
 
 /// The end of the page mark that begins at `at`, with its star and any brackets.
-pub(super) fn page_mark_end(text: &str, at: usize) -> Option<usize> {
+pub(crate) fn page_mark_end(text: &str, at: usize) -> Option<usize> {
     let rest = &text[at..];
     let starred = rest.strip_prefix('[').unwrap_or(rest).strip_prefix('*')?;
     let end = starred_end(text, text.len() - starred.strip_prefix('*').unwrap_or(starred).len())?;

@@ -159,6 +159,7 @@ impl Model {
             let (gathered, scores) = (keyword.or(dense)?, PerIndex { keyword, dense, token: token(ops) });
             let (revisions, fields) = (ops.map(|op| op.revision), ops.keyword.fields.clone()?);
             Some(Hit {
+                passages: None,
                 stamp: Default::default(),
                 id: id.into(),
                 score: scores.token.unwrap_or(gathered),

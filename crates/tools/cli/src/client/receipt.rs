@@ -40,9 +40,8 @@ fn stated(request: &str) -> String {
 
 fn describe(opened: &OpenedReceipt) -> String {
     let rows = opened.ranked().flat_map(|(rank, hit)| {
-        let ranks = [rank.to_string(), String::new()];
+        let ranks = [rank.to_string()].into_iter().chain(std::iter::repeat(String::new()));
         ranks
-            .into_iter()
             .zip(hit_rows(hit))
             .map(|(rank, [id, revision, score, filing])| [rank, id, revision, score, filing])
     });

@@ -32,7 +32,7 @@ pub struct Args {
     #[command(flatten)]
     filter: FilterArgs,
     #[command(flatten)]
-    search_filter: SearchFilterArgs,
+    search_filter: Box<SearchFilterArgs>,
     /// How many hits to show [default: 10]
     #[arg(long, short = 'n')]
     limit: Option<u64>,
@@ -59,6 +59,15 @@ pub struct Args {
     /// `legal` puts the case that the text cites or names first. `stages` orders by the token score, or else by BM25
     #[arg(long, value_name = "legal|stages", value_parser = ranking, default_value = "legal")]
     ranking: Ranking,
+    /// Let each word find its plural or singular too. Write #word for one that must be exact
+    #[arg(long)]
+    plurals: bool,
+    /// Show only the first hit for each value of this field, such as docket
+    #[arg(long, value_name = "FIELD")]
+    collapse: Option<String>,
+    /// Show up to this many passages of each hit, with their pages; 1 to 10
+    #[arg(long, value_name = "COUNT")]
+    passages: Option<u64>,
     /// Use no vectors, although the cluster has models
     #[arg(long)]
     keyword_only: bool,
@@ -109,6 +118,9 @@ pub async fn run(args: Args) -> Result<()> {
         session: args.session.map(Session),
         cursor: args.cursor,
         timeout_ms: Some(milliseconds(args.timeout)),
+        plurals: args.plurals,
+        collapse: args.collapse,
+        passages: args.passages,
         snippets: true,
         receipt: args.receipt.is_some(),
         total: args.total,
@@ -219,7 +231,7 @@ pub fn hit_table(hits: &[Hit]) -> String {
     table(["id", "revision", "score", "filing"], hits.iter().flat_map(hit_rows))
 }
 
-pub fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
+pub fn hit_rows(hit: &Hit) -> Vec<[String; 4]> {
     let mut fields = Filter::read_fields(hit.fields.json());
     let shown = |value: &Value| {
         let text = value.as_str().map_or_else(|| value.to_string(), String::from);
@@ -235,11 +247,21 @@ pub fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
         true => hit.revisions.keyword.to_string(),
         false => hit.revisions.values().map(ToString::to_string).collect::<Vec<_>>().join("/"),
     };
-    let words = hit.snippet.iter().flat_map(|snippet| snippet.text.split_whitespace());
-    [
-        [hit.id.clone(), revision, format!("{:.3}", hit.score), description],
-        [String::new(), String::new(), String::new(), words.collect::<Vec<_>>().join(" ")],
-    ]
+    let quoted = quotations(hit).into_iter().map(|text| [String::new(), String::new(), String::new(), text]);
+    [[hit.id.clone(), revision, format!("{:.3}", hit.score), description]].into_iter().chain(quoted).collect()
+}
+
+/// The hit's passages, or else its snippet, each on one line.
+fn quotations(hit: &Hit) -> Vec<String> {
+    let line = |text: &str| text.split_whitespace().collect::<Vec<_>>().join(" ");
+    let Some(passages) = &hit.passages else {
+        return vec![hit.snippet.as_ref().map_or(String::new(), |snippet| line(&snippet.text))];
+    };
+    let quoted = passages.iter().map(|passage| match &passage.page {
+        Some(page) => format!("[at {page}] {}", line(&passage.text)),
+        None => format!("[no page] {}", line(&passage.text)),
+    });
+    quoted.collect()
 }
 
 pub fn stages(stages: &Stages) -> String {

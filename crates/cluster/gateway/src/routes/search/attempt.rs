@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join;
-use tidemark_api::{Hit, SearchResponse, Session, Snippet, Stages, Warning};
+use tidemark_api::{Hit, Passage, SearchResponse, Session, Snippet, Stages, StarPage, Warning};
 use tidemark_core::{DocKey, Filter, Index, PerIndex, View};
 use tidemark_text::{Query, Statistics};
 use tidemark_wire::shard::{
@@ -96,7 +96,16 @@ impl Attempt<'_> {
         evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
         pin.stages(&evidence, &Index::ALL).await?;
 
-        let (hits, offset) = self.page(view, &ranking, first.offset as usize, at_hand).await?;
+        let (hits, offset) = match &plan.collapse {
+            None => self.page(view, &ranking, first.offset as usize, at_hand).await?,
+            Some(field) => {
+                let kept = Box::pin(self.best_of_groups(first_view, &ranking, field)).await?;
+                let kept = &kept[kept.partition_point(|&place| place < first.offset as usize)..];
+                let rest = Vec::from_iter(kept.iter().map(|&place| ranking[place]));
+                let (hits, passed) = self.page(view, &rest, 0, at_hand).await?;
+                (hits, kept.get(passed).copied().unwrap_or(ranking.len()))
+            }
+        };
         end_step("fetch");
         let mut warnings = self.warnings(view, &filter, &hits).await;
         warnings.extend(warning);
@@ -215,7 +224,7 @@ impl Attempt<'_> {
             let wanted = &ranking[offset..ranking.len().min(offset + count)];
             for (ranked, fetched) in wanted.iter().zip(self.fetch(view, wanted, &mut at_hand).await?) {
                 if hits.len() < limit {
-                    hits.extend(fetched.map(|fetched| hit(ranked, fetched)));
+                    hits.extend(fetched.map(|fetched| hit(ranked, fetched, self.plan.shows_snippets)));
                     offset += 1;
                 }
             }
@@ -249,6 +258,7 @@ impl Attempt<'_> {
 pub(super) fn keyword_stage(query: Arc<Query>, replies: &[Prepared]) -> KeywordStage {
     let mut statistics = Statistics::default();
     replies.iter().flat_map(|reply| &reply.statistics).for_each(|share| statistics.add(share));
+    query.pool_forms(&mut statistics);
     KeywordStage { query, statistics: Arc::new(statistics) }
 }
 
@@ -279,14 +289,26 @@ fn snippet(made: tidemark_text::Snippet) -> Snippet {
     }
 }
 
-fn hit(ranked: &Ranked, fetched: Fetched) -> Hit {
+fn passage(made: tidemark_text::Passage) -> Passage {
+    Passage {
+        text: made.text,
+        highlights: made.highlights.into_iter().map(<(u32, u32)>::from).collect(),
+        start: made.place.start,
+        end: made.place.end,
+        page: made.page.map(|page| page.parse().map_or(StarPage::Lettered(page), StarPage::Number)),
+    }
+}
+
+fn hit(ranked: &Ranked, mut fetched: Fetched, shows_snippet: bool) -> Hit {
+    let passages = fetched.snippet.as_mut().and_then(|snippet| snippet.passages.take());
     Hit {
         id: fetched.id,
         score: ranked.score,
         scores: ranked.scores,
         revisions: fetched.revisions,
         fields: stored_fields(fetched.fields),
-        snippet: fetched.snippet.map(snippet),
+        snippet: fetched.snippet.filter(|_| shows_snippet).map(snippet),
+        passages: passages.map(|passages| passages.into_iter().map(passage).collect()),
         reason: ranked.reason,
         stamp: fetched.stamp,
     }

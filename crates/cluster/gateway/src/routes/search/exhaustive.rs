@@ -1,14 +1,16 @@
 //! One attempt at a search that asks for a total, facets or an order.
 //!
 //! Every page counts and lists under the seals of its own barrier. A sorted page begins after the value and key
-//! of the previous page's last hit, so a seal between pages only removes.
+//! of the previous page's last hit, so a seal between pages only removes. [Collapsing](super::collapse) goes by the first page's seals.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Direction, SearchResponse};
 use tidemark_core::{Filter, Index, PerIndex, View, limits::MAX_VALUE_BYTES};
-use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection};
+use tidemark_wire::shard::{
+    Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection, SortPlace,
+};
 
 use super::{
     attempt::{Attempt, answer},
@@ -43,7 +45,7 @@ impl Attempt<'_> {
         let Gather { keyword, filter, same_revision, .. } = gather;
         // The plan has refused any text without words but one that asks for everything.
         let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
-        let count = Count {
+        let mut count = Count {
             selection: Selection {
                 view,
                 keyword,
@@ -59,14 +61,25 @@ impl Attempt<'_> {
                 is_descending: *direction == Direction::Desc,
                 after: wanted.after.clone(),
                 limit: plan.limit as u32 + 1,
+                collapse: None,
             }),
             gaps: pin.gaps_wanted(),
         };
+        let mut listed_in = view;
+        let mut places = Vec::new();
+        if let Some(field) = &plan.collapse
+            && let Some(page) = count.page.take()
+        {
+            listed_in = plan.resume.map_or(view, |first| first.view);
+            let selection = Selection { view: listed_in, ..count.selection.clone() };
+            places = Box::pin(self.first_of_groups(&selection, page, field)).await?;
+        }
         let mut replies = pin.ask_all(&count).await?;
+        places.extend(replies.iter_mut().flat_map(|reply| std::mem::take(&mut reply.page)));
         let facets = self.facets(count, take_facets(&mut replies)).await?;
         let total = wanted.total.then(|| replies.iter().map(|reply| reply.total).sum());
         let mut response = match wanted.sort {
-            Some(_) => self.sorted_page(view, &filter, replies, evidence).await?,
+            Some(_) => self.sorted_page(view, &filter, (places, listed_in), replies, evidence).await?,
             None => self.run().await?,
         };
         response.total = total;
@@ -122,6 +135,7 @@ impl Attempt<'_> {
         &self,
         view: View,
         filter: &Filter,
+        (mut places, listed_in): (Vec<SortPlace>, View),
         replies: Vec<Counted>,
         mut evidence: Evidence,
     ) -> Result<SearchResponse, Failure> {
@@ -130,10 +144,9 @@ impl Attempt<'_> {
         let left_out = |index| replies.iter().map(|reply| reply.left_out[index]).fold(0, u32::saturating_add);
         evidence.left_out = Some(PerIndex::from_fn(left_out));
 
-        let mut places = Vec::from_iter(replies.into_iter().flat_map(|reply| reply.page));
         places.sort_unstable();
         let cursor = (places.len() > plan.limit)
-            .then(|| plan.cursors.write(&(Place { view, offset: 0 }, &places[plan.limit - 1])));
+            .then(|| plan.cursors.write(&(Place { view: listed_in, offset: 0 }, &places[plan.limit - 1])));
         let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(|(_, key)| Ranked::of(key)));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
         let warnings = self.warnings(view, filter, &hits).await;

@@ -1,6 +1,7 @@
 //! Searching: shedding, the query's vectors, the plan, attempts until one has an answer, and the receipt.
 
 mod attempt;
+mod collapse;
 mod earlier_holds;
 mod exhaustive;
 mod legal;

@@ -183,6 +183,7 @@ impl Attempt<'_> {
             is_descending: false,
             after: None,
             limit: SAMPLE_FILINGS,
+            collapse: None,
         };
         let count = Count { page: Some(page), ..count(view, Arc::default()) };
         let Some(reply) = self.first_reply(&count, |reply| !reply.page.is_empty()).await? else {

@@ -1,0 +1,115 @@
+//! Lets a query's words find their plurals and singulars.
+//!
+//! Each form is a scoring term of its own, so `damage` is searched as `damage OR damages`. They are added only once the
+//! query's tokens have been read, and so never change what is taken for a citation, a name or an operator.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Pattern, Query, Slot, TermId, spelling::Phrase, terms::Terms};
+use crate::{Statistics, Words, inflection::other_forms};
+
+/// A term that was added as the plural or singular of one that the query has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Form {
+    pub written: TermId,
+    pub added: TermId,
+}
+
+impl Form {
+    /// The same form in a query that keeps only these terms, which ascend.
+    pub(super) fn among(self, kept: &[TermId]) -> Option<Self> {
+        Some(Self {
+            written: kept.binary_search(&self.written).ok()?,
+            added: kept.binary_search(&self.added).ok()?,
+        })
+    }
+}
+
+impl Query {
+    /// A term's text, and then those of its other forms. Nothing, if it is itself a form of an earlier term that scores.
+    pub fn forms_of(&self, id: TermId) -> Option<Vec<&str>> {
+        let is_of_earlier =
+            |form: &Form| form.added == id && form.written < id && self.terms[form.written].repeats > 0;
+        let mut ids =
+            Vec::from_iter(self.forms.iter().filter(|form| form.written == id).map(|form| form.added));
+        ids.insert(0, id);
+        (!self.forms.iter().any(is_of_earlier)).then(|| ids.iter().map(|&id| &*self.terms[id].text).collect())
+    }
+
+    /// Gives all the forms of a word the frequency of the commonest. A rare plural would otherwise outscore the word itself.
+    pub fn pool_forms(&self, Statistics { frequencies, .. }: &mut Statistics) {
+        for form in &self.forms {
+            frequencies[form.written] = frequencies[form.written].max(frequencies[form.added]);
+        }
+        for form in &self.forms {
+            frequencies[form.added] = frequencies[form.added].max(frequencies[form.written]);
+        }
+    }
+}
+
+impl Terms {
+    /// Numbers the other forms of a term. A root and a citation's word have none.
+    pub(super) fn add_forms(&mut self, written: TermId) -> Vec<TermId> {
+        let term = &self.list[written];
+        if term.root || term.group.is_some() {
+            return Vec::new();
+        }
+        let added = Vec::from_iter(other_forms(&term.text).iter().map(|form| self.id(form, false, None)));
+        if self.forms.iter().all(|form| form.written != written) {
+            self.forms.extend(added.iter().map(|&added| Form { written, added }));
+        }
+        added
+    }
+}
+
+/// Whether the word that begins at `start` is marked as exact. The mark covers all of `#co-defendant`.
+pub(super) fn is_exact(query: &str, start: usize) -> bool {
+    query[..start].trim_end_matches(|sign: char| sign.is_ascii_alphabetic() || sign == '-').ends_with('#')
+}
+
+fn exact_words(query: &str, place: Range<usize>) -> Vec<String> {
+    let mut words = Words::of_query(&query[place.clone()]);
+    let mut exact = Vec::new();
+    while let Some(word) = words.next_word() {
+        exact.extend(is_exact(query, place.start + word.start).then(|| word.text.to_owned()));
+    }
+    exact
+}
+
+impl Phrase {
+    pub(super) fn with_forms(mut self, query: &str, terms: &mut Terms) -> Self {
+        let exact = exact_words(query, self.place.clone());
+        self.place.start -= usize::from(query[..self.place.start].ends_with('#'));
+        let alone = |&id: &TermId| Slot { spellings: vec![vec![id]], ..Slot::default() };
+        let mut slots = match &self.pattern {
+            Pattern::Phrase(ids) => ids.iter().map(alone).collect(),
+            Pattern::Spelled(slots) => slots.clone(),
+            Pattern::Either(_) | Pattern::Chain(..) => unreachable!("a phrase has no operator"),
+        };
+        let mut added = Vec::new();
+        for slot in slots.iter_mut().filter(|slot| !slot.may_be_empty() && !slot.is_page) {
+            for spelling in slot.spellings.clone() {
+                let (&last, before) = spelling.split_last().expect("the slot is never empty");
+                if !self.scoring.contains(&last) || exact.contains(&terms.list[last].text) {
+                    continue;
+                }
+                for form in terms.add_forms(last) {
+                    let spelling = [before, &[form]].concat();
+                    slot.spellings.extend((!slot.spellings.contains(&spelling)).then_some(spelling));
+                    added.push(form);
+                }
+            }
+        }
+        if added.is_empty() {
+            return self;
+        }
+        self.scoring.extend(added);
+        self.pattern = match self.pattern.needs_positions() {
+            true => Pattern::Spelled(slots),
+            false => Pattern::Either(slots.remove(0).spellings.into_iter().map(Pattern::Phrase).collect()),
+        };
+        self
+    }
+}

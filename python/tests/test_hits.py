@@ -1,0 +1,124 @@
+"""`collapse`, `plurals` and `passages`, across pages, seals and receipts."""
+
+import random
+import subprocess
+
+import numpy as np
+import pytest
+from conftest import PROGRAM, running_cluster
+from console import cite, load, needs_browser, option, picture, seal, search, titles
+from playwright.sync_api import expect
+
+from tidemark import ApiError, Client
+
+FILLER = "The café went on at some length. " * 20
+GORE = f"Punitive damages were sought. {FILLER}*560 {FILLER}The jury gave punitive damages. {FILLER}"
+
+
+@pytest.fixture(scope="module")
+def url(tmp_path_factory):
+    with running_cluster(tmp_path_factory.mktemp("cluster"), "--partitions", "3", "--replicas", "1") as url:
+        texts = {"gore": GORE, "order": "No punitive damage."}
+        load(url, [{"id": id, "text": text, "fields": {"docket": "94-896"}} for id, text in texts.items()])
+        yield url
+
+
+def load_dockets(url, word):
+    """Returns each filing's group. Dockets 1.1 and 1.10 differ, and the spellings of 7 do not."""
+    draw = random.Random(1)
+    dockets = [("1.1", "1.1"), ("1.10", "1.10"), (7, "7"), (" 7", "7"), (["9", "7"], "7"), ([], None)] * 3
+    dockets += [(f"24-{number}",) * 2 for number in range(12)] + [(None, None)] * 2
+    filings, groups = [], {}
+    for number in range(90):
+        docket, group = draw.choice(dockets)
+        fields = {"filed": draw.randrange(20)} | ({} if docket is None else {"docket": docket})
+        filings.append({"id": f"{word}-{number}", "text": word + " x" * draw.randrange(30), "fields": fields})
+        groups[f"{word}-{number}"] = group or number
+    for first in (0, 30, 60):
+        load(url, filings[first : first + 30])
+    return groups
+
+
+def firsts(hits, groups):
+    seen = {}
+    return [hit for hit in hits if seen.setdefault(groups[hit.id], hit) is hit]
+
+
+@pytest.mark.parametrize(
+    ("word", "order"),
+    [
+        ("ouster", {}),
+        ("trover", {"ranking": "legal", "tokens": np.ones((1, 32))}),
+        ("escheat", {"sort": {"filed": "desc"}}),
+        ("replevin", {"since": "0.0.0"}),
+    ],
+)
+def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
+    groups = load_dockets(url, word)
+    with Client(url) as client:
+        whole = client.search(word, limit=100, **order)
+        query = {"collapse": "docket", "at": whole.at, "total": True, **order}
+        expected = firsts(whole.hits, groups)
+        for limit in (1, 4, len(expected)):
+            pages = list(client.pages(word, limit=limit, **query))
+            assert [hit for page in pages for hit in page.hits] == expected
+            assert all(page.hits and page.total == 90 for page in pages)
+
+        pages = client.pages(word, limit=2, **query)
+        first = next(pages)
+        with pytest.raises(ApiError, match="another query"):
+            client.search(word, cursor=first.cursor, **order)
+        for hit in expected[:8]:
+            seal(url, hit.id)
+        assert [hit for page in pages for hit in page.hits] == expected[8:]
+        unsealed = client.search(word, limit=100, at=whole.at, **order).hits
+        assert client.search(word, limit=100, **query).hits == firsts(unsealed, groups) != expected[8:]
+
+
+def test_plurals_bind_the_dense_stage_and_a_receipt_keeps_the_passages(url):
+    with Client(url) as client:
+        query = {"text": '"punitive damage" jury', "vector": np.ones(64), "ranking": "legal", "total": True}
+        assert [hit.id for hit in client.search(**query).hits] == ["order"]
+        page = client.search(**query, plurals=True, passages=3, receipt=True)
+        hits = {hit.id: hit for hit in page.hits}
+        assert (page.total, set(hits), hits["gore"].snippet) == (2, {"gore", "order"}, None)
+        quoted = [(GORE[it.start : it.end] == it.text, it.page) for it in hits["gore"].passages]
+        assert quoted == [(True, 560), (True, None)]
+        assert client.open_receipt(page.receipt).hits == page.hits
+
+        letters = "abcdefghjkl"
+        longest = ["juries", *[f"w{a}{b}{c}" for a in letters for b in letters for c in letters][:1023]]
+        assert client.search(" ".join(longest), plurals=True, timeout_ms=60_000).hits[0].id == "gore"
+        for count in (0, 11):
+            with pytest.raises(ApiError, match="`passages` is"):
+                client.search("jury", passages=count)
+
+
+def test_the_command_line_prints_pages(url):
+    options = ["--url", url, "--plurals", "--collapse", "docket", "--passages", "2"]
+    shown = subprocess.check_output([PROGRAM, "search", "damage AND juries", *options], text=True)
+    assert "[at 560] The jury" in shown
+    assert "[no page] Punitive" in shown
+
+
+@needs_browser
+def test_the_console_finds_plurals_unless_told_not_to(page):
+    search(page, '"punitive damage" jury')
+    expect(titles(page)).to_have_count(2)
+    option(page, "One result for each docket").check()
+    search(page, '"punitive damage" jury')
+    expect(titles(page)).to_have_count(1)
+    option(page, "Exact words").check()
+    search(page, "juries")
+    expect(page.get_by_text("No filing matches.")).to_be_visible()
+
+    option(page, "Exact words").uncheck()
+    option(page, "Three passages").check()
+    search(page, '"punitive damage" AND juries')
+    expect(page.locator(".snippet small")).to_have_text(["At 560: ", "No page: "])
+    picture(page, "passages")
+    page.goto(cite(page, 0))
+    expect(page.locator(".cited .snippet small")).to_have_text(["At 560: ", "No page: "])
+    expect(page.locator("#notices")).to_contain_text("one result for each docket")
+    titles(page).click()
+    expect(page.locator("article mark")).to_have_text(["Punitive damages", "jury", "punitive damages"])
