@@ -142,7 +142,7 @@ calls! {
     419 Bulk: LackedDeletes => Vec<Delete>;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
-    440 Search: AnyPasses => bool;
+    432 Search: AnyPasses => bool;
 }
 
 // Sent bare.
