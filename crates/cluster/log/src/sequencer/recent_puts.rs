@@ -15,34 +15,55 @@ use tokio::time::Instant;
 
 /// Two generations are kept. One lasts as long as a gateway tries to have a batch ordered.
 const GENERATION_TIME: Duration = Duration::from_secs(10);
-/// A bulk load ends a generation sooner, at 7 MB, or at 45 MB if all of it has been indexed.
+/// A bulk load ends a generation sooner, at 7 MB, or at 60 MB if all of it has been indexed.
 const GENERATION_PUTS: usize = 800_000;
+
+/// The last commit and the outer bounds of some puts.
+#[derive(Clone, Copy)]
+struct Span {
+    last_commit: Commit,
+    earliest: PutStamp,
+    latest: PutStamp,
+}
+
+impl Default for Span {
+    fn default() -> Self {
+        Self { last_commit: Commit::ZERO, earliest: PutStamp::MAX, latest: PutStamp::ZERO }
+    }
+}
+
+impl Span {
+    fn note(&mut self, arrival: &Arrival, commit: Commit) {
+        self.last_commit = self.last_commit.max(commit);
+        self.earliest = self.earliest.min(arrival.earliest);
+        self.latest = self.latest.max(arrival.latest);
+    }
+
+    fn overlaps(&self, arrival: &Arrival) -> bool {
+        self.last_commit > arrival.clear_through
+            && self.latest >= arrival.earliest
+            && self.earliest <= arrival.latest
+    }
+}
 
 /// What is known of the puts of one revision.
 #[derive(Clone, Copy, Default)]
 struct Landed {
-    last_commit: Commit,
-    /// The lowest [`Arrival::earliest`] of them all.
-    earliest: Option<PutStamp>,
-    /// The highest [`Arrival::latest`] of them all, and of those that were in doubt.
-    latest: PutStamp,
-    latest_in_doubt: Option<PutStamp>,
+    any: Span,
+    in_doubt: Span,
 }
 
 impl Landed {
     fn note(&mut self, arrival: &Arrival, commit: Commit) {
-        self.last_commit = self.last_commit.max(commit);
-        self.earliest = Some(self.earliest.map_or(arrival.earliest, |it| it.min(arrival.earliest)));
-        self.latest = self.latest.max(arrival.latest);
-        self.latest_in_doubt = self.latest_in_doubt.max(arrival.is_in_doubt().then_some(arrival.latest));
+        self.any.note(arrival, commit);
+        if arrival.is_in_doubt() {
+            self.in_doubt.note(arrival, commit);
+        }
     }
 
     /// Whether the stamps might put one of these puts and `arrival` in the wrong order. Two exact stamps never do.
     fn may_rival(&self, arrival: &Arrival) -> bool {
-        let latest = if arrival.is_in_doubt() { Some(self.latest) } else { self.latest_in_doubt };
-        self.last_commit > arrival.clear_through
-            && latest >= Some(arrival.earliest)
-            && self.earliest <= Some(arrival.latest)
+        if arrival.is_in_doubt() { self.any.overlaps(arrival) } else { self.in_doubt.overlaps(arrival) }
     }
 }
 
@@ -125,7 +146,7 @@ impl RecentPuts {
         self.forgotten_through = self.forgotten_through.min(commit);
         landed.for_each(|arrival| self.newer.note(arrival, commit));
         if self.newer_since.elapsed() >= GENERATION_TIME || self.newer.count >= GENERATION_PUTS {
-            self.forgotten_through = self.forgotten_through.max(self.older.all.last_commit);
+            self.forgotten_through = self.forgotten_through.max(self.older.all.any.last_commit);
             self.older = std::mem::take(&mut self.newer);
             self.newer_since = Instant::now();
         }
@@ -196,6 +217,13 @@ mod tests {
             assert_eq!(is_suspect(&mut recent, second), expected, "{both:?}");
             assert!(!is_suspect(&mut recent, &Arrival { clear_through: Commit(11), ..second.clone() }));
         }
+    }
+
+    #[test]
+    fn a_copy_of_a_stamped_draft_is_no_rival_of_a_later_put_in_doubt() {
+        let draft = Arrival { is_stamped: true, ..arrival("a", 1, 19..=19) };
+        let order = [draft.clone(), arrival("a", 1, 20..=30), arrival("b", 1, 10..=30), draft];
+        assert_eq!(RecentPuts::after(Commit(10)).suspects(&[&order]), [[0u32; 0]]);
     }
 
     #[tokio::test(start_paused = true)]
