@@ -197,7 +197,7 @@ impl Services {
 
     /// Covers all that the keyword index has acknowledged, and every index's deletes.
     pub async fn acknowledged_standings(&self, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
-        let mut wanted = Wanted::within(LOOK_UP_TIMEOUT);
+        let mut wanted = Wanted::for_write(LOOK_UP_TIMEOUT);
         wanted.session.keyword = self.views.acknowledged().await?.keyword;
         let standings = self.views.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
