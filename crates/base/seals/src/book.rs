@@ -24,7 +24,7 @@ const SPARE_PART: usize = 10;
 const MAX_ENDED_BYTES: usize = 32 << 20;
 
 /// Names the set of filters that puts must be tested against. It depends only on that set and on the random ids of
-/// erasures' reservations, so it keeps its meaning even if a forced recovery takes the log back. The default is that of no orders.
+/// imports and of erasures' reservations, so it keeps its meaning even if a forced recovery takes the log back. The default is that of no orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RulesVersion(u64);
 
@@ -43,6 +43,9 @@ pub enum OrderChange {
     Reserve { reservation: u64, keys: Vec<DocKey> },
     /// Likewise. It deletes some of the reserved filings, and is refused unless that reservation still stands.
     Convert { reservation: u64, deletes: Vec<Delete> },
+    /// Adds ends as [`Self::Unite`] does, where writers may deliver history that they covered. It is refused while analysts
+    /// can read an index whose writers are behind `began`. Puts that were tested before it must be tested again.
+    ImportEnds { ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp },
 }
 
 /// How far the commit numbers of united orders hold here.
@@ -65,6 +68,8 @@ pub struct Moment {
     pub time: Timestamp,
     /// Not 0, and not a count, which two histories could share after a forced recovery.
     pub edition: Edition,
+    /// How far the slowest keyword writer has come, unless the cluster is closed or no writer sends watermarks.
+    pub shown_through: Option<Timestamp>,
 }
 
 /// A union that is refused keeps what it had added until then.
@@ -72,6 +77,7 @@ pub struct Moment {
 pub enum Refused {
     NoSuchRule,
     NotReserved,
+    WritersBehind,
     TooManyStanding { limit: u32, bytes: u32 },
     TooManyEnded { bytes: u32 },
 }
@@ -115,6 +121,11 @@ impl OrderChange {
         let of_ended = |ended| Self::Unite { standing: Vec::new(), ended, kinship };
         let of_standing = |standing| Self::Unite { standing, ended: Vec::new(), kinship };
         parts(ended, bytes).map(of_ended).chain(parts(standing, bytes).map(of_standing)).collect()
+    }
+
+    /// The same for [`Self::ImportEnds`].
+    pub fn imports(ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp, bytes: usize) -> Vec<Self> {
+        parts(ended, bytes).map(|ended| Self::ImportEnds { ended, kinship, began }).collect()
     }
 }
 
@@ -203,6 +214,15 @@ impl OrderBook {
                 self.check_room_for_ends()?;
                 ends.into_iter().for_each(|end| self.insert_ended(end, now));
                 Ok(())
+            }
+            OrderChange::ImportEnds { ended, kinship, began } => {
+                if now.shown_through.is_some_and(|reached| reached < *began) {
+                    return Err(Refused::WritersBehind);
+                }
+                // Two imports in one commit must not cancel out.
+                self.version.0 = self.version.0.wrapping_add(now.edition);
+                self.standing_edition = now.edition;
+                ended.iter().try_for_each(|order| self.unite_ended(order, *kinship, now))
             }
             OrderChange::Unite { standing, ended, kinship } => {
                 ended.iter().try_for_each(|order| self.unite_ended(order, *kinship, now))?;
@@ -385,7 +405,7 @@ mod tests {
     use super::*;
     use crate::{Filing, Replay, Row, Source};
 
-    const NOW: Moment = Moment { commit: Commit(1), time: Timestamp(0), edition: 1 };
+    const NOW: Moment = Moment { commit: Commit(1), time: Timestamp(0), edition: 1, shown_through: None };
 
     fn place(book: &mut OrderBook, docket: usize, extent: Extent) -> Result<(), Refused> {
         let condition = Condition::AnyOf(vec![Scalar::Text(format!("d{docket}"))]);

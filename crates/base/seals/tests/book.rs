@@ -12,7 +12,7 @@ fn docket(number: u64) -> Arc<Filter> {
 }
 
 fn at(commit: u64) -> Moment {
-    Moment { commit: Commit(commit), time: Timestamp(commit as i64), edition: commit }
+    Moment { commit: Commit(commit), time: Timestamp(commit as i64), edition: commit, shown_through: None }
 }
 
 fn place(number: u64, extent: Extent, nonce: u64) -> OrderChange {

@@ -74,7 +74,12 @@ impl Cluster {
 
     fn change(&mut self, change: OrderChange) {
         self.commit += 1;
-        let now = Moment { commit: Commit(self.commit), time: Timestamp(0), edition: self.commit };
+        let now = Moment {
+            commit: Commit(self.commit),
+            time: Timestamp(0),
+            edition: self.commit,
+            shown_through: None,
+        };
         self.book.change(&change, now).unwrap();
     }
 

@@ -311,7 +311,7 @@ async fn save(
 }
 
 async fn unite_orders(services: &Services, orders: OrderList, kinship: Kinship) -> Result<(), ApiError> {
-    services.close_for_import(&orders.ended).await?;
+    services.import_ends(&orders.ended, kinship).await?;
     let deadline = Instant::now() + SUBMIT_TIMEOUT;
     services.log.unite_orders(orders.standing, orders.ended, kinship, deadline).await.map_err(from_log)
 }

@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 use tidemark_api::ApiError;
 use tidemark_core::{Commits, Index, Timestamp, record::Put};
 use tidemark_log::Submission;
-use tidemark_seals::{EndedOrder, Seals};
+use tidemark_seals::{EndedOrder, Kinship, Seals};
 use tidemark_wire::shard::Standing;
 use tokio::time::{Instant, sleep};
 
@@ -31,17 +31,24 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
 impl Services {
-    /// Comes before another cluster's ended orders are added.
-    pub async fn close_for_import(&self, orders: &[EndedOrder]) -> Result<(), ApiError> {
+    /// Adds those of another cluster's ended orders that are new here and may cover a replay.
+    pub async fn import_ends(&self, orders: &[EndedOrder], kinship: Kinship) -> Result<(), ApiError> {
         if orders.is_empty() {
             return Ok(());
         }
         let known = self.seal_orders(soon()).await?.ended;
         let is_new = |order: &EndedOrder| !known.get(order.id).is_some_and(EndedOrder::may_cover_replays);
-        if orders.iter().any(|order| order.may_cover_replays() && is_new(order)) && !self.is_filled().await? {
+        let new =
+            Vec::from_iter(orders.iter().filter(|order| order.may_cover_replays() && is_new(order)).cloned());
+        if new.is_empty() {
+            return Ok(());
+        }
+        let began = self.views.pass_within(READ_TIMEOUT).await?.newest.keyword.time;
+        if !self.is_filled().await? {
             self.log.await_writers(soon()).await.map_err(from_log)?;
         }
-        Ok(())
+        // A late writer may have appeared since that look, so the sequencer looks again.
+        self.log.import_ends(new, kinship, began, soon()).await.map_err(from_log)
     }
 
     /// Whether searches have, or will have in a moment, all that the source has had until now. An index whose writers
@@ -76,8 +83,12 @@ impl Services {
             Some(watermark) => seen.keyword_source_time.is_some_and(|reached| reached <= watermark),
             None => seen.terms.refilled_since.is_none(),
         });
-        if !is_recent_enough {
+        // An import changes the rules' version, and the batch lands only under the one that it was screened by.
+        let version = batch.screened.unwrap_or_default();
+        let knows_every_import = *self.views.barriers.rules_covered.lock() == version;
+        if !(is_recent_enough && knows_every_import) {
             self.views.pass_within(READ_TIMEOUT).await?;
+            *self.views.barriers.rules_covered.lock() = version;
         }
         if !self.writers_are_behind(watermark) || !self.has_covered_put(batch).await? {
             return Ok(());

@@ -13,6 +13,7 @@ use tidemark_core::{
     Closure, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
 };
 use tidemark_env::Env;
+use tidemark_seals::RulesVersion;
 use tidemark_wire::Address;
 use tokio::{
     sync::{Notify, watch},
@@ -34,6 +35,8 @@ pub struct Barriers {
     passed: watch::Sender<Option<Arc<Seen>>>,
     memory: Mutex<Memory>,
     saw_loss: Notify,
+    /// A barrier has been passed since the seal rules got this version.
+    pub rules_covered: Mutex<RulesVersion>,
 }
 
 /// What the barriers up to one wave have shown.
@@ -102,6 +105,7 @@ impl Barriers {
             passed: watch::Sender::new(None),
             memory: Mutex::default(),
             saw_loss: Notify::new(),
+            rules_covered: Mutex::default(),
         })
     }
 

@@ -1,10 +1,11 @@
-//! A hold outlasts a closure, so none may be placed on a commit from one, even for a moment: its gateway could die then.
+//! Closing a cluster for imported seals, while other gateways place holds and save puts.
 
 use std::time::Duration;
 
 use serde_json::{from_value, json};
 use tidemark_api::{ErrorCode, HoldRequest, SealImport, SealQuery};
 use tidemark_check::Gateway;
+use tidemark_core::Index;
 use tidemark_gateway::keys::Key;
 use tidemark_sim::{Cluster, Shape, filings};
 use tokio::time::sleep;
@@ -32,6 +33,7 @@ async fn a_lifted_rule() -> SealImport {
     SealImport { seals: Vec::new(), past_seals }
 }
 
+/// A hold outlasts a closure, so none may be placed on a commit from one, even for a moment: its gateway could die then.
 #[tokio::test(start_paused = true)]
 async fn a_hold_that_waits_while_the_cluster_closes_is_never_placed() {
     let seals = a_lifted_rule().await;
@@ -62,4 +64,38 @@ async fn a_hold_that_waits_while_the_cluster_closes_is_never_placed() {
     let refusal = placed.unwrap_err();
     assert_eq!(refusal.code(), Some(ErrorCode::Unavailable));
     assert!(refusal.to_string().contains("closed while the hold was being placed"), "{refusal}");
+}
+
+/// A late writer's first batch falls before, among and after the steps of another gateway's first import.
+#[tokio::test(start_paused = true)]
+async fn a_replay_closes_the_cluster_however_it_falls_among_an_imports_steps() {
+    let seals = a_lifted_rule().await;
+    let mut left_open = Vec::new();
+    for step in 0..32 {
+        let (cluster, writer) = loaded(Shape { voters: 1, ..shape() }).await;
+        let admin = cluster.clients().remove(1);
+        let put = json!({"op": "put", "id": filings::id(0), "revision": 2, "text": "x", "fields": {"docket": "sealed"}});
+        let late = |ops| json!({"ops": ops, "writer": "late", "complete_through": "2001-01-01T00:00:00Z"});
+        let batches = match step % 2 {
+            0 => vec![late(json!([put]))],
+            _ => vec![late(json!([])), json!({"ops": [put]})],
+        };
+        let replay = async {
+            sleep(Duration::from_millis(3 * step)).await;
+            for batch in batches {
+                writer.write(Index::Keyword, from_value(batch).unwrap()).await.unwrap();
+            }
+        };
+        let import = async {
+            sleep(Duration::from_millis(30)).await;
+            let seals = seals.clone();
+            admin.call(|gateway| async move { gateway.import_seals(seals).await }).await.unwrap();
+        };
+        tokio::join!(replay, import);
+        if !admin.search(filings::query(0)).await.is_err_and(|it| it.to_string().contains("caught up")) {
+            left_open.push(step);
+        }
+        cluster.all().iter().for_each(|node| cluster.kill(node));
+    }
+    assert_eq!(left_open, [0; 0]);
 }

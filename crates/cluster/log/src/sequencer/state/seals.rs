@@ -22,7 +22,10 @@ impl State {
 
     /// `record` is that of the commit which is being made.
     pub(super) fn moment(&self, record: &Record) -> Moment {
+        let lead_ms = self.clocks.allowances.lead_ms(record.stamp.commit);
+        let slowest = self.writers.values().min().map(|watermark| watermark.minus_millis(lead_ms));
         Moment {
+            shown_through: slowest.filter(|_| self.provenance.closure().is_none()),
             commit: self.numbering().outer(Index::Keyword, record.stamp.commit),
             time: record.stamp.time,
             edition: record.previous_hash.max(1),
@@ -47,6 +50,7 @@ impl State {
         }
         outcome.map_err(|refused| match refused {
             Refused::NoSuchRule | Refused::NotReserved => Rejection::NotFound,
+            Refused::WritersBehind => Rejection::RulesChanged,
             Refused::TooManyStanding { limit, bytes } => Rejection::TooManyRules { limit, bytes },
             Refused::TooManyEnded { bytes } => Rejection::TooManyPastSeals { bytes },
         })
