@@ -7,7 +7,7 @@ use tidemark_core::{Commit, Commits, Condition, DocKey, Filter, Index, PerIndex,
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{Candidate, DenseStage, Gather, Gathered, Inquiry, best_first};
 use tidemark_store::{Store, StoreConfig, Tier};
-use tidemark_vector::{Corpus, Directive, Sample};
+use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
     history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, eager_config, key},
@@ -247,4 +247,45 @@ fn dense_candidates_are_the_same_while_the_token_index_holds_next_to_nothing() {
         let counts = compare(seed, 300, 100);
         assert!(counts["inexact"] >= 20, "seed {seed}: {counts:?}");
     }
+}
+
+#[test]
+fn partitions_that_a_forced_recovery_left_with_different_codebooks_give_full_and_good_lists() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let puts = Vec::from_iter((0..DOCUMENTS).map(|document| put(document, 1, random)));
+    let follow = |(partition, (cells, below))| {
+        let alone = Cluster(vec![partition]);
+        let mut history = History::new();
+        history.commit_to_all(puts.clone());
+        alone.follow(&history, random);
+        if cells > 0 {
+            let mut sample = Sample::new(DENSE_DIMS);
+            alone.0[0].1.sample(3000, &mut sample);
+            let generation = Generation(1);
+            let install = tidemark_vector::train(generation, &sample, cells, 1, &|| false).unwrap();
+            let tolerate = Directive::Tolerate { generation, tolerance: 0.08 };
+            history.directives =
+                [install, tolerate, Directive::Move { generation, below }].map(|it| it.encode()).into();
+        }
+        history.commit_to_all([]);
+        alone.follow(&history, random);
+        alone.0
+    };
+    let codebooks = [(16, 256), (0, 0), (400, 256), (128, 100)];
+    let cluster = Cluster(Cluster::new(4, 0).0.into_iter().zip(codebooks).flat_map(follow).collect());
+
+    let first = &cluster.0[0].1;
+    let mut found = 0;
+    let mut wanted = 0;
+    for _ in 0..200 {
+        let request = any_search(first, View { at: first.applied(), seals: first.applied() }, random);
+        let request = Gather { depth: request.candidates / 2, ..request };
+        let exact = request.dense.clone().map(|stage| DenseStage { exact: true, ..stage });
+        let listed = cluster.search(&request).0.candidates;
+        let best = cluster.search(&Gather { dense: exact, ..request }).0.candidates;
+        assert_eq!(listed.len(), best.len());
+        found += best.iter().filter(|it| listed.contains(it)).count();
+        wanted += best.len();
+    }
+    assert!(100 * found >= 95 * wanted, "{found} of {wanted}");
 }
