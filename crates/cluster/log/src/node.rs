@@ -142,7 +142,7 @@ impl LogNode {
         // Whoever started the node gets the same error from the map client, and reports it.
         let Ok(map) = self.map.map().await else { return };
         let mut readiness = Readiness::start(&self.env, self.barrier.clone(), self.map.clone());
-        parking::start(&self.env, rpc.clone(), &router, map.clone());
+        let parked_files_are_safe = parking::start(&self.env, me.clone(), rpc.clone(), &router, map.clone());
         let client = LogClient::new(self.env.clone(), rpc, map.clone());
         let caretakers = PerIndex::from_fn(|index| {
             let driver = Driver {
@@ -217,7 +217,8 @@ impl LogNode {
         loop {
             let has_batches = readiness.has_batches(caretakers.map(Caretaker::held_through));
             let disk_works = self.voter.disk_works() && !health.is_failing();
-            let ready = has_batches && cleaner.has_caught_up() && disk_works && self.votes_if_it_should(&map);
+            let has_data = has_batches && *parked_files_are_safe.borrow();
+            let ready = has_data && cleaner.has_caught_up() && disk_works && self.votes_if_it_should(&map);
             let stored_bytes = caretakers.values().map(|caretaker| caretaker.status().disk_bytes).sum();
             let trimmed = caretakers.map(Caretaker::trimmed);
             let mut report = Report { ready, stored_bytes, trimmed, ..Report::default() };

@@ -3,9 +3,11 @@
 //! The shard encrypts the file and keeps the key, so an erasure need not look here. But the file may be a needed copy
 //! of confirmed writes while the shard is down. So it goes only once enough replicas say that they are whole without it.
 //!
-//! While the shard is away, every log node with room copies the file. So it outlives hosts that are replaced one after another.
+//! While the shard is away, every log node with room copies the file. An operator replaces the next disk once every node is
+//! ready. So while one disk has the last copy of a file, neither its node nor one that has just started is ready.
 
 use std::{
+    cmp::Reverse,
     io::{self, ErrorKind},
     sync::Arc,
     time::Duration,
@@ -17,7 +19,7 @@ use tidemark_env::{Disk, Env, Lane, disk::is_unreadable};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Address, Refusal,
-    map::{ClusterMap, NodeState, Role},
+    map::{ClusterMap, Member, NodeState, Role},
     parking::{GetParkingRoom, GetReliance, ListParked, ParkPiece, ReadParked, Reliance, Ticket},
 };
 use tokio::{
@@ -25,7 +27,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::store::reserve_bytes;
+use crate::{placement, store::reserve_bytes};
 
 const FOLDER: &str = "parked";
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -34,6 +36,8 @@ const CALL_TIME: Duration = Duration::from_secs(1);
 const DRAFT: &str = "parked/draft";
 const PIECE_BYTES: u64 = 2 << 20;
 const PIECE_TIME: Duration = Duration::from_secs(15);
+/// How long a node that has just started waits for a silent one. By then, that one has seen for itself what it alone has.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Need {
@@ -44,7 +48,27 @@ enum Need {
     Awaited,
 }
 
-pub fn start(env: &Env, rpc: Rpc, router: &Router, map: watch::Receiver<Arc<ClusterMap>>) {
+/// A file that some log node keeps.
+#[derive(Clone, PartialEq)]
+struct Parked {
+    ticket: Ticket,
+    /// The size of the longest copy. A shorter one was made while the shard was still sending.
+    bytes: u64,
+    /// The log nodes that have all those bytes.
+    hosts: Vec<Address>,
+    need: Need,
+    /// Losing one disk could lose the file's rows, in a cluster that should outlive that.
+    is_at_risk: bool,
+}
+
+/// Returns whether the parked files let this node be ready.
+pub fn start(
+    env: &Env,
+    me: Address,
+    rpc: Rpc,
+    router: &Router,
+    map: watch::Receiver<Arc<ClusterMap>>,
+) -> watch::Receiver<bool> {
     let node = env.clone();
     router.route(move |GetParkingRoom, _| on_disk(node.clone(), room));
     let node = env.clone();
@@ -56,7 +80,11 @@ pub fn start(env: &Env, rpc: Rpc, router: &Router, map: watch::Receiver<Arc<Clus
     let node = env.clone();
     router.route(move |ListParked, _| on_disk(node.clone(), list));
     env.spawn(remove_unneeded(env.clone(), rpc.clone(), map.clone()));
-    env.spawn(copy_awaited(env.clone(), rpc, map));
+    let files = watch::Sender::new(Vec::new());
+    let (verdict, allows_ready) = watch::channel(false);
+    env.spawn(copy_needed(env.clone(), me.clone(), rpc.clone(), files.subscribe()));
+    env.spawn(keep_watch(me, rpc, map, files, verdict));
+    allows_ready
 }
 
 async fn on_disk<T: Send + 'static>(
@@ -118,7 +146,7 @@ async fn remove_unneeded(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap
         sleep(LOOK_EVERY).await;
         for (ticket, _) in on_disk(env.clone(), list).await.unwrap_or_default() {
             let map = map.borrow().clone();
-            if need(&rpc, &map, ticket).await == Need::None
+            if need(&map, &reliances(&rpc, &map, ticket).await) == Need::None
                 && let Err(error) = on_disk(env.clone(), move |disk| disk.remove(&path(ticket))).await
             {
                 tracing::warn!(%error, "cannot remove a parked file");
@@ -127,29 +155,82 @@ async fn remove_unneeded(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap
     }
 }
 
-async fn copy_awaited(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap>>) {
-    let remove_draft = || on_disk(env.clone(), |disk| disk.remove(DRAFT));
-    let _ = remove_draft().await;
+async fn keep_watch(
+    me: Address,
+    rpc: Rpc,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    found: watch::Sender<Vec<Parked>>,
+    allows_ready: watch::Sender<bool>,
+) {
+    let started = Instant::now();
+    let mut has_caught_up = false;
     loop {
-        sleep(LOOK_EVERY).await;
         let map = map.borrow().clone();
-        for node in map.with_role(Role::Log).filter(|node| node.state != NodeState::Down) {
-            let files = rpc.call(&node.address, &ListParked, Instant::now() + CALL_TIME).await;
-            for (ticket, bytes) in files.unwrap_or_default() {
-                // A shorter copy was made while the shard was still sending.
-                let is_lacked = move |disk: &dyn Disk| {
-                    let has_it = list(disk)?.iter().any(|own| own.0 == ticket && own.1 >= bytes);
-                    Ok(!has_it && (1..=room(disk)?).contains(&bytes))
-                };
-                if on_disk(env.clone(), is_lacked).await.unwrap_or(false)
-                    && need(&rpc, &map, ticket).await == Need::Awaited
-                    && let Err(error) = copy(&env, &rpc, &node.address, ticket, bytes).await
-                {
-                    tracing::warn!(%error, from = %node.address, "cannot copy a parked file");
-                    let _ = remove_draft().await;
-                }
+        let (files, have_all_answered) = survey(&me, &rpc, &map).await;
+        let is_any_at_risk = files.iter().any(|file| file.is_at_risk);
+        let has_last_copy = files.iter().any(|file| file.is_at_risk && file.hosts.contains(&me));
+        has_caught_up |= !is_any_at_risk && (have_all_answered || started.elapsed() > PATIENCE);
+        allows_ready.send_replace(has_caught_up && !has_last_copy);
+        found.send_replace(files);
+        sleep(if has_caught_up { LOOK_EVERY } else { LOOK_EVERY / 20 }).await;
+    }
+}
+
+/// The files of the log nodes that are up, and whether all of those answered.
+async fn survey(me: &Address, rpc: &Rpc, map: &ClusterMap) -> (Vec<Parked>, bool) {
+    let deadline = Instant::now() + CALL_TIME;
+    let nodes = map.with_role(Role::Log).filter(|node| node.state != NodeState::Down || node.address == *me);
+    let ask =
+        async |node: &Member| (node.address.clone(), rpc.call(&node.address, &ListParked, deadline).await);
+    let replies = join_all(nodes.map(ask)).await;
+    let have_all_answered = replies.iter().all(|(_, reply)| reply.is_ok());
+
+    let mut copies = Vec::new();
+    for (host, reply) in replies {
+        copies.extend(reply.into_iter().flatten().map(|(ticket, bytes)| (ticket, bytes, host.clone())));
+    }
+    copies.sort_by_key(|&(ticket, bytes, _)| (ticket.id, Reverse(bytes)));
+    let disks_needed = placement::copies_needed(placement::voters(map).len());
+    let mut files = Vec::<Parked>::new();
+    for (ticket, bytes, host) in copies {
+        match files.last_mut().filter(|file| file.ticket == ticket) {
+            Some(file) if file.bytes == bytes => file.hosts.push(host),
+            Some(_) => {}
+            None => {
+                files.push(Parked { ticket, bytes, hosts: vec![host], need: Need::None, is_at_risk: false })
             }
         }
+    }
+    for file in &mut files {
+        let replies = reliances(rpc, map, file.ticket).await;
+        file.need = need(map, &replies);
+        file.is_at_risk =
+            file.need != Need::None && file.bytes > 0 && file.hosts.len() + whole(&replies) < disks_needed;
+    }
+    (files, have_all_answered)
+}
+
+/// Copies the files whose shards are away, and those that are at risk while their shards fetch them back.
+async fn copy_needed(env: Env, me: Address, rpc: Rpc, found: watch::Receiver<Vec<Parked>>) {
+    let remove_draft = || on_disk(env.clone(), |disk| disk.remove(DRAFT));
+    let _ = remove_draft().await;
+    let mut earlier = Vec::new();
+    loop {
+        sleep(LOOK_EVERY).await;
+        let files = found.borrow().clone();
+        for file in files.iter().filter(|file| !file.hosts.contains(&me)) {
+            // A file that is being sent seems at risk whenever one host is a piece ahead, but it keeps changing.
+            let is_wanted = file.need == Need::Awaited || (file.is_at_risk && earlier.contains(file));
+            if !is_wanted || !(1..=on_disk(env.clone(), room).await.unwrap_or(0)).contains(&file.bytes) {
+                continue;
+            }
+            for host in &file.hosts {
+                let Err(error) = copy(&env, &rpc, host, file.ticket, file.bytes).await else { break };
+                tracing::warn!(%error, from = %host, "cannot copy a parked file");
+                let _ = remove_draft().await;
+            }
+        }
+        earlier = files;
     }
 }
 
@@ -167,15 +248,21 @@ async fn copy(env: &Env, rpc: &Rpc, host: &Address, ticket: Ticket, bytes: u64) 
         .await
 }
 
-async fn need(rpc: &Rpc, map: &ClusterMap, ticket: Ticket) -> Need {
+async fn reliances(rpc: &Rpc, map: &ClusterMap, ticket: Ticket) -> Vec<Reliance> {
     let call = GetReliance(ticket);
     let deadline = Instant::now() + CALL_TIME;
     let calls = map.replicas(ticket.partition).map(|replica| rpc.call(&replica.address, &call, deadline));
-    let replies = Vec::from_iter(join_all(calls).await.into_iter().flatten());
-    let copies = replies.iter().filter(|reply| **reply == Reliance::HasCopy).count();
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+fn whole(replies: &[Reliance]) -> usize {
+    replies.iter().filter(|reply| **reply == Reliance::HasCopy).count()
+}
+
+fn need(map: &ClusterMap, replies: &[Reliance]) -> Need {
     if replies.contains(&Reliance::NeedsFile) {
         Need::InUse
-    } else if copies < map.settings.copies_needed() {
+    } else if whole(replies) < map.settings.copies_needed() {
         Need::Awaited
     } else {
         Need::None

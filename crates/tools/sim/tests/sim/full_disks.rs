@@ -379,8 +379,8 @@ async fn a_host_of_a_lone_replicas_parked_file_may_lose_its_disk() {
 }
 
 /// Cuts a lone replica's power while it has only a parked file, which two of three voters keep.
-async fn lone_replica_in_the_swap() -> (Arc<Cluster>, Client, Address) {
-    let (cluster, client) = too_full_with(Shape { voters: 3, ..small(1) }, 0).await;
+async fn lone_replica_in_the_swap(more_filings: usize) -> (Arc<Cluster>, Client, Address) {
+    let (cluster, client) = too_full_with(Shape { voters: 3, ..small(1) }, more_filings).await;
     begin_erasure(&client).await;
     let (shard, is_without_it) = cut_power_in_the_swap(&cluster, CHANGES_TO_REMOVE_THE_OLD_FILE).await;
     assert!(is_without_it);
@@ -390,7 +390,7 @@ async fn lone_replica_in_the_swap() -> (Arc<Cluster>, Client, Address) {
 /// A host's disk gets a new address when all the log nodes move. Here only the parked file does, to a node that is down at first.
 #[tokio::test(start_paused = true)]
 async fn a_parked_file_is_found_at_another_address() {
-    let (cluster, client, shard) = lone_replica_in_the_swap().await;
+    let (cluster, client, shard) = lone_replica_in_the_swap(0).await;
     let hosts = hosts(&cluster);
     let other = cluster.with_role(Role::Log).into_iter().find(|log| !hosts.contains(log)).unwrap();
     cluster.stop(&other).await;
@@ -411,7 +411,7 @@ async fn a_parked_file_is_found_at_another_address() {
 
 #[tokio::test(start_paused = true)]
 async fn a_parked_file_outlives_the_loss_of_each_host_in_turn() {
-    let (cluster, client, shard) = lone_replica_in_the_swap().await;
+    let (cluster, client, shard) = lone_replica_in_the_swap(0).await;
     for host in [hosts(&cluster), cluster.with_role(Role::Log)].concat() {
         cluster.cut_power(&host);
         cluster.bed.disk(&host).restore(&DiskImage::new());
@@ -419,6 +419,31 @@ async fn a_parked_file_outlives_the_loss_of_each_host_in_turn() {
         sleep(seconds(10)).await;
     }
     assert_ne!(hosts(&cluster), [], "no log node has the parked file");
+    cluster.boot(&shard);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+/// An operator replaces the next disk as soon as every log node is ready.
+#[tokio::test(start_paused = true)]
+async fn log_nodes_are_not_all_ready_while_one_disk_has_the_last_copy_of_a_parked_file() {
+    let (cluster, client, shard) = lone_replica_in_the_swap(560).await;
+    let logs = cluster.with_role(Role::Log);
+    // Two copies of its 13 MB take 20 s, far longer than the rest of catching up.
+    logs.iter().for_each(|log| cluster.bed.network.set_bandwidth(log, Some(10_000_000)));
+    let mut in_turn = logs.clone();
+    in_turn.sort_by_key(|log| !hosts(&cluster).contains(log));
+    for host in in_turn {
+        cluster.cut_power(&host);
+        cluster.bed.disk(&host).restore(&DiskImage::new());
+        cluster.boot(&host);
+        let deadline = Instant::now() + seconds(60);
+        while !logs.iter().all(|log| cluster.is_ready(log)) {
+            assert!(Instant::now() < deadline, "a log node is not ready");
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(hosts(&cluster).len() >= 2, "only {:?} has the parked file", hosts(&cluster));
+    }
     cluster.boot(&shard);
     until_erased(&client).await;
     assert_erased_and_whole(&cluster, &client).await;
