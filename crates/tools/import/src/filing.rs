@@ -9,7 +9,10 @@ use tidemark_core::{
 };
 use zerocopy::IntoBytes;
 
-use crate::{BadInput, Input, Place, error::excerpt, options::column_name, source, value};
+use crate::{BadInput, Input, Place, error::excerpt, options::column_name, picking, source, value};
+
+/// A longer text column is kept as a field only if the fields have room for it.
+const LONGEST_TITLE_BYTES: usize = 4 << 10;
 
 /// Names, as they were written, with their values.
 pub type Row = Vec<(String, Value)>;
@@ -42,10 +45,13 @@ impl Filing {
     }
 
     fn from_row(row: Row, input: &Input, place: Place) -> Result<Self, String> {
-        let mut has_named: Vec<_> = input
-            .named_columns()
-            .map(|(_, named)| row.iter().any(|(name, _)| column_name(name) == named))
-            .collect();
+        let mut has_named = Vec::from_iter(input.named_columns().map(|(option, named)| match option {
+            "--text-column" | "--fields" => {
+                picking::has_path(&row, named) || has_name_with_bar(&row, named, input)
+            }
+            _ => picking::has_column(&row, named) || input.fields.iter().any(|field| field.name == named),
+        }));
+        let row = picking::pick(row, input)?;
         let has_id_column = row.iter().any(|(name, _)| input.is_id(&column_name(name)));
         let mut columns = Map::new();
         for (name, value) in row {
@@ -140,6 +146,14 @@ impl Filing {
             hasher.update(&part.len().to_le_bytes()).update(part);
         }
     }
+}
+
+/// Whether what looks like one of several paths is part of the name of a text column that the row has.
+fn has_name_with_bar(row: &Row, path: &str, input: &Input) -> bool {
+    input
+        .text_column
+        .iter()
+        .any(|name| name.split('|').any(|part| part == path) && picking::has_column(row, name))
 }
 
 /// A null is no value.
@@ -255,5 +269,14 @@ fn fields(mut columns: Map<String, Value>, input: &Input, has_named: &mut [bool]
         ));
     }
     columns.sort_keys();
-    Ok(Fields::from_value(&columns).expect("JSON values are plain data"))
+    let encoded = |columns: &Map<_, _>| Fields::from_value(columns).expect("JSON values are plain data");
+    let all = encoded(&columns);
+    if all.json().len() <= MAX_FIELDS_BYTES {
+        return Ok(all);
+    }
+    // Such a column is a part of the filing's body and no title, and the text has all of it.
+    columns.retain(|name, value| {
+        !input.is_text(name) || value.as_str().is_none_or(|text| text.len() <= LONGEST_TITLE_BYTES)
+    });
+    Ok(encoded(&columns))
 }

@@ -14,6 +14,7 @@ mod filing;
 mod lists;
 mod memory;
 mod options;
+mod picking;
 mod resume;
 mod source;
 mod survey;

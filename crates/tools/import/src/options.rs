@@ -4,9 +4,11 @@ use std::{path::PathBuf, str::FromStr};
 
 use tidemark_core::{limits::MAX_REVISION, spelling::is_digits};
 
+use crate::picking;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Input {
-    /// JSON Lines, CSV, Parquet, text or HTML files, gzipped or not, and folders of text files
+    /// JSON Lines, CSV, Parquet, text or HTML files, plain or ending in .gz, .bz2, .xz or .zst, and folders of text files
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
     /// The files' format [default: by each name's ending]
@@ -15,9 +17,12 @@ pub struct Input {
     /// The column or key that holds the id [default: id, or _id]
     #[arg(long, value_name = "COLUMN", value_parser = column)]
     pub id_column: Option<String>,
-    /// The column or key that holds the text. Several are joined as paragraphs
+    /// The column or key that holds the text. Several are joined as paragraphs. Of 'html|plain_text', the first that is filled counts, and casebody.opinions.text is a nested key
     #[arg(long, value_name = "COLUMN,…", value_parser = column, value_delimiter = ',', default_value = "text")]
     pub text_column: Vec<String>,
+    /// Keep only these fields, each from its own column or from another, such as court,filed=decision_date,citation=citations.cite
+    #[arg(long, value_name = "NAME[=COLUMN],…", value_delimiter = ',')]
+    pub fields: Vec<PickedField>,
     /// Columns or keys to leave out
     #[arg(long, value_name = "COLUMN,…", value_parser = column, value_delimiter = ',')]
     pub ignore: Vec<String>,
@@ -82,6 +87,22 @@ pub enum Markup {
     Html,
     /// Tags and entities are part of the text
     None,
+}
+
+#[derive(Clone, Debug)]
+pub struct PickedField {
+    pub name: String,
+    /// A column, a path of keys, or several of those with `|` between them.
+    pub source: String,
+}
+
+impl FromStr for PickedField {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (name, source) = text.split_once('=').unwrap_or((text, text));
+        Ok(Self { name: column(name)?, source: column(source)? })
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -156,7 +177,19 @@ impl Input {
     }
 
     pub fn is_text(&self, column: &str) -> bool {
-        self.text_column.iter().any(|name| name == column)
+        self.text_column.iter().any(|source| source == column || source.split('|').any(|path| path == column))
+    }
+
+    /// Whether import reads the column as something other than a field.
+    pub fn has_role(&self, column: &str) -> bool {
+        self.is_id(column)
+            || self.text_column.iter().any(|name| name == column)
+            || ["revision", "vector", "tokens", "op"].contains(&column)
+    }
+
+    /// Whether one of `--fields` is taken from the column, or from inside it.
+    pub fn is_picked(&self, column: &str) -> bool {
+        self.fields.iter().any(|field| picking::reads(&field.source, column))
     }
 
     /// Whether a field holds free text, which may happen to look like a date or a number.
@@ -164,9 +197,16 @@ impl Input {
         self.is_text(column) || column == "title"
     }
 
-    /// The type that the user gave a column.
+    /// The type that the user gave a column. A renamed one has it under both its names.
     pub fn kind(&self, column: &str) -> Option<&CellKind> {
-        let given = self.types.iter().rfind(|given| given.column == column_name(column));
+        let given = self.types.iter().rfind(|given| {
+            let names = [&given.column, &column_name(column)];
+            names[0] == names[1]
+                || self
+                    .fields
+                    .iter()
+                    .any(|it| names == [&it.name, &it.source] || names == [&it.source, &it.name])
+        });
         given.map(|given| &given.kind)
     }
 
@@ -174,7 +214,10 @@ impl Input {
     pub fn named_columns(&self) -> impl Iterator<Item = (&'static str, &str)> {
         // Input that brings only vectors has no `text`.
         let texts = self.text_column.iter().filter(|_| self.text_column != ["text"]);
-        (texts.map(|name| ("--text-column", name.as_str())))
+        (texts.flat_map(|source| source.split('|')).map(|path| ("--text-column", path)))
+            .chain(
+                self.fields.iter().flat_map(|field| field.source.split('|')).map(|path| ("--fields", path)),
+            )
             .chain(self.types.iter().map(|given| ("--type", given.column.as_str())))
             .chain(self.ignore.iter().map(|name| ("--ignore", name.as_str())))
     }
@@ -186,6 +229,12 @@ impl Input {
     }
 
     pub fn is_ignored(&self, column: &str) -> bool {
-        self.ignore.iter().any(|name| name == column)
+        let is_wanted = || {
+            self.has_role(column)
+                || self.is_picked(column)
+                || self.fields.iter().any(|field| field.name == column)
+                || self.text_column.iter().any(|source| picking::reads(source, column))
+        };
+        self.ignore.iter().any(|name| name == column) || !(self.fields.is_empty() || is_wanted())
     }
 }

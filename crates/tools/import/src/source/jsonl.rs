@@ -1,6 +1,7 @@
 //! JSON Lines: one object on each line.
 
 use std::{
+    collections::BTreeMap,
     fmt,
     io::{BufRead, Read},
     iter,
@@ -119,6 +120,9 @@ impl Entries<'_> {
     fn value(&self, column: &str, json: &str) -> Result<Value, String> {
         let value = if self.is_row && column == "fields" && json.starts_with('{') {
             return parse_fields(json, self.input);
+        } else if self.is_row && json.contains('{') && self.input.is_picked(column) {
+            // The first reading bounds the depth.
+            json.parse::<Value>().and_then(|_| self.nested(column, json))
         } else if json.starts_with('[') {
             serde_json::from_str(json).and_then(|elements: Vec<&RawValue>| {
                 elements.iter().map(|element| self.scalar(column, element.get())).collect()
@@ -127,6 +131,24 @@ impl Entries<'_> {
             self.scalar(column, json)
         };
         value.map_err(|error| tidemark_client::api::json_problem(&error))
+    }
+
+    /// A value that fields are picked from. Each scalar in it is read as a column of its own, named by its `path`.
+    fn nested(&self, path: &str, json: &str) -> serde_json::Result<Value> {
+        if json.starts_with('{') {
+            let members: BTreeMap<String, &RawValue> = serde_json::from_str(json)?;
+            let member = |(name, json): (String, &RawValue)| {
+                self.nested(&format!("{path}.{}", column_name(&name)), json.get()).map(|value| (name, value))
+            };
+            members.into_iter().map(member).collect()
+        } else if json.starts_with('[') {
+            serde_json::from_str::<Vec<&RawValue>>(json)?
+                .iter()
+                .map(|json| self.nested(path, json.get()))
+                .collect()
+        } else {
+            self.scalar(path, json)
+        }
     }
 
     /// A number whose digits matter and would not survive becomes text: a docket 1.10, or an id of 25 digits.

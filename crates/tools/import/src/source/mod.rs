@@ -1,5 +1,6 @@
 //! Reads each format into rows, one at a time.
 
+mod compression;
 mod decoding;
 mod escapes;
 mod folders;
@@ -19,7 +20,6 @@ use std::{
     path::Path,
 };
 
-use flate2::read::MultiGzDecoder;
 use tidemark_core::limits::MAX_BATCH_BYTES;
 use tokio::sync::mpsc;
 
@@ -82,6 +82,13 @@ impl Input {
 
     /// Refuses an option that would have no effect on these files.
     pub(crate) fn check_options(&self) -> Result<(), BadInput> {
+        if let Some(field) = self.fields.iter().find(|field| self.has_role(&field.name)) {
+            let cause = format!(
+                "--fields names `{}`, which import reads anyway; leave it out, or give the field another name",
+                field.name
+            );
+            return Err(Place::file(&self.files[0]).bad(cause));
+        }
         // A file of no known format has its own fault.
         let formats: Option<Vec<_>> = self.files.iter().map(|path| self.format_of(path)).collect();
         let Some(formats) = formats else { return Ok(()) };
@@ -157,7 +164,7 @@ fn lower_case_name(path: &Path) -> String {
 }
 
 fn format_of(path: &Path) -> Option<Format> {
-    match lower_case_name(path).trim_end_matches(".gz").rsplit_once('.')?.1 {
+    match compression::plain_name(&lower_case_name(path)).rsplit_once('.')?.1 {
         "jsonl" | "ndjson" | "json" => Some(Format::Jsonl),
         "csv" | "tsv" => Some(Format::Csv),
         "parquet" => Some(Format::Parquet),
@@ -168,23 +175,21 @@ fn format_of(path: &Path) -> Option<Format> {
 
 fn is_html(path: &Path) -> bool {
     let name = lower_case_name(path);
-    [".html", ".htm"].iter().any(|ending| name.trim_end_matches(".gz").ends_with(ending))
+    [".html", ".htm"].iter().any(|ending| compression::plain_name(&name).ends_with(ending))
 }
 
 fn open(place: &Place) -> Result<Reader, BadInput> {
     let file = File::open(&place.file).map_err(|error| place.bad(error))?;
-    let is_gzip = lower_case_name(&place.file).ends_with(".gz");
-    let bytes: Box<dyn Read> = if is_gzip { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
+    let bytes =
+        compression::contents(file, &lower_case_name(&place.file)).map_err(|error| place.bad(error))?;
     Ok(BufReader::with_capacity(256 << 10, bytes))
 }
 
-fn decode(bytes: &[u8]) -> Result<&str, &'static str> {
-    if bytes.starts_with(b"\x1f\x8b") {
-        return Err("it is compressed with gzip; end its name in .gz");
-    }
+fn decode(bytes: &[u8]) -> Result<&str, String> {
+    compression::check_plain(bytes)?;
     let text = str::from_utf8(bytes).map_err(|_| "it is not UTF-8 text; save the file as UTF-8")?;
     if bytes.contains(&0) {
-        return Err("it holds a NUL byte, as UTF-16 and binary files do; save the file as UTF-8 text");
+        return Err("it holds a NUL byte, as UTF-16 and binary files do; save the file as UTF-8 text".into());
     }
     Ok(text.trim_start_matches('\u{feff}'))
 }

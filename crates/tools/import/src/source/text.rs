@@ -5,7 +5,7 @@ use std::{io::Read, path::Path};
 use tidemark_core::limits::MAX_TEXT_BYTES;
 use walkdir::{DirEntry, WalkDir};
 
-use super::{Rows, decode, format_of, is_html, open};
+use super::{Rows, compression::plain_name, decode, format_of, is_html, open};
 use crate::{BadInput, Format, Input, Place, filing::Row, options::Markup};
 
 /// The files that are not hidden, in one fixed order.
@@ -44,7 +44,7 @@ fn row(root: &Path, entry: &DirEntry, input: &Input) -> Result<(Place, Row), Bad
         .unwrap_or(Path::new(entry.file_name()))
         .to_str()
         .ok_or_else(|| place.bad("its name is not UTF-8"))?;
-    let id = id.strip_suffix(".gz").unwrap_or(id);
+    let id = plain_name(id);
     let title = Path::new(id).file_stem().unwrap_or_default().to_string_lossy();
 
     let mut bytes = Vec::new();

@@ -1,6 +1,7 @@
 //! Files as people save them give the filings of a clean file, or a message that names the cause.
 
 mod backslashes;
+mod bulk;
 mod lists;
 mod markup;
 #[cfg(feature = "parquet")]

@@ -154,3 +154,21 @@ async fn a_sorted_pages_receipt_does_not_give_out_the_last_hit_of_the_page_befor
         (&json!("withheld"), &sorted["sort"])
     );
 }
+
+#[tokio::test]
+async fn what_is_new_since_a_search_of_the_old_cluster_is_every_match_and_the_chain_goes_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = Cluster::start_with(SMALL, |_| {}).await;
+    source.load(&ranked(0..2)).await;
+    let cited = cite(&source, json!({})).await;
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    let target = Cluster::start_with(SMALL, |_| {}).await;
+    place.run(&format!("restore --seals-from={}", source.local.layout.seeds()), Some(&target)).await.unwrap();
+
+    let first = cite(&target, json!({"since": cited["session"], "total": true})).await;
+    assert_eq!((&first["total"], &first["warnings"][0]["code"]), (&json!(2), &json!("unknown_since")));
+    target.load(&ranked([2])).await;
+    let next = cite(&target, json!({"since": first["session"]})).await;
+    assert_eq!((ids(&next), next.get("warnings")), (names([2]), None));
+}

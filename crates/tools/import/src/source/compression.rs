@@ -1,0 +1,69 @@
+//! Compressed files, which are known by the endings of their names.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Read},
+};
+
+use bzip2::read::MultiBzDecoder;
+use flate2::read::MultiGzDecoder;
+use lzma_rust2::XzReader;
+
+struct Compression {
+    name: &'static str,
+    ending: &'static str,
+    /// Whether a file that begins with these bytes has it.
+    begins: fn(&[u8]) -> bool,
+    /// Each reads every stream of a file, since a parallel compressor writes several.
+    open: fn(File) -> io::Result<Box<dyn Read>>,
+}
+
+const ALL: [Compression; 4] = [
+    Compression {
+        name: "gzip",
+        ending: ".gz",
+        begins: |bytes| bytes.starts_with(b"\x1f\x8b"),
+        open: |file| Ok(Box::new(MultiGzDecoder::new(file))),
+    },
+    Compression {
+        name: "bzip2",
+        ending: ".bz2",
+        begins: |bytes| bytes.starts_with(b"BZh") && bytes.get(4..10) == Some(b"1AY&SY"),
+        open: |file| Ok(Box::new(MultiBzDecoder::new(file))),
+    },
+    Compression {
+        name: "xz",
+        ending: ".xz",
+        begins: |bytes| bytes.starts_with(b"\xfd7zXZ"),
+        open: |file| Ok(Box::new(XzReader::new(BufReader::new(file), true))),
+    },
+    Compression {
+        name: "zstd",
+        ending: ".zst",
+        begins: |bytes| bytes.starts_with(b"\x28\xb5\x2f\xfd"),
+        open: |file| Ok(Box::new(zstd::Decoder::new(file)?)),
+    },
+];
+
+/// The name that a file would have if it were not compressed.
+pub fn plain_name(name: &str) -> &str {
+    ALL.iter().find_map(|it| name.strip_suffix(it.ending)).unwrap_or(name)
+}
+
+/// The contents of the file that has this name.
+pub fn contents(file: File, name: &str) -> io::Result<Box<dyn Read>> {
+    match ALL.iter().find(|it| name.ends_with(it.ending)) {
+        Some(compression) => (compression.open)(file),
+        None => Ok(Box::new(file)),
+    }
+}
+
+/// Refuses bytes that are still compressed.
+pub fn check_plain(bytes: &[u8]) -> Result<(), String> {
+    match ALL.iter().find(|it| (it.begins)(bytes)) {
+        Some(Compression { name, ending, .. }) => {
+            Err(format!("it is compressed with {name}; end its name in {ending}"))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,132 @@
+//! Files in the shapes that the public sources of case law have.
+
+use std::io::Write;
+
+use serde_json::json;
+
+use crate::{CSV, JSONL, clean, read};
+
+fn compressed(ending: &str, bytes: &[u8]) -> Vec<u8> {
+    match ending {
+        "bz2" => {
+            let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+            encoder.write_all(bytes).and_then(|()| encoder.finish())
+        }
+        "xz" => {
+            let mut encoder =
+                lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(0)).unwrap();
+            encoder.write_all(bytes).and_then(|()| encoder.finish())
+        }
+        _ => zstd::encode_all(bytes, 1),
+    }
+    .unwrap()
+}
+
+#[test]
+fn a_compressed_file_is_read_to_the_end_of_its_last_stream_or_is_refused() {
+    for ending in ["bz2", "xz", "zst"] {
+        for (name, text) in [("a.csv", CSV), ("a.jsonl", JSONL)] {
+            let (head, tail) = text.as_bytes().split_at(text.find('\n').unwrap() + 1);
+            let head = compressed(ending, head);
+            let whole = [head.clone(), compressed(ending, tail)].concat();
+            let full_name = format!("{name}.{ending}");
+            assert_eq!(read(&full_name, &whole, &[]), Ok(clean()));
+            for length in (1..whole.len()).filter(|&length| length != head.len()) {
+                assert!(
+                    read(&full_name, &whole[..length], &[]).is_err(),
+                    "{full_name} cut at {length} of {}+",
+                    head.len()
+                );
+            }
+        }
+        let misnamed = read("a.jsonl", compressed(ending, JSONL.as_bytes()), &[]).unwrap_err();
+        assert!(misnamed.contains(&format!("end its name in .{ending}")), "{misnamed}");
+    }
+}
+
+#[test]
+fn the_first_filled_column_is_the_text() {
+    let table =
+        "id,html,plain_text,type,sha1\n1,<p>Marked up</p>,Plain,lead,x\n2, ,Plain,dissent,y\n3,,,lead,z\n";
+    let expected = json!([
+        {"id": "1", "revision": 1, "text": "Marked up", "fields": {"kind": "lead"}},
+        {"id": "2", "revision": 1, "text": "Plain", "fields": {"kind": "dissent"}},
+        {"id": "3", "revision": 1, "text": "", "fields": {"kind": "lead"}},
+    ]);
+    assert_eq!(
+        read("a.csv", table, &["--text-column", "html|plain_text", "--fields", "kind=type"]),
+        Ok(expected)
+    );
+    let others = read("a.csv", table, &["--text-column", "html|plain_text"]).unwrap();
+    assert_eq!(others[0]["fields"], json!({"sha1": "x", "type": "lead"}));
+    assert!(
+        read("a.csv", table, &["--text-column", "htlm|plain_text", "--ignore", "html"])
+            .unwrap_err()
+            .contains("htlm")
+    );
+}
+
+#[test]
+fn text_and_fields_are_picked_from_nested_keys() {
+    let cases = concat!(
+        r#"{"id": 1, "name": "Roe v. Wade", "decision_date": "1/22/1973", "court": {"name": "SCOTUS", "docket": 1.10}, "#,
+        r#""citations": [{"cite": "410 U.S. 113"}, {"cite": "93 S. Ct. 705"}], "analysis": {"words": 4}, "#,
+        r#""casebody": {"Judges": ["Blackmun"], "opinions": [{"text": "We hold."}, {"text": "I dissent."}]}}"#,
+        "\n",
+        r#"{"id": 2, "citations": [{"cite": "1 U.S. 1"}], "casebody": {"judges": [], "opinions": []}}"#,
+    );
+    let with = |text, fields| {
+        read(
+            "a.jsonl",
+            cases,
+            &[
+                "--text-column",
+                text,
+                "--fields",
+                fields,
+                "--fields",
+                "filed=decision_date",
+                "--type",
+                "filed=%m/%d/%Y",
+            ],
+        )
+    };
+    let fields =
+        "title=name,court=court.name,docket=court.docket,citation=citations.cite,judges=casebody.judges";
+    let expected = json!([
+        {"id": "1", "revision": 1, "text": "We hold.\n\nI dissent.", "fields": {"title": "Roe v. Wade", "court": "SCOTUS",
+         "docket": "1.10", "filed": "1973-01-22", "citation": ["410 U.S. 113", "93 S. Ct. 705"], "judges": ["Blackmun"]}},
+        {"id": "2", "revision": 1, "text": "", "fields": {"citation": "1 U.S. 1"}},
+    ]);
+    assert_eq!(with("casebody.opinions.text", fields), Ok(expected));
+    for (text, fields, cause) in [
+        ("casebody.opinion.text", fields, "no such column or key"),
+        ("casebody.opinions", fields, "is not text"),
+        ("casebody.opinions.text", "court=court.nmae", "no such column or key"),
+        ("casebody.opinions.text", "court", "must be a string"),
+        ("casebody.opinions.text", "id=name", "reads anyway"),
+    ] {
+        let error = with(text, fields).unwrap_err();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn a_columns_own_name_may_have_a_dot_or_a_bar() {
+    for name in ["opinion.text", "a|b"] {
+        let filings =
+            read("a.jsonl", json!({"id": 1, name: "We hold."}).to_string(), &["--text-column", name]);
+        assert_eq!(filings.unwrap()[0]["text"], "We hold.");
+    }
+}
+
+#[test]
+fn a_joined_column_that_is_too_long_for_a_field_is_only_text() {
+    let body = "Affirmed.".repeat(8000);
+    let table = format!("id,title,body,notes\n1,Roe,{body},None\n");
+    let filing = &read("a.csv", table, &["--text-column", "title,body,notes"]).unwrap()[0];
+    assert_eq!(
+        (&filing["text"], &filing["fields"]),
+        (&json!(format!("Roe\n\n{body}\n\nNone")), &json!({"title": "Roe"}))
+    );
+}
