@@ -39,8 +39,8 @@ impl Disk for KeptDisk {
         self.disk.read_ahead(mapped)
     }
 
-    fn read_in(&self, mapped: &[u8], verify: &dyn Fn()) {
-        self.disk.read_in(mapped, verify)
+    fn read_in(&self, mapped: &[u8], read_and_verify: &dyn Fn()) {
+        self.disk.read_in(mapped, read_and_verify)
     }
 
     fn cache_room(&self) -> u64 {

@@ -17,6 +17,7 @@ pub mod state_file;
 mod uncached;
 mod unreadable;
 mod watch;
+mod witness;
 
 use std::{io, sync::Arc};
 
@@ -27,6 +28,7 @@ pub use resident::{cached_parts, lock_in_memory, unlock_in_memory};
 pub use uncached::Uncached;
 pub use unreadable::is_unreadable;
 pub use watch::Watch;
+pub use witness::{HUGE_PAGE_BYTES, Witness};
 
 pub trait Disk: Send + Sync {
     /// Makes an empty file, and any missing folders above it. A file of that name is replaced, but those who
@@ -45,9 +47,9 @@ pub trait Disk: Send + Sync {
     /// It does nothing where [`Self::page_ins`] would miss those pages.
     fn read_ahead(&self, _mapped: &[u8]) {}
 
-    /// Reads in a part of a mapped file without raising [`Self::page_ins`]. In return, `verify` must check all of that
-    /// part. It may not call the disk. Like [`Self::read_ahead`], this may do nothing.
-    fn read_in(&self, _mapped: &[u8], _verify: &dyn Fn()) {}
+    /// Lets `read_and_verify` bring in a part of a mapped file without raising [`Self::page_ins`]. In return, it must check
+    /// all of that part. Of the disk's calls it may make only [`Self::read_ahead`]. Like that one, this may do nothing.
+    fn read_in(&self, _mapped: &[u8], _read_and_verify: &dyn Fn()) {}
 
     /// About how many bytes of files can be cached. It may only decide how to read them.
     fn cache_room(&self) -> u64 {

@@ -113,11 +113,11 @@ impl Disk for RealDisk {
         let _ = unsafe { rustix::mm::madvise(start, offset + mapped.len(), rustix::mm::Advice::WillNeed) };
     }
 
-    fn read_in(&self, mapped: &[u8], verify: &dyn Fn()) {
+    fn read_in(&self, mapped: &[u8], read_and_verify: &dyn Fn()) {
         if self.counts_read_ahead.get() == Some(&true) {
             excused(|| {
-                self.read_ahead(mapped);
-                verify();
+                self.spares.make_room(mapped.len());
+                read_and_verify();
             });
         }
     }

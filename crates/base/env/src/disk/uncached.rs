@@ -8,7 +8,7 @@ use std::{fs, io, ops::Range, path::Path};
 
 use bytes::Bytes;
 
-use super::page_ins::excused;
+use super::{Witness, page_ins::excused};
 
 /// A mapped file, open for reads past the cache.
 pub struct Uncached(Option<fs::File>);
@@ -34,6 +34,28 @@ impl Uncached {
             };
             let _ = fs::fadvise(file, offset as u64, Some(length), fs::Advice::DontNeed);
         }
+    }
+
+    /// Caches the huge page at `offset` as one, if none of it is cached and the system can. It waits for the read.
+    pub fn read_huge_page(&self, offset: usize) {
+        // The mapping must not last: in one with this advice, the kernel may read missing pages by itself, uncounted.
+        #[cfg(target_os = "linux")]
+        if let Some(file) = &self.0 {
+            use memmap2::{Advice, MmapOptions};
+            // SAFETY: its bytes are never read.
+            let mapping =
+                unsafe { MmapOptions::new().offset(offset as u64).len(super::HUGE_PAGE_BYTES).map(file) };
+            // Without the first advice, the kernel would read the next huge page too.
+            let advice = [Advice::Random, Advice::HugePage, Advice::PopulateRead];
+            if rustix::param::page_size() == 4096 {
+                let _ = mapping.and_then(|mapping| advice.into_iter().try_for_each(|it| mapping.advise(it)));
+            }
+        }
+    }
+
+    /// Nothing, where the system has no witnesses.
+    pub fn witness(&self) -> Option<Witness> {
+        Witness::of(self.0.as_ref()?)
     }
 
     /// Each of these ranges, in order. No read counts as a page-in.

@@ -18,6 +18,7 @@ use super::{
     locking::Window,
     marks::Marks,
     paging::{LastUses, PAGE_BYTES, WINDOW_BYTES},
+    witnessing::Witnessed,
 };
 use crate::prefetch;
 
@@ -32,6 +33,8 @@ pub struct GuardedFile {
     pub(super) uncached: Option<Uncached>,
     pub(super) last_uses: LastUses,
     pub(super) windows: Box<[Window]>,
+    /// It comes before `bytes`, whose drop must be the one that frees a removed file.
+    pub(super) witnessed: Witnessed,
     path: String,
     bytes: Bytes,
     watch: Arc<Watch>,
@@ -60,6 +63,7 @@ impl GuardedFile {
             uncached,
             last_uses: LastUses::new(bytes.len()),
             windows: (0..bytes.len().div_ceil(WINDOW_BYTES)).map(|_| Window::default()).collect(),
+            witnessed: Witnessed::new(bytes.len()),
             path: path.into(),
             bytes,
             watch,
@@ -106,6 +110,10 @@ impl GuardedFile {
     /// Empty, past the end of the file.
     pub(super) fn window_bytes(&self, number: usize) -> &[u8] {
         self.bytes.chunks(WINDOW_BYTES).nth(number).unwrap_or_default()
+    }
+
+    pub(super) fn window_range(&self, number: usize) -> Range<usize> {
+        number * WINDOW_BYTES..self.bytes.len().min((number + 1) * WINDOW_BYTES)
     }
 
     pub(super) fn blocks_of_window(&self, window: usize) -> Range<usize> {
@@ -238,14 +246,18 @@ impl GuardedFile {
 
     /// Verifies those of the blocks that are in memory, and returns whether all were, and sound.
     fn verify_if_cached(&self, blocks: Range<usize>) -> bool {
+        self.bytes_of(&blocks).len()
+            == self.verified_cached_parts(blocks).iter().map(Range::len).sum::<usize>()
+    }
+
+    /// The same, but returns where the sound ones lie.
+    pub(super) fn verified_cached_parts(&self, blocks: Range<usize>) -> Vec<Range<usize>> {
         let range = self.bytes_of(&blocks);
-        let mut sound = 0;
-        for part in self.cached_parts(range.clone()) {
-            if self.verify_in_place(blocks_of(range.start + part.start..range.start + part.end)) {
-                sound += part.len();
-            }
-        }
-        sound == range.len()
+        let parts = self
+            .cached_parts(range.clone())
+            .into_iter()
+            .map(|part| range.start + part.start..range.start + part.end);
+        parts.filter(|part| self.verify_in_place(blocks_of(part.clone()))).collect()
     }
 
     fn verify_on_device(&self, blocks: Range<usize>) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::sync::{Weak, atomic::Ordering::Relaxed};
 
-use super::{Guard, locking, restoring::restore_some};
+use super::{Guard, locking, restoring::Restorer, witnessing::admit_most_verified};
 
 /// The share of the room for caching that may be locked. The kernel keeps single popular pages in the rest.
 const LOCKED_PERCENT: u64 = 60;
@@ -25,12 +25,12 @@ impl Guard {
         let is_short = bytes / 4 * 3 > room;
         self.is_memory_short.store(is_short, Relaxed);
         if is_short {
-            return self.lock_most_used(&files, room / 100 * LOCKED_PERCENT, &mut fitting.locking);
+            self.lock_most_used(&files, room / 100 * LOCKED_PERCENT, &mut fitting.locking);
+        } else {
+            locking::unlock_all(&files);
         }
-        locking::unlock_all(&files);
-        // Merges need room too, and near the limit the kernel's evictions are wanted.
-        if bytes / 4 * 5 < room {
-            restore_some(&files, &mut fitting.next_restored);
-        }
+        let mut restorer = Restorer::new(bytes, room);
+        admit_most_verified(&files, |file, number| restorer.make_whole(file, number));
+        restorer.go_round(&files, &mut fitting.next_restored);
     }
 }

@@ -10,6 +10,7 @@
 //! job that uses it finds the damage recorded too.
 //!
 //! [`fitting`] decides what is kept in memory, by [`locking`] or [`restoring`]. [`paging`] and [`pass`] read the rest.
+//! While pages keep coming in, [`witnessing`] proves that most of what jobs read is not among them.
 //!
 //! A read outside any job, as on a thread that a job has started, is verified on the spot. That is safe, but slower.
 
@@ -20,9 +21,9 @@ mod locking;
 mod marks;
 mod paging;
 mod pass;
-
 mod reads;
 mod restoring;
+mod witnessing;
 
 use std::sync::{
     Arc, OnceLock, Weak,

@@ -12,14 +12,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidemark_env::disk::{Uncached, cached_parts};
+use tidemark_env::disk::{HUGE_PAGE_BYTES, Uncached, cached_parts};
 
 use super::{GuardedFile, file::blocks_of, reads};
 
 pub(super) const PAGE_BYTES: usize = 4096;
 /// Passes over a file read this much at a time, and a search that waits behind it loses under a millisecond. It is also
 /// what is locked together, and locking less would split the huge pages.
-pub(super) const WINDOW_BYTES: usize = 2 << 20;
+pub(super) const WINDOW_BYTES: usize = HUGE_PAGE_BYTES;
 /// A tick of the clock, in page-ins, which are mostly counted in blocks of 512 bytes: 32 MiB.
 pub(super) const TICK_PAGE_INS: u64 = 1 << 16;
 /// A page that was used within this many ticks is not asked for: a system call for each read took a quarter of the CPU.
@@ -63,7 +63,8 @@ impl GuardedFile {
 
     fn read_ahead_unless_recent(&self, part: &[u8]) {
         let Range { start, end } = self.range_of(part);
-        if (start / WINDOW_BYTES..end.div_ceil(WINDOW_BYTES)).all(|window| self.is_locked(window)) {
+        let is_in_memory = |window| self.is_locked(window) || self.witnessed.was_whole(window);
+        if (start / WINDOW_BYTES..end.div_ceil(WINDOW_BYTES)).all(is_in_memory) {
             return;
         }
         let mut age = self.use_page(start);

@@ -184,6 +184,7 @@ impl Reads {
                 let blocks = |page| page * BLOCKS_A_PAGE..file.blocks().min((page + 1) * BLOCKS_A_PAGE);
                 earlier.ones().for_each(|page| file.add_untrusted(&blocks(page), foreign_uses, &mut runs));
             }
+            let runs = file.witnessed.spare(runs, epoch, foreign_uses);
             if !runs.is_empty() {
                 file.verify(&joined(runs), epoch);
             }
