@@ -35,12 +35,13 @@ fn plurals_are_found_wherever_a_word_can_stand() {
 }
 
 #[test]
-fn plain_words_stay_plain_and_their_forms_weigh_alike() {
+fn plain_words_stay_plain_and_their_added_forms_weigh_little() {
     let query = with_plurals("immunity of laws");
     assert_eq!((query.condition(), query.sought()), (None, "immunity of laws immunities law".into()));
-    let mut statistics = Statistics { frequencies: vec![50, 900, 30, 2, 400], ..Statistics::default() };
+    let mut statistics =
+        Statistics { documents: 4096, frequencies: vec![16, 900, 30, 2, 256], ..Statistics::default() };
     query.pool_forms(&mut statistics);
-    assert_eq!(statistics.frequencies, [50, 900, 400, 50, 400]);
+    assert_eq!(statistics.frequencies, [16, 900, 30, 1024, 2048]);
 }
 
 fn passages(query: &str, text: &str, count: u8) -> Vec<Passage> {
@@ -63,6 +64,15 @@ fn passages_come_best_first_with_their_pages() {
     assert_eq!(found[0].highlights, [[0, 16], [29, 33]]);
     assert_eq!(passages("estoppel", &text, 3).len(), 1);
     assert_eq!(passages("estoppel", "", 3), []);
+}
+
+#[test]
+fn a_word_at_the_limit_of_a_passage_is_whole_and_in_just_one() {
+    for length in 2025..2050 {
+        let found = passages("jury", &format!("jury {} juries", "x".repeat(length)), 3);
+        let lengths = found.iter().flat_map(|passage| &passage.highlights).map(|[from, to]| to - from);
+        assert_eq!(Vec::from_iter(lengths), [4, 6], "{length}");
+    }
 }
 
 const WORDS: [&str; 14] = [

@@ -38,14 +38,20 @@ impl Query {
         (!self.forms.iter().any(is_of_earlier)).then(|| ids.iter().map(|&id| &*self.terms[id].text).collect())
     }
 
-    /// Gives all the forms of a word the frequency of the commonest. A rare plural would otherwise outscore the word itself.
-    pub fn pool_forms(&self, Statistics { frequencies, .. }: &mut Statistics) {
-        for form in &self.forms {
-            frequencies[form.written] = frequencies[form.written].max(frequencies[form.added]);
+    /// Raises each added form's frequency, so that it weighs about a quarter of what the word's commonest form does. At full
+    /// weight a noun would count twice, and a rare plural would outscore the word itself: see `journal/plurals.md`.
+    pub fn pool_forms(&self, Statistics { documents, frequencies, .. }: &mut Statistics) {
+        // A weight is about the logarithm of `documents / frequency`.
+        let halve = |frequency: u64| frequency.saturating_mul(*documents).isqrt();
+        let is_written = |id| self.forms.iter().any(|form| form.written == id);
+        let mut raised = Vec::new();
+        for forms in self.forms.chunk_by(|one, next| one.written == next.written) {
+            let added = forms.iter().map(|form| form.added);
+            let commonest =
+                added.clone().map(|id| frequencies[id]).fold(frequencies[forms[0].written], u64::max);
+            raised.extend(added.filter(|&id| !is_written(id)).map(|id| (id, halve(halve(commonest)))));
         }
-        for form in &self.forms {
-            frequencies[form.added] = frequencies[form.added].max(frequencies[form.written]);
-        }
+        raised.into_iter().for_each(|(id, frequency)| frequencies[id] = frequency);
     }
 }
 

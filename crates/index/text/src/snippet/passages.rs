@@ -4,7 +4,7 @@ use std::{cmp::Reverse, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Match, WORDS, cut, star_pages, window};
+use super::{Cut, MAX_BYTES, Match, WORDS, cut, star_pages, window};
 use crate::{Query, scan::Scan};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,7 +47,8 @@ pub(super) fn best<E>(
         && let Some((_, span, words)) = stretches.pop()
     {
         stop()?;
-        let made = cut(text, scan, matches, span, WORDS, words.clone());
+        let mut made = cut(text, scan, matches, span, WORDS, words.clone());
+        end_on_a_whole_word(text, scan, &mut made);
         if let Some(span) = span {
             let rest = [words.start..made.words.start, made.words.end.max(span.first + 1)..words.end];
             stretches.extend(rest.into_iter().filter_map(best_within));
@@ -56,6 +57,24 @@ pub(super) fn best<E>(
         passages.extend((!made.bytes.is_empty()).then(|| placed(text, made)));
     }
     Ok(passages)
+}
+
+/// The limit on bytes may have cut a word in two. That word is left whole for another passage.
+fn end_on_a_whole_word(text: &str, scan: &Scan<'_>, Cut { snippet, words, bytes }: &mut Cut) {
+    if bytes.len() + char::MAX.len_utf8() <= MAX_BYTES {
+        return;
+    }
+    let next = scan.offsets(text, words.end..words.end + 1);
+    let Some(&(start, _)) = next.first().filter(|word| (bytes.start + 1..bytes.end).contains(&word.0)) else {
+        return;
+    };
+    snippet.text = text[bytes.start..start].trim_end().into();
+    bytes.end = bytes.start + snippet.text.len();
+    let length = snippet.text.chars().count() as u32;
+    snippet.highlights.retain_mut(|[from, to]| {
+        *to = length.min(*to);
+        from < to
+    });
 }
 
 fn placed(text: &str, Cut { snippet, mut bytes, .. }: Cut) -> Passage {
