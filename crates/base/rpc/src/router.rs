@@ -1,6 +1,6 @@
 //! Which handler answers which method.
 
-use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
+use std::{any::type_name, collections::BTreeMap, marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -56,7 +56,7 @@ type Handler = Arc<dyn for<'a> Fn(Caller<'a>, Bytes, Context) -> BoxFuture<'a, V
 /// Clones share their routes, and routes may be added while serving. Until a method has one, its calls are
 /// refused as not ready.
 #[derive(Clone, Default)]
-pub struct Router(Arc<RwLock<BTreeMap<u16, Handler>>>);
+pub struct Router(Arc<RwLock<BTreeMap<u16, (&'static str, Handler)>>>);
 
 impl Router {
     pub fn new() -> Self {
@@ -99,7 +99,9 @@ impl Router {
                 reply_frame::<C>(node, reply)
             })
         });
-        self.0.write().insert(C::METHOD, erased);
+        if let Some((other, _)) = self.0.write().insert(C::METHOD, (type_name::<C>(), erased)) {
+            assert_eq!(other, type_name::<C>(), "two kinds of call have the number {}", C::METHOD);
+        }
         self
     }
 
@@ -110,7 +112,7 @@ impl Router {
         message: Bytes,
         context: Context,
     ) -> Vec<u8> {
-        let handler = self.0.read().get(&method).cloned();
+        let handler = self.0.read().get(&method).map(|(_, handler)| handler.clone());
         match handler {
             Some(handler) => handler(caller, message, context).await,
             None => refusal_frame(Refusal::NotReady(format!(
