@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_api::{NodeRole, NodeUsage, Status};
+use tidemark_api::{NodeRole, NodeState, NodeUsage, Status};
 use tidemark_client::{Client, ClientOptions};
 
 /// A later answer would be filed under the wrong time.
@@ -37,7 +37,8 @@ impl Usage {
             |url: &String| Client::new(&ClientOptions { urls: vec![url.clone()], ..connection.clone() });
         let asked = (MAX_CALLS / status.nodes.len().max(1)).max(1);
         let gateways = connection.urls.iter().take(asked).map(only).collect::<Result<Vec<_>, _>>()?;
-        let all = status.nodes.iter().filter(|node| node.role == NodeRole::Gateway).count();
+        let running = status.nodes.iter().filter(|node| node.state != NodeState::Down);
+        let all = running.filter(|node| node.role == NodeRole::Gateway).count();
         let gateway_weight = (all as f64 / gateways.len() as f64).max(1.0);
         Ok(Self { gateways, gateway_weight, last_seen: HashMap::new() })
     }
