@@ -197,6 +197,18 @@ Two more models that wrote none of these changes read them.
 
 `ranking::only_an_eligible_case…`, new in 0.4.0, failed in 18 of 32 runs. Its session named no token commit, so a search could rightly pin one from before the load. The session now covers all three indexes.
 
+### Corrections, restores and one dense rule
+
+| Test | Change | Second reader |
+|-|-|-|
+| `seeds::a_correction_is_shown_after_drafts…` | This expected failure depended on a seed's draw. The scripted `a_late_copy_of_a_veiled_put_deletes_nothing…` replaces it, and fails without the fix | None yet |
+| `paused_gateway::of_batches_that_waited…` | 40 fresh puts must each land within 150 simulated ms, where one had 1 s | None yet |
+| The store's model, and `an_erasure_removes_a_veiled_filing…` | A keyword read of a veiled filing with no row must say `is_veiled`. They required the opposite | None yet |
+| The model of `base/seals/tests/stories` | Like the product, it no longer widens restored veils | None yet |
+| `the_limits_by_which_holds_replay_stay_as_they_are` | Codebook 6's limits doubled before its release, since they now count the cluster's matches | None yet |
+| The gateway's two tests of `may_hold_more`, and the vector crate's model partition | They drive `Inquiry`, and the model answers as a whole cluster. `partitionings.rs` has real partitions | None yet |
+| `log_nodes_are_not_all_ready…`, which is new | Its draft gave two copies of 13 MB a minute over 2 Mbit/s, which no design could meet. The links have 10, and it fails without the fix | None yet |
+
 ## In 0.3.0
 
 A reviewer who had written none of these changes read each test, checker and model that lost or changed a

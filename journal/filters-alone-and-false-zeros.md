@@ -35,5 +35,6 @@ request had `sort`, so they now do so for these lists too.
 The counts are the ordinary ones, so they leave out the sealed with no code of their own. A search with hits makes no
 further call. One with no hits and a filter that many filings pass makes one call to one partition. Only a field that
 fails costs a facet, on one partition if that has the field. These costs follow from the code, and were not timed.
+They should have been: that one call was a full count, and [took a seventh of a shard's CPU](sharing-64-cores.md). It now stops at the first filing that passes.
 
 The price is that a list with one right value and one misspelt value has hits, and so gets no warning.

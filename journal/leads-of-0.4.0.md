@@ -4,16 +4,13 @@ The models that tested 0.4.0's changes saw or reasoned out the following, and ha
 
 ## Possible losses, leaks and wrong answers
 
-- Seed 70004 of `--load stories` fails at adc23e7d, the only one of 150 new seeds. It is among the known issues, and nobody has traced it. `filing-415` is put under revision 1 in dockets 412, 413, 412 and 413
-  around the making of a rule on each. After a restart, a seal of 412 through revision 2 begins, and a public put of revision 1 is acknowledged. A search at the next commit lacks it.
-- A cluster's first import of seals, a late writer's old watermark and its put without one could all fall between two barriers of one gateway (40 ms), and not close the cluster.
-- An emptied log node is `ready` before it has copied a parked file. Losing every log node's disk within one copy's time loses the file.
-- A lost history's veil whose stamp lies in a later forced recovery's own step keeps that stamp.
-- Backups don't record the rows that an erasure removed under a veil. After a restore, a late put that had lost to such a row can be stored: older vectors, or an earlier public text under a sparing veil.
-- `restore --seals-from` widens an uncorrected veil, so a later correction under the same revision is superseded there, though the old cluster shows it. This was seen on real processes, and docs/seals.md states it only for imports.
-- Pages after a seal keep the first page's ranking, so they may list a filing as `has_parallel_citation` that only the sealed case linked to the query. docs/ranking.md says so.
+- Vectors that a writer puts with `only_if_newer` during a restore, before their removal arrives, make the store drop that removal. A late stamped copy of the same revision could then replace them.
+- After a restored cluster opens, a writer that starts late and replays a veiled draft does not close it again, as it would under an ended seal. docs/seals.md counts that draft as a correction.
+- A shard that rejoins with commit numbers above a recovery's may pass over the writes since that recovery, and the next forced recovery may not tell the admin to go back that far.
+- Screening compares a put's unlifted stamp with a partition's lifted ones. After two lost recoveries, a delayed put that matches a rule may be taken for a late copy, and leave no veil.
+- A veil that an earlier release exported lists no recoveries, and is judged by its stamp alone.
 
-Follow these soon. Of nine earlier leads of this kind, all nine were real.
+Follow these soon. Of sixteen earlier leads of this kind, fifteen were real. The other was that pages after a seal keep the first page's ranking, which the promise on cursors requires.
 
 ## Outages and messages
 

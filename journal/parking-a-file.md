@@ -36,7 +36,7 @@ Each erasure finished with no trace and no parked file left, and the sampled row
 
 - **All the log nodes moved to new addresses.** The shard waited for the old ones. It now asks every log node.
 - **Each host lost its disk in turn,** and was `ready` again before the next. Nothing copied a parked file again, so the partition was lost. Now, while its shard is away, every log node with room
-  copies it from another. An emptied node does not wait for that copy before it is `ready`, so losing every log node's disk within the time of one copy would still lose it.
+  copies it from another. At first an emptied node did not wait for that copy before it was `ready`, and over thin links an operator could wipe the last one. Now neither the last host nor a new node is `ready` until a second disk has the file.
 
 ## Cost
 
