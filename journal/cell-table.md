@@ -117,3 +117,28 @@ Cards behaved as small pages do, although the kernel reported huge ones. We did 
 - Let the audit follow 86 rows, as searches do, and spend the spare recall: 15% by the last row of the first table, if recall after later seals allows.
 - Keep each card beside its entry, so that a cell's are in one page. That takes 120 more bytes a row.
 - Stop keeping the copies of fields while the table serves every filter.
+
+## A second look
+
+Under writes, the stage's hottest instructions were prefetches, which we take to be waiting for their pages. We tried ten changes at once in one store of 7 million real documents under 10,500 writes/s.
+Each search drew each change at random, and we compared the times of the same query with and without it, over 34,000 searches. A switch that did nothing showed -0.3%.
+
+| Change | The whole stage | Kept |
+| --- | --- | --- |
+| Asking for a batch's directories and tails in bursts | -1.8%, and -3.6% by courts | Yes |
+| Finding rows in the segments in bursts | -1.7% | Yes |
+| Asking for each part's first sketch in a burst | -1.2% | Yes |
+| Asking for keyword rows' lives in bursts, with their second lines | -1.2%, and -9.8% with required words | Yes |
+| Bursts for records, or for the pages of columns; four times as many entries before a contest; twice the lines ahead | Within 0.5% each | No |
+| A margin of 1.05 spreads; six eighths of the columns | +1.1%; +1.0% | No |
+
+**A better order of cells was not to be had.** We expected a cell's spread along the query to predict its best rows. With the same rows and 400 real queries, these many cells held 98% of the true best 50.
+The means and covariances came from half of the rows, and recall was counted on the other half.
+
+| Cells ranked by | Cells | Entries |
+| --- | --- | --- |
+| The centroid's direction, as today | 326 | 290,000 |
+| That, favouring large cells or small ones | 316; 348 | 299,000; 290,000 |
+| The mean of the entries | 378 | 373,000 |
+| That plus two deviations, alike in every direction | 354 | 320,000 |
+| That plus two deviations, by the full covariance | 372 | 327,000 |

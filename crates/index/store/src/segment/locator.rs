@@ -51,7 +51,12 @@ impl Locator {
     }
 
     pub fn prefetch(&self, ordinal: Ordinal, born: u32) {
-        prefetch(&self.slots[self.start(hash(ordinal, born))]);
+        prefetch(self.slot_address(ordinal, born));
+    }
+
+    #[inline]
+    pub fn slot_address(&self, ordinal: Ordinal, born: u32) -> *const u32 {
+        self.slots.as_ptr().wrapping_add(self.start(hash(ordinal, born)))
     }
 
     /// The rows that may be the version's. The first nearly always is.

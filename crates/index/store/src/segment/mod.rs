@@ -30,7 +30,7 @@ pub use gone::Gone;
 use locator::Locator;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::{Commit, PutVersion, record::Put};
-use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
+use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch, prefetch_all};
 pub use write::{Blanks, Merge, NewRow, NewSeals, build};
 
 use crate::{
@@ -308,6 +308,15 @@ impl<F> Segment<F> {
         prefetch(&self.lives[row as usize]);
     }
 
+    /// Like [`Self::prefetch_row`], for many rows that lie far apart.
+    #[inline]
+    pub fn prefetch_rows(&self, rows: &[u32]) {
+        let lives = rows.iter().map(|&row| self.lives.as_ptr().wrapping_add(row as usize));
+        prefetch_all(lives.clone());
+        // One in eight ends in the next line.
+        prefetch_all(lives.map(|life| life.wrapping_add(1).wrapping_byte_sub(1)));
+    }
+
     fn offset(&self, born: Commit) -> u32 {
         born.0.wrapping_sub(self.span().first.0) as u32
     }
@@ -379,24 +388,27 @@ pub fn locate<F>(segments: &[Arc<Segment<F>>], ordinal: Ordinal, born: Commit) -
 pub fn locate_all<F>(segments: &[Arc<Segment<F>>], versions: &[(Ordinal, Commit)]) -> Vec<Option<Location>> {
     /// About as many misses as a core keeps in flight, a few times over.
     const BATCH: usize = 64;
-    let mut locations = Vec::with_capacity(versions.len());
-    for batch in versions.chunks(BATCH) {
-        let mut places = [None; BATCH];
-        for (place, &(ordinal, born)) in places.iter_mut().zip(batch) {
-            *place = covering(segments, born);
-            place.inspect(|(_, segment)| segment.locator.prefetch(ordinal, segment.offset(born)));
-        }
-        for (place, &(ordinal, born)) in places.iter().zip(batch) {
-            if let Some((_, segment)) = place
-                && let Some(row) = segment.locator.candidates(ordinal, segment.offset(born)).next()
+    let mut locations = vec![None; versions.len()];
+    for (batch, found) in versions.chunks(BATCH).zip(locations.chunks_mut(BATCH)) {
+        prefetch_all(found.iter_mut().zip(batch).filter_map(|(found, &(ordinal, born))| {
+            let (place, segment) = covering(segments, born)?;
+            *found = Some(Location { segment: place, row: 0 });
+            Some(segment.locator.slot_address(ordinal, segment.offset(born)))
+        }));
+        prefetch_all(found.iter_mut().zip(batch).filter_map(|(found, &(ordinal, born))| {
+            let place = found.take()?.segment;
+            let segment = &segments[place];
+            let row = segment.locator.candidates(ordinal, segment.offset(born)).next()?;
+            *found = Some(Location { segment: place, row });
+            Some(segment.lives.as_ptr().wrapping_add(row as usize))
+        }));
+        for (found, &(ordinal, born)) in found.iter_mut().zip(batch) {
+            if let Some(Location { segment: place, row }) = *found
+                && (segments[place].ordinal(row), segments[place].born(row)) != (ordinal, born)
             {
-                segment.prefetch_row(row);
+                *found = segments[place].find(ordinal, born).map(|row| Location { segment: place, row });
             }
         }
-        locations.extend(places.iter().zip(batch).map(|(place, &(ordinal, born))| {
-            let (place, segment) = (*place)?;
-            segment.find(ordinal, born).map(|row| Location { segment: place, row })
-        }));
     }
     locations
 }

@@ -76,8 +76,7 @@ impl Listed<'_, '_> {
             let rows = conditions.candidates(place);
             hopeful.reserve(rows.len());
             let mut ahead = rows.chunks(BURST);
-            let mut ask_ahead =
-                || ahead.next().unwrap_or_default().iter().for_each(|&row| segment.prefetch_row(row));
+            let mut ask_ahead = || segment.prefetch_rows(ahead.next().unwrap_or_default());
             ask_ahead();
             for (burst, rows) in (1_usize..).zip(rows.chunks(BURST)) {
                 if (burst * BURST).is_multiple_of(ROWS_BETWEEN_CHECKS) {

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use tidemark_segment::{Stopped, prefetch};
+use tidemark_segment::{Stopped, prefetch, prefetch_all};
 
 use super::{
     ANY_TAG, Cell, CellTable, Record, RowId, Shelf, Sorted, Tail, factor,
@@ -193,7 +193,7 @@ impl<'a> TableReader<'a> {
                     crowded.extend((!self.read_alone(probed, contest)?).then_some((number, group)));
                     continue;
                 }
-                self.take(probed);
+                self.probed.push(probed);
                 if self.probed.len() >= BATCH_CELLS {
                     self.read(contest, usize::MAX);
                     contest.collector.check()?;
@@ -227,7 +227,7 @@ impl<'a> TableReader<'a> {
     ) -> Result<bool, Stopped> {
         self.read(contest, usize::MAX);
         self.enter(contest)?;
-        self.take(probed);
+        self.probed.push(probed);
         self.read(contest, CROWD);
         let is_read = self.passed.len() <= CROWD;
         if !is_read {
@@ -244,31 +244,45 @@ impl<'a> TableReader<'a> {
         Ok(())
     }
 
-    /// Adds a cell to the batch, and asks for what is read of it first.
-    #[inline(always)]
-    fn take(&mut self, probed: Probed<'a>) {
-        let sorted = &probed.cell.sorted;
-        match &self.filter {
-            Some(filter) => {
-                probed.cell.tail.prefetch_tags(probed.tail_length);
-                for range in filter.ranges.iter().filter(|_| sorted.count() > 0) {
-                    [range.start, range.end]
-                        .iter()
-                        .for_each(|&tag| prefetch(&sorted.starts(filter.leading)[tag]));
-                }
+    /// Asks for what is read first of the batch's cells. Each is in a page of its own, so they go in bursts.
+    fn ask_for_heads(&self) {
+        let sorted = self.probed.iter().map(|probed| &probed.cell.sorted).filter(|sorted| sorted.count() > 0);
+        let Some(filter) = &self.filter else {
+            prefetch_all(sorted.clone().map(|sorted| sorted.factors().as_ptr()));
+            return sorted
+                .flat_map(|sorted| sorted.factors().iter().take(8).skip(2))
+                .for_each(|it| prefetch(it));
+        };
+        let starts = sorted.map(|sorted| sorted.starts(filter.leading));
+        let tails = self.probed.iter().filter(|probed| probed.tail_length > 0);
+        prefetch_all(tails.clone().map(|probed| probed.cell.tail.start()));
+        for range in &filter.ranges {
+            prefetch_all(starts.clone().map(|starts| &raw const starts[range.start]));
+            // A short range mostly ends in the same line.
+            if range.len() > 2 {
+                prefetch_all(starts.clone().map(|starts| &raw const starts[range.end]));
             }
-            None if sorted.count() > 0 => {
-                sorted.factors().iter().take(8).for_each(|factors| prefetch(factors))
-            }
-            None => {}
         }
-        self.probed.push(probed);
+        tails.for_each(|probed| probed.cell.tail.prefetch_tags(probed.tail_length));
+    }
+
+    /// Asks for the first sketch of each part, so that the kernel need not wait for their pages one by one.
+    fn ask_for_sketches(&self) {
+        let start = |own: &[Block]| {
+            self.sketches[own[0].segment as usize]
+                .as_ptr()
+                .wrapping_add(own[0].first as usize * self.table.width)
+        };
+        for blocks in [&self.blocks.runs, &self.blocks.singles] {
+            prefetch_all(blocks.chunk_by(|a, b| a.segment == b.segment).map(start));
+        }
     }
 
     /// Adds the batch's entries that pass to `passed`. It may give up once those are more than `most`.
     fn read(&mut self, contest: &Contest<'_, impl DenseCollector>, most: usize) {
         let least = contest.least_lead();
         let promises = &contest.promises;
+        self.ask_for_heads();
         let mut probed = std::mem::take(&mut self.probed);
         self.kernel.run(
             #[inline(always)]
@@ -287,6 +301,7 @@ impl<'a> TableReader<'a> {
         self.probed = probed;
 
         let first = self.passed.len();
+        self.ask_for_sketches();
         self.kernel.screen(&promises.query, least, (&self.sketches, &self.blocks), &mut self.passed);
         self.blocks.clear();
         self.passed[first..].iter().for_each(|own| prefetch(self.parts.record(own.segment, own.entry)));

@@ -90,6 +90,11 @@ impl Tail {
     }
 
     #[inline(always)]
+    pub fn start(&self) -> *const u8 {
+        self.lines.as_ptr().cast()
+    }
+
+    #[inline(always)]
     pub fn prefetch_tags(&self, count: usize) {
         /// The processor follows a longer tail by itself.
         const MOST_LINES: usize = 4;
