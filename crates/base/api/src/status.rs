@@ -17,6 +17,8 @@ pub struct Status {
     /// The partitions, and the voters, that are ready in fewer zones than they should be.
     pub zone_shortfalls: Vec<ZoneShortfall>,
     pub partitions: u16,
+    /// Null unless the partitions are being split.
+    pub split: Option<SplitStatus>,
     pub replicas: u16,
     pub dense_dims: usize,
     pub token_dims: usize,
@@ -34,6 +36,34 @@ pub struct Status {
     pub documents_to_resplit: u64,
     /// That work is waiting, because a shard's disk is nearly full.
     pub resplit_lacks_room: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SplitStatus {
+    pub phase: SplitPhase,
+    /// The number of partitions before the split.
+    pub from: u16,
+    /// The number after it.
+    pub to: u16,
+    /// The shards of the partitions that do not serve. In `nodes` they have no `partition`.
+    pub shards: Vec<SplitShard>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SplitPhase {
+    /// The old partitions serve, and the new ones are being copied from them. The split can still be cancelled.
+    Filling,
+    /// The new partitions serve, and the old ones' shards will soon be free.
+    Retiring,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SplitShard {
+    pub address: String,
+    /// A new partition while filling, and an old one while retiring.
+    pub partition: u16,
+    pub ready: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

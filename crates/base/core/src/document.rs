@@ -35,13 +35,13 @@ impl DocKey {
     }
 
     /// Which of `partitions` equal slot ranges holds this document.
-    pub const fn partition(self, partitions: u16) -> u16 {
-        (self.slot() as u32 * partitions as u32 / SLOTS as u32) as u16
+    pub fn partition(self, partitions: u16) -> u16 {
+        crate::Partitioning { initial: partitions, factor: 1 }.of_key(self).number
     }
 }
 
 /// The slots from `start` up to, but not including, `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SlotRange {
     pub start: u16,
     pub end: u16,
@@ -53,6 +53,10 @@ impl SlotRange {
     pub fn of_partition(partition: u16, partitions: u16) -> Self {
         let first_slot = |p: u16| (u32::from(p) * u32::from(SLOTS)).div_ceil(u32::from(partitions)) as u16;
         Self { start: first_slot(partition), end: first_slot(partition + 1) }
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.start <= other.start && other.end <= self.end
     }
 
     pub fn contains(self, key: DocKey) -> bool {

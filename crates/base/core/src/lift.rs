@@ -44,3 +44,10 @@ impl Lifts {
         PutStamp(stamp.0 + PutStamp::at(Commit(step)).0)
     }
 }
+
+impl<'a> FromIterator<&'a Self> for Lifts {
+    /// Joins those of a partition's ancestors and its own, which come oldest first.
+    fn from_iter<I: IntoIterator<Item = &'a Self>>(parts: I) -> Self {
+        Self(parts.into_iter().flat_map(|part| &part.0).cloned().collect())
+    }
+}

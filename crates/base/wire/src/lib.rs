@@ -14,6 +14,7 @@ pub mod recovery;
 pub mod replica;
 pub mod seals;
 pub mod shard;
+pub mod splits;
 
 pub use call::{Call, Link, PROTOCOL_VERSION, Refusal};
 pub use tidemark_core::Address;

@@ -7,7 +7,8 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, Lift, PerIndex, RoleChange, SlotRange, Timestamp, Veil, Waiver,
+    Commit, CommitStamp, Commits, Index, Lift, Partition, PerIndex, RoleChange, SlotRange, Timestamp, Veil,
+    Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
@@ -136,7 +137,7 @@ pub enum Action {
     },
     /// [`Self::OfferLiftedBasis`] with no lift. Only the logs of format 6 and earlier have it.
     OfferBasis {
-        partition: u16,
+        partition: Partition,
         basis: Box<crate::recovery::Basis>,
     },
     /// Keeps analysts out, because seals may be missing.
@@ -160,7 +161,7 @@ pub enum Action {
     ChangeOrders(OrderChange),
     /// Makes this the partition's basis, with the lifts that it needs, unless it has one for the same recovery.
     OfferLiftedBasis {
-        partition: u16,
+        partition: Partition,
         basis: Box<crate::recovery::Basis>,
         lifts: Box<PerIndex<Option<Lift>>>,
     },

@@ -6,13 +6,17 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, Models, PerIndex, TokenBits};
+use tidemark_core::{Commits, Models, Partition, Partitioning, PerIndex, SlotRange, TokenBits};
 
-use crate::{Address, Call};
+use crate::{
+    Address, Call,
+    splits::{Partitionings, Splits},
+};
 
-/// What `init` fixes for the life of a cluster.
+/// What `init` fixes for the life of a cluster, apart from the number of partitions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
+    /// A split changes it when it switches.
     pub partitions: u16,
     pub replicas: u16,
     pub dense_dims: u16,
@@ -96,7 +100,7 @@ pub struct Member {
     pub role: Role,
     pub zone: Option<String>,
     /// The partition that a shard holds. A spare has none.
-    pub partition: Option<u16>,
+    pub partition: Option<Partition>,
     pub state: NodeState,
     /// The node is leaving: it still serves, but gets no new data.
     pub draining: bool,
@@ -110,6 +114,7 @@ pub struct ClusterMap {
     pub cluster: u128,
     pub version: u64,
     pub settings: Settings,
+    pub splits: Splits,
     /// Sorted by address.
     pub members: Vec<Member>,
 }
@@ -124,15 +129,32 @@ impl ClusterMap {
         self.members.iter().filter(move |member| member.role == role)
     }
 
+    pub fn partitionings(&self) -> Partitionings {
+        Partitionings::new(&self.settings, self.splits)
+    }
+
+    pub fn serving(&self) -> Partitioning {
+        self.partitionings().serving
+    }
+
+    pub fn slots(&self, partition: Partition) -> SlotRange {
+        self.serving().slots(partition)
+    }
+
+    /// The [holders](Self::holders) of the serving partition with this number.
+    pub fn replicas(&self, number: u16) -> impl Iterator<Item = &Member> {
+        self.holders(self.serving().partition(number))
+    }
+
     /// The shards that are given this partition, in any state.
-    pub fn replicas(&self, partition: u16) -> impl Iterator<Item = &Member> {
+    pub fn holders(&self, partition: Partition) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| member.partition == Some(partition))
     }
 
     /// The ready ones, in an order that is the same on every node. It is not that of their addresses, because
     /// machines with neighbouring addresses tend to fail together.
-    pub fn scattered_ready(&self, partition: u16) -> impl ExactSizeIterator<Item = &Member> {
-        let mut ready = Vec::from_iter(self.replicas(partition).filter(|it| it.state == NodeState::Ready));
+    pub fn scattered_ready(&self, partition: Partition) -> impl ExactSizeIterator<Item = &Member> {
+        let mut ready = Vec::from_iter(self.holders(partition).filter(|it| it.state == NodeState::Ready));
         ready.sort_by_cached_key(|member| crc32fast::hash(member.address.as_bytes()));
         ready.into_iter()
     }
@@ -153,12 +175,14 @@ pub struct Identity {
 pub struct Report {
     pub ready: bool,
     /// The partition that a shard's report is about. It counts only while the map gives it that one.
-    pub partition: Option<u16>,
+    pub partition: Option<Partition>,
     /// The commits that a shard would reopen at after a power loss, verified since it last started.
     pub checkpointed: Option<Commits>,
     /// The `elapsed_ms` of the commits that a shard has applied.
     pub applied_ms: PerIndex<u64>,
     pub documents: PerIndex<u64>,
+    /// A shard has filings that it must bring under the newest rules for words.
+    pub has_old_words: bool,
     /// The size of the store that a shard has open, or of a log node's batches.
     pub stored_bytes: u64,
     pub claim: Claim,
@@ -172,8 +196,8 @@ pub struct Report {
 /// What a shard knows of its disk, whether or not it has a store open.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardDisk {
-    /// The partitions of which it has a copy, or is making one.
-    pub copies: BTreeSet<u16>,
+    /// The slots of each copy that it has or is making, whether or not the map has such a partition.
+    pub copies: BTreeSet<SlotRange>,
     /// What is free beyond the shard's reserve. None if the disk has not said.
     pub room_bytes: Option<u64>,
     /// For some seconds it has hung, failed, or had no room for the copy that the shard needs.
@@ -187,7 +211,7 @@ pub enum Claim {
     Nothing,
     /// The shard has yet to look at its disk, and is given no new partition until it has.
     Undecided,
-    Partition(u16),
+    Partition(Partition),
 }
 
 /// To the map's leader. A node's first heartbeat is also how it joins.

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_core::Partition;
 
 use crate::{Call, Link};
 
 /// Names a parked file. The shard draws a new `id` for each attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    pub partition: u16,
+    pub partition: Partition,
     pub id: u128,
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, Lifts, PerIndex,
+    Commit, CommitStamp, Commits, Index, Lifts, Partition, PerIndex,
     record::{BatchId, BatchRef},
 };
 
@@ -45,7 +45,7 @@ impl Call for GetMissingBatches {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRecoveries {
     pub index: Index,
-    pub partition: u16,
+    pub partition: Partition,
 }
 
 impl Call for GetRecoveries {
@@ -57,9 +57,9 @@ impl Call for GetRecoveries {
 pub struct Recoveries {
     /// Oldest first.
     pub all: Vec<Recovery>,
-    /// What was last chosen for the partition. Only the keyword index keeps it.
+    /// What was last chosen for the partition, or for one that it was split from. Only the keyword index keeps it.
     pub basis: Option<Basis>,
-    /// Those of all the bases that were ever chosen for the partition. Only the keyword index keeps them.
+    /// Those of all the bases that were ever chosen for those. Only the keyword index keeps them.
     pub lifts: PerIndex<Lifts>,
     /// The numbers that were lately left unused after roll calls, unless a forced recovery has since named a loss from
     /// before them.

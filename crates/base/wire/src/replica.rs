@@ -25,6 +25,7 @@ impl Call for DiskFails {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LendFiles {
     pub loan: u128,
+    /// The peer's own, or a child's. A child has each file [cut](CutLentFile) before it reads it.
     pub slots: SlotRange,
 }
 
@@ -44,6 +45,22 @@ pub struct LentFile {
     pub bytes: u64,
     /// A checksum of the file's two ends. Files end in their own checksums, so equal ones are the same file.
     pub fingerprint: u32,
+}
+
+/// Has a parent cut a lent file down to the child's slots, and drop the one that it cut before. The reply is the new size.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CutLentFile {
+    pub loan: u128,
+    pub name: String,
+}
+
+impl Call for CutLentFile {
+    const METHOD: u16 = 446;
+    type Reply = u64;
+
+    fn link(&self) -> Link {
+        Link::Bulk
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -48,7 +48,7 @@ impl Services {
         let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
         let barrier = log.barrier();
         barrier.recall(keeper.seen_rosters());
-        let shards = Shards::start(env.clone(), rpc.clone(), settings.partitions, metrics.clone());
+        let shards = Shards::start(env.clone(), rpc.clone(), first.serving(), metrics.clone());
         shards.follow(&first, &keeper.identity().address);
         let views = Views::start(env.clone(), shards.clone(), log.clone(), metrics.clone());
         let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, map.clone());

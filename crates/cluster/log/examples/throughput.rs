@@ -108,7 +108,12 @@ async fn main() -> anyhow::Result<()> {
         writes.push(tokio::spawn(async move {
             let commit = writer.submit(INDEX, submission, soon()).await?.commit;
             let checkpointed = Some(Commits { keyword: commit, ..Commits::default() });
-            shard.set_report(Report { ready: true, partition: Some(0), checkpointed, ..Report::default() });
+            shard.set_report(Report {
+                ready: true,
+                partition: Some(0.into()),
+                checkpointed,
+                ..Report::default()
+            });
             anyhow::Ok((due.elapsed(), commit))
         }));
     }

@@ -140,7 +140,7 @@ impl Caretaker {
 
     /// Stops looking for the batches that a forced recovery has lost, without which the node would never be ready.
     async fn give_up_lost_batches(&self) -> Result<(), Refusal> {
-        let recoveries = self.client.recoveries(self.index, 0, Instant::now() + CALL_TIME).await?;
+        let recoveries = self.client.recoveries(self.index, 0.into(), Instant::now() + CALL_TIME).await?;
         self.ledger.lock().give_up(|id| recoveries.has_lost(id));
         Ok(())
     }

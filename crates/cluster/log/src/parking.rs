@@ -97,12 +97,12 @@ async fn on_disk<T: Send + 'static>(
 }
 
 fn path(Ticket { partition, id }: Ticket) -> String {
-    format!("{FOLDER}/{partition}-{id:032x}")
+    format!("{FOLDER}/{}-{id:032x}", u32::from(partition))
 }
 
 fn ticket_in(name: &str) -> Option<Ticket> {
     let (partition, id) = name.split_once('-')?;
-    Some(Ticket { partition: partition.parse().ok()?, id: u128::from_str_radix(id, 16).ok()? })
+    Some(Ticket { partition: partition.parse::<u32>().ok()?.into(), id: u128::from_str_radix(id, 16).ok()? })
 }
 
 /// Holds are refused below twice the reserve, so a parked file leaves that much.
@@ -146,7 +146,7 @@ async fn remove_unneeded(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap
         sleep(LOOK_EVERY).await;
         for (ticket, _) in on_disk(env.clone(), list).await.unwrap_or_default() {
             let map = map.borrow().clone();
-            if need(&map, &reliances(&rpc, &map, ticket).await) == Need::None
+            if need(&map, ticket, &reliances(&rpc, &map, ticket).await) == Need::None
                 && let Err(error) = on_disk(env.clone(), move |disk| disk.remove(&path(ticket))).await
             {
                 tracing::warn!(%error, "cannot remove a parked file");
@@ -203,7 +203,7 @@ async fn survey(me: &Address, rpc: &Rpc, map: &ClusterMap) -> (Vec<Parked>, bool
     }
     for file in &mut files {
         let replies = reliances(rpc, map, file.ticket).await;
-        file.need = need(map, &replies);
+        file.need = need(map, file.ticket, &replies);
         file.is_at_risk =
             file.need != Need::None && file.bytes > 0 && file.hosts.len() + whole(&replies) < disks_needed;
     }
@@ -251,7 +251,7 @@ async fn copy(env: &Env, rpc: &Rpc, host: &Address, ticket: Ticket, bytes: u64) 
 async fn reliances(rpc: &Rpc, map: &ClusterMap, ticket: Ticket) -> Vec<Reliance> {
     let call = GetReliance(ticket);
     let deadline = Instant::now() + CALL_TIME;
-    let calls = map.replicas(ticket.partition).map(|replica| rpc.call(&replica.address, &call, deadline));
+    let calls = map.holders(ticket.partition).map(|replica| rpc.call(&replica.address, &call, deadline));
     join_all(calls).await.into_iter().flatten().collect()
 }
 
@@ -259,10 +259,12 @@ fn whole(replies: &[Reliance]) -> usize {
     replies.iter().filter(|reply| **reply == Reliance::HasCopy).count()
 }
 
-fn need(map: &ClusterMap, replies: &[Reliance]) -> Need {
+fn need(map: &ClusterMap, ticket: Ticket, replies: &[Reliance]) -> Need {
+    let has_retired =
+        ticket.partition.factor < map.splits.serving && !map.partitionings().has(ticket.partition);
     if replies.contains(&Reliance::NeedsFile) {
         Need::InUse
-    } else if whole(replies) < map.settings.copies_needed() {
+    } else if whole(replies) < map.settings.copies_needed() && !has_retired {
         Need::Awaited
     } else {
         Need::None

@@ -18,7 +18,7 @@ use std::{
 };
 
 use tidemark_consensus::{FormatError, Group, GroupId, StateMachine};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms, Timestamp};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index, Partition, ReadTerms, Timestamp};
 use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
@@ -250,7 +250,7 @@ impl Sequencer {
     }
 
     /// Reflects every order that has been acknowledged.
-    pub async fn recoveries(&self, partition: u16) -> Result<Recoveries, Refusal> {
+    pub async fn recoveries(&self, partition: Partition) -> Result<Recoveries, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(|state| state.recoveries(partition)))

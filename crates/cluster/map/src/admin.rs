@@ -13,6 +13,7 @@ use tidemark_wire::{
         Administer, Adopt, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings,
         WatchMap,
     },
+    splits::{BeginSplit, CancelSplit},
 };
 use tokio::time::{Instant, sleep};
 
@@ -133,6 +134,27 @@ pub async fn set_voter_count(
     deadline: Instant,
 ) -> Result<(), AdminError> {
     ask_leader(rpc, log_nodes, &SetVoterCount(count), deadline).await
+}
+
+/// Begins to split the cluster into this many partitions. It returns once the decision is saved; the map shows how the
+/// split is getting on.
+pub async fn begin_split(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    partitions: u16,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    ask_leader(rpc, log_nodes, &BeginSplit { partitions }, deadline).await
+}
+
+/// Cancels any split that is under way. It succeeds only if the cluster stays at this many partitions.
+pub async fn cancel_split(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    partitions: u16,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    ask_leader(rpc, log_nodes, &CancelSplit { partitions }, deadline).await
 }
 
 /// Lets a majority of the voters go on without the others, on the operator's word that none of their disks was set back.

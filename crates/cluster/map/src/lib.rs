@@ -15,10 +15,12 @@ mod shortfall;
 use std::time::Duration;
 
 pub use admin::{
-    AdminError, administer, adopt, current_map, force_recovery, init, set_voter_count, trust_disks,
+    AdminError, administer, adopt, begin_split, cancel_split, current_map, force_recovery, init,
+    set_voter_count, trust_disks,
 };
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;
+pub use plan::splits::ShardsForSplit;
 pub use redundancy::{Redundancy, voters_outlive_a_zone};
 pub use ring::receipt_keys;
 pub use shortfall::{ZoneShortfall, zone_shortfalls};

@@ -11,6 +11,7 @@ use tidemark_wire::{
     Address,
     map::{ClusterMap, Identity, InitCluster, MapUpdate, Member, NodeState, Role, Settings},
     receipts::CompleteRing,
+    splits::{Partitionings, Splits},
 };
 
 use crate::{checksum, ring::Ring};
@@ -19,6 +20,7 @@ use crate::{checksum, ring::Ring};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Roster {
     pub settings: Settings,
+    pub splits: Splits,
     pub nodes: BTreeMap<Address, Node>,
     /// How many voters the cluster was made with, or was last told to have.
     pub voter_count: usize,
@@ -67,10 +69,33 @@ impl Roster {
         };
         Self {
             settings,
+            splits: Splits::default(),
             nodes: voters.iter().map(voter).collect(),
             voter_count: voters.len(),
             voters_changing: false,
         }
+    }
+
+    pub fn partitionings(&self) -> Partitionings {
+        Partitionings::new(&self.settings, self.splits)
+    }
+
+    /// The shards of partitions that are no more are left with none.
+    pub fn set_splits(&mut self, splits: Splits) {
+        self.settings.partitions = self.partitionings().serving.initial * splits.serving;
+        self.splits = splits;
+        let partitionings = self.partitionings();
+        for node in self.nodes.values_mut() {
+            node.member.partition.take_if(|partition| !partitionings.has(*partition));
+        }
+    }
+
+    /// The members that hold a serving partition, each with its number.
+    pub fn serving_members(&self) -> impl Iterator<Item = (usize, &Member)> {
+        let serving = self.partitionings().serving;
+        self.members().filter_map(move |member| {
+            Some((member.partition.filter(|it| serving.has(*it))?.number.into(), member))
+        })
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {
@@ -105,6 +130,8 @@ pub(crate) struct Change {
     voters_changing: bool,
     /// If it changes.
     voter_count: Option<usize>,
+    /// If they change.
+    pub splits: Option<Splits>,
 }
 
 impl Change {
@@ -125,6 +152,7 @@ impl Change {
                 .collect(),
             voters_changing: new.voters_changing,
             voter_count: (new.voter_count != old.voter_count).then_some(new.voter_count),
+            splits: (new.splits != old.splits).then_some(new.splits),
         })
     }
 }
@@ -162,7 +190,7 @@ impl StateMachine for MapState {
     /// Whether the command has taken effect.
     type Output = bool;
 
-    /// Format 3 added a command, and format 4 the settings' token bits.
+    /// Format 3 added a command, and format 4 the settings' token bits and the splits.
     const FORMAT: u8 = 4;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Command, FormatError> {
@@ -238,6 +266,9 @@ impl History {
         }
         self.roster.voters_changing = change.voters_changing;
         self.roster.voter_count = change.voter_count.unwrap_or(self.roster.voter_count);
+        if let Some(splits) = change.splits {
+            self.roster.set_splits(splits);
+        }
         self.checksum = checksum(self.roster.members());
     }
 
@@ -257,6 +288,7 @@ impl History {
             cluster: self.cluster,
             version: self.version,
             settings: self.roster.settings.clone(),
+            splits: self.roster.splits,
             members,
         };
         Some(MapUpdate { map, whole, checksum: self.checksum, era })

@@ -285,7 +285,10 @@ async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejo
     cluster.bed.crash("shard1:1");
     cluster.bed.disk("shard1:1").flip_bit("membership", 100).unwrap();
     cluster.start("shard1:1").await.unwrap();
-    assert_eq!(cluster.joined("shard1:1").await.unwrap().member("shard1:1").unwrap().partition, Some(0));
+    assert_eq!(
+        cluster.joined("shard1:1").await.unwrap().member("shard1:1").unwrap().partition,
+        Some(0.into())
+    );
     assert_eq!(cluster.bed.disk("shard1:1").read("membership").unwrap(), folder["membership"]);
 
     for path in ["membership", "membership.copy"] {
@@ -405,7 +408,7 @@ async fn the_checkpoints_of_a_cloned_shard_never_let_the_log_be_trimmed() {
         }
         cluster.start("shard1:1-clone").await.unwrap();
         let checkpointed = "9.9.9".parse().ok();
-        let ahead = Report { ready: true, partition: Some(0), checkpointed, ..Report::default() };
+        let ahead = Report { ready: true, partition: Some(0.into()), checkpointed, ..Report::default() };
         for name in ["shard1:1-clone", "shard2:1"] {
             cluster.client(name).set_report(ahead.clone());
         }

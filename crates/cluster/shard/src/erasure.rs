@@ -138,7 +138,7 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     });
     shard.route(router, async |shard, HasCopy { slots }, _| Ok(has_copy(&shard, slots)));
     shard.route(router, async |shard, GetReliance(ticket), _| {
-        let slots = SlotRange::of_partition(ticket.partition, shard.map().settings.partitions);
+        let slots = shard.map().slots(ticket.partition);
         Ok(match *shard.parked.lock() {
             Some(parked) if parked == ticket => Reliance::NeedsFile,
             _ if has_copy(&shard, slots) => Reliance::HasCopy,

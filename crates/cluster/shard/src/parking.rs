@@ -15,6 +15,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tidemark_core::Partition;
 use tidemark_env::{
     Disk, Lane,
     disk::folder_of,
@@ -108,7 +109,7 @@ pub(crate) async fn choose_hosts(shard: &Shard, peers: &[Address], bytes: u64) -
 /// `build` returns one part, and the size of the whole file.
 pub(crate) async fn park(
     shard: &Shard,
-    partition: u16,
+    partition: Partition,
     file: Replacement,
     build: impl Fn(Range<u64>) -> Result<(Bytes, u64), StoreError> + Clone + Send + 'static,
     hosts: Vec<Address>,
@@ -317,7 +318,7 @@ mod tests {
             models: None,
         };
         let members = logs.iter().chain(&["me1"]).chain(peers).map(member).collect();
-        let map = ClusterMap { cluster: 0, version: 0, settings, members };
+        let map = ClusterMap { cluster: 0, version: 0, settings, splits: Default::default(), members };
         let addresses = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| Address::from(name)));
         is_safe(&map, &"me1".into(), &addresses(peers), &addresses(hosts))
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange};
+use tidemark_core::{Commit, Commits, Index, Partition, PerIndex, SlotRange};
 use tidemark_env::disk::is_unreadable;
 use tidemark_store::{Store, StoreError};
 use tidemark_wire::{Refusal, erasure::Goal, shard::Room};
@@ -19,7 +19,7 @@ use crate::{
 
 pub(crate) struct Replica {
     pub store: Arc<Store>,
-    pub partition: u16,
+    pub partition: Partition,
     pub slots: SlotRange,
     pub relays: PerIndex<Relay>,
     pub parents: Parents,
@@ -86,7 +86,7 @@ impl From<StoreError> for Ended {
 }
 
 impl Replica {
-    pub fn new(store: Store, partition: u16, slots: SlotRange, parents: Parents) -> Self {
+    pub fn new(store: Store, partition: Partition, slots: SlotRange, parents: Parents) -> Self {
         let (sealed, applied) = (store.sealed(), store.applied());
         let state = watch::Sender::new(State {
             sealed,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, Partition};
 use tidemark_log::Submission;
 use tidemark_store::Resplit;
 use tidemark_wire::shard::{Room, WatchProgress};
@@ -34,7 +34,10 @@ pub(crate) async fn resplit(shard: &Shard, replica: &Replica) -> Ended {
         let left = count(replica);
         let has_job =
             replica.is_ready() && shard.ready_replicas(replica.partition).first() == Some(&shard.address);
-        if left == 0 || !has_job || !can_all_go_on(shard, replica.partition, last_step).await {
+        // Children would not follow their parent's directives, nor the parent theirs.
+        let is_splitting = shard.map().splits.other.is_some();
+        if left == 0 || !has_job || is_splitting || !can_all_go_on(shard, replica.partition, last_step).await
+        {
             sleep(PAUSE).await;
             continue;
         }
@@ -68,7 +71,7 @@ fn count(replica: &Replica) -> u64 {
 }
 
 /// Whether every ready replica has applied the last step, and has disk to spare. Holds keep the rows that a step replaces.
-async fn can_all_go_on(shard: &Shard, partition: u16, last_step: Commit) -> bool {
+async fn can_all_go_on(shard: &Shard, partition: Partition, last_step: Commit) -> bool {
     let deadline = Instant::now() + PAUSE;
     let can_go_on = async |address| {
         let reply = shard.rpc.call(&address, &WatchProgress { beyond: None }, deadline).await;

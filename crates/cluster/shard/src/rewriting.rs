@@ -9,7 +9,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tidemark_core::{Commit, Commits, Index, SlotRange};
+use tidemark_core::{Commit, Commits, Index, Partition};
 use tidemark_env::{Disk, Lane};
 use tidemark_store::{Erasing, Replacement, Store, StoreError};
 use tidemark_wire::{
@@ -64,7 +64,7 @@ impl fmt::Debug for Swap {
 
 impl Swap {
     /// Whether the new file fits, and the partition can do without the old one just now.
-    async fn is_safe(&self, shard: &Shard, partition: u16) -> bool {
+    async fn is_safe(&self, shard: &Shard, partition: Partition) -> bool {
         let peers = other_copies(shard, partition).await;
         let map = shard.map();
         let (has_enough_copies, new_bytes) = match &self.new {
@@ -190,6 +190,10 @@ impl Rewriter<'_> {
         let memory = shard.on_disk(|disk| disk.cache_room()).await;
         let mut hosts = None;
         if peers.len() < shard.map().settings.copies_needed() || file.old_bytes > memory / 2 {
+            // A cancelled split would leave nobody to say that a child's parked file can go.
+            if !shard.map().serving().has(replica.partition) {
+                return Ok(None);
+            }
             hosts = parking::choose_hosts(shard, &peers, file.kept_bytes).await;
             if hosts.is_none() {
                 return Ok(None);
@@ -225,10 +229,10 @@ impl Rewriter<'_> {
 }
 
 /// The other ready replicas that say, when asked, that they have the partition.
-pub(crate) async fn other_copies(shard: &Shard, partition: u16) -> Vec<Address> {
+pub(crate) async fn other_copies(shard: &Shard, partition: Partition) -> Vec<Address> {
     let mut peers = shard.ready_replicas(partition);
     peers.retain(|peer| *peer != shard.address);
-    let call = HasCopy { slots: SlotRange::of_partition(partition, shard.map().settings.partitions) };
+    let call = HasCopy { slots: shard.map().slots(partition) };
     let deadline = Instant::now() + CALL_TIME;
     let replies = join_all(peers.iter().map(|peer| shard.rpc.call(peer, &call, deadline))).await;
     peers.into_iter().zip(replies).filter(|(_, reply)| matches!(reply, Ok(true))).map(|it| it.0).collect()
@@ -236,7 +240,12 @@ pub(crate) async fn other_copies(shard: &Shard, partition: u16) -> Vec<Address> 
 
 /// Swaps a file of the closed store. Returns nothing if the old file may still be there. A parked file arrives
 /// later, with [`parking::fetch_back`].
-pub(crate) async fn replace_file(shard: &Shard, partition: u16, swap: Swap, goal: Goal) -> Option<Cleaned> {
+pub(crate) async fn replace_file(
+    shard: &Shard,
+    partition: Partition,
+    swap: Swap,
+    goal: Goal,
+) -> Option<Cleaned> {
     // A closed store counts as no copy. Each shard asks after closing its own, so no two can count on each other.
     if !swap.is_safe(shard, partition).await {
         return None;

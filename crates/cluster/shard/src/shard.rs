@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::{Index, PerIndex, SlotRange};
+use tidemark_core::{Index, Partition, PerIndex, SlotRange};
 use tidemark_env::{Disk, Env, Lane};
 use tidemark_log::LogClient;
 use tidemark_map::MapClient;
@@ -83,13 +83,25 @@ impl Shard {
     }
 
     /// The ready replicas of a partition, this one included, in the same order on every node.
-    pub fn ready_replicas(&self, partition: u16) -> Vec<Address> {
+    pub fn ready_replicas(&self, partition: Partition) -> Vec<Address> {
         let map = self.map();
-        let ready = map.replicas(partition).filter(|member| member.state == NodeState::Ready);
+        let ready = map.holders(partition).filter(|member| member.state == NodeState::Ready);
         ready.map(|member| member.address.clone()).collect()
     }
 
-    pub fn partition(&self) -> Option<u16> {
+    /// The other shards that a replica of this partition can copy: its ready peers, or else its parent's.
+    pub fn lenders(&self, partition: Partition) -> Vec<Address> {
+        let others = |partition| {
+            Vec::from_iter(self.ready_replicas(partition).into_iter().filter(|it| *it != self.address))
+        };
+        let peers = others(partition);
+        match self.map().partitionings().parent(partition) {
+            Some(parent) if peers.is_empty() => others(parent),
+            _ => peers,
+        }
+    }
+
+    pub fn partition(&self) -> Option<Partition> {
         self.map().member(&self.address)?.partition
     }
 

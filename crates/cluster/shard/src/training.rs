@@ -44,7 +44,8 @@ pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
 }
 
 fn has_job(shard: &Shard, replica: &Replica) -> bool {
-    replica.partition == 0 && shard.ready_replicas(0).first() == Some(&shard.address)
+    replica.partition == shard.map().serving().partition(0)
+        && shard.ready_replicas(replica.partition).first() == Some(&shard.address)
 }
 
 /// Keeps the replica's word to the gateways current: whether dense puts must wait for cells.

@@ -42,6 +42,8 @@ pub struct StoreConfig {
     /// Opening, training, building the table of cells and a step of a dense move may each use this many threads.
     /// With 1, the store starts none.
     pub most_threads: usize,
+    /// Whether it has all of the cluster's first partition from before any split, whose rows trained the earliest codebooks.
+    pub is_first_trainer: bool,
 }
 
 impl StoreConfig {
@@ -62,6 +64,7 @@ impl StoreConfig {
             scarce_documents: 16_384,
             sampled_one_in: 2048,
             most_threads: 1,
+            is_first_trainer: slots.start == 0,
         }
     }
 

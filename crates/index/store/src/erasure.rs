@@ -60,7 +60,7 @@ impl Store {
     pub fn old_codebooks(&self) -> Option<Vec<Range<Commit>>> {
         let has_seals = self.documents.table.unusual.has_had_seals() || !self.documents.tombstones.is_empty();
         // Only the first partition's rows train codebooks, and the others don't know its seals.
-        let may_be_sealed = has_seals || self.config.shape.slots.start > 0;
+        let may_be_sealed = has_seals || !self.config.is_first_trainer;
         let used = self.dense.snapshot().assignments.under_old_codebooks();
         (may_be_sealed && (!used.is_empty() || self.dense.has_saved_old_codebook())).then_some(used)
     }

@@ -142,15 +142,6 @@ impl Store {
         disk.remove(index::FOLDER).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(index::FOLDER))
     }
 
-    /// The last checkpoints' files by path, manifests last. They stay valid through later compactions.
-    pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
-        self.ensure_sound()?;
-        let indexes = || Ok([self.keyword.export()?, self.dense.export()?, self.token.export()?].concat());
-        let mut files = self.export_with_tombstones(indexes)?;
-        files.sort_by_key(|(path, _)| index::is_manifest(path));
-        Ok(files)
-    }
-
     /// How far each index's deletes and veils have been noted.
     pub fn sealed(&self) -> Commits {
         PerIndex::from_fn(|index| with_index!(self, index, |store| store.sealed()))

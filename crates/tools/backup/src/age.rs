@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use tidemark_core::{CommitStamp, Index, PerIndex, Timestamp};
+use tidemark_core::{CommitStamp, Index, PerIndex, SlotRange, Timestamp};
 use tidemark_wire::{
     log::{Awaited, RestoreTerms, StandIn},
     shard::{GapsWanted, Prepare},
@@ -59,8 +59,16 @@ impl Cluster {
         let allowances = &self.passed().await?.allowances;
         let gaps = GapsWanted { waivers: allowances.map(|it| it.waiver), ..GapsWanted::default() };
         let prepare = Prepare { at: at.map(|stamp| stamp.commit), query: None, gaps: Some(gaps) };
-        let shares = (0..self.settings.partitions).map(|partition| self.ask(partition, at, prepare.clone()));
-        let shares = try_join_all(shares).await?;
+        let shares_of = async |mut rest: SlotRange| {
+            let mut shares = Vec::new();
+            while rest.start < rest.end {
+                let (answered, share) = self.ask(rest.start, at, |_| prepare.clone()).await?;
+                shares.push(share);
+                rest.start = answered.end;
+            }
+            Result::<_>::Ok(shares)
+        };
+        let shares = try_join_all(self.slot_ranges().map(shares_of)).await?.concat();
 
         let complete_through = PerIndex::from_fn(|index| {
             let stamp = at[index];

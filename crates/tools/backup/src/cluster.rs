@@ -5,7 +5,7 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{Closure, Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, View};
+use tidemark_core::{Closure, Commit, CommitStamp, Commits, Index, Partitioning, PerIndex, SlotRange, View};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_rpc::{CallError, LinkError, Rpc};
@@ -184,40 +184,48 @@ impl Cluster {
         self.retry("reach the log's leader", ask).await
     }
 
-    /// Asks any replica of a partition that shares the history of `at`.
+    /// The partitions that serve just now. A split may replace them at any time, so calls name a slot instead.
+    pub(crate) fn serving(&self) -> Partitioning {
+        self.map.borrow().serving()
+    }
+
+    pub(crate) fn slot_ranges(&self) -> impl Iterator<Item = SlotRange> {
+        let serving = self.serving();
+        serving.partitions().map(move |partition| serving.slots(partition))
+    }
+
+    /// Asks any replica that has this slot, and shares the history of `at`. `call` is given that replica's slots, which also
+    /// come with the reply.
     pub(crate) async fn ask<C: ShardCall>(
         &self,
-        partition: u16,
+        slot: u16,
         at: &PerIndex<CommitStamp>,
-        call: C,
-    ) -> Result<C::Reply> {
-        let request = self.addressed(partition, at, call);
-        self.on_replicas("read", partition, async |replica, _| {
-            self.window.carry(async |deadline| self.call(replica, &request, deadline).await).await
+        call: impl Fn(SlotRange) -> C,
+    ) -> Result<(SlotRange, C::Reply)> {
+        self.on_replicas("read", slot, async |replica, slots, _| {
+            let request = addressed(slots, at, call(slots));
+            Ok((
+                slots,
+                self.window.carry(async |deadline| self.call(replica, &request, deadline).await).await?,
+            ))
         })
         .await
     }
 
-    /// Asks any replica of a partition about its newest view, once that has reached `least`. It needs no hold.
+    /// As [`Self::ask`], about the replica's newest view, once that has reached `least`. It needs no hold.
     pub(crate) async fn ask_newest<C: ShardCall>(
         &self,
-        partition: u16,
+        slot: u16,
         least: Commits,
-        call: impl Fn(View) -> C,
+        call: impl Fn(SlotRange, View) -> C,
     ) -> Result<C::Reply> {
-        self.on_replicas("read", partition, async |replica, deadline| {
-            let applied = self.progress(partition, replica, behind(least)).await?.applied;
+        self.on_replicas("read", slot, async |replica, slots, deadline| {
+            let applied = self.progress(slots, replica, behind(least)).await?.applied;
             let at = applied.map(|stamp| stamp.commit);
-            self.call(replica, &self.addressed(partition, &applied, call(View { at, seals: at })), deadline)
+            self.call(replica, &addressed(slots, &applied, call(slots, View { at, seals: at })), deadline)
                 .await
         })
         .await
-    }
-
-    fn addressed<C: ShardCall>(&self, partition: u16, at: &PerIndex<CommitStamp>, call: C) -> Addressed<C> {
-        let history = at.map(|stamp| (stamp.commit, stamp.hash));
-        let call = shard::encode(&Guarded { history, fence: Commit::ZERO, call });
-        Addressed::new(self.slots(partition), vec![call])
     }
 
     async fn call<C: ShardCall>(
@@ -237,58 +245,60 @@ impl Cluster {
     /// Each partition's progress, once it has applied all that has been acknowledged.
     pub(crate) async fn current_progress(&self) -> Result<Vec<Progress>> {
         let newest = self.newest().await?.map(|stamp| stamp.commit);
-        try_join_all((0..self.settings.partitions).map(|partition| self.wait_for(partition, behind(newest))))
-            .await
+        try_join_all(self.slot_ranges().map(|slots| self.wait_for(slots.start, behind(newest)))).await
     }
 
-    /// Waits until a replica of the partition is ready, and `obstacle` finds nothing in its progress.
+    /// Waits until a replica that has this slot is ready, and `obstacle` finds nothing in its progress.
     pub(crate) async fn wait_for(
         &self,
-        partition: u16,
+        slot: u16,
         obstacle: impl Fn(&Progress) -> Option<&'static str>,
     ) -> Result<Progress> {
-        self.on_replicas("wait for", partition, async |replica, _| {
-            self.progress(partition, replica, &obstacle).await
+        self.on_replicas("wait for", slot, async |replica, slots, _| {
+            self.progress(slots, replica, &obstacle).await
         })
         .await
     }
 
     async fn progress(
         &self,
-        partition: u16,
+        slots: SlotRange,
         replica: &Address,
         obstacle: impl Fn(&Progress) -> Option<&'static str>,
     ) -> Result<Progress, Failure> {
         let call = self.rpc.call(replica, &GetProgress, Instant::now() + GLANCE_TIME);
         let progress = call.await.map_err(|error| Failure::of_call(replica, error))?;
-        let is_ready = progress.ready && progress.slots == Some(self.slots(partition));
+        let is_ready = progress.ready && progress.slots == Some(slots);
         match if is_ready { obstacle(&progress) } else { Some("it is catching up") } {
             Some(obstacle) => Err(Failure::passing(format_args!("{replica}: {obstacle}"))),
             None => Ok(progress),
         }
     }
 
-    fn slots(&self, partition: u16) -> SlotRange {
-        SlotRange::of_partition(partition, self.settings.partitions)
-    }
-
     /// Tries the ready replicas in turn, from one chosen at random so that they share the work.
     async fn on_replicas<T>(
         &self,
         verb: &str,
-        partition: u16,
-        attempt: impl AsyncFn(&Address, Instant) -> Result<T, Failure>,
+        slot: u16,
+        attempt: impl AsyncFn(&Address, SlotRange, Instant) -> Result<T, Failure>,
     ) -> Result<T> {
         let first = usize::from(self.env.random() as u16);
-        persist(&format!("{verb} partition {partition}"), self.patience, async |turn, deadline| {
+        let task = format!("{verb} partition {}", self.serving().of_slot(slot));
+        persist(&task, self.patience, async |turn, deadline| {
             let map = self.map.borrow().clone();
-            let ready: Vec<_> = map.replicas(partition).filter(|it| it.state == NodeState::Ready).collect();
+            let partition = map.serving().of_slot(slot);
+            let ready: Vec<_> = map.holders(partition).filter(|it| it.state == NodeState::Ready).collect();
             let place = (first + turn).checked_rem(ready.len());
             let place = place.ok_or_else(|| Failure::passing("it has no ready replica"))?;
-            attempt(&ready[place].address, deadline).await
+            attempt(&ready[place].address, map.slots(partition), deadline).await
         })
         .await
     }
+}
+
+fn addressed<C: ShardCall>(slots: SlotRange, at: &PerIndex<CommitStamp>, call: C) -> Addressed<C> {
+    let history = at.map(|stamp| (stamp.commit, stamp.hash));
+    Addressed::new(slots, vec![shard::encode(&Guarded { history, fence: Commit::ZERO, call })])
 }
 
 fn behind(least: Commits) -> impl Fn(&Progress) -> Option<&'static str> {

@@ -4,7 +4,7 @@ use std::{cell::RefCell, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidemark_core::{CommitStamp, Index, PerIndex, limits::MAX_BATCH_OPS};
+use tidemark_core::{CommitStamp, Index, PerIndex, SlotRange, limits::MAX_BATCH_OPS};
 use tidemark_wire::{
     log::Owner,
     shard::{ExportPuts, Inventory, Stocked},
@@ -31,8 +31,8 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     check_unused(&archive).await?;
     progress.set_message("copying");
     progress.set_length(0);
-    for partition in 0..cluster.settings.partitions {
-        progress.inc_length(cluster.wait_for(partition, |_| None).await?.documents.values().sum());
+    for slots in cluster.slot_ranges() {
+        progress.inc_length(cluster.wait_for(slots.start, |_| None).await?.documents.values().sum());
     }
     let id = cluster.unique_name();
     archive.begin_backup(&id)?;
@@ -109,9 +109,10 @@ impl Copier<'_> {
     ) -> Result<(Copied, T)> {
         let (at, hold) = self.hold(None).await?;
         let hold = RefCell::new(hold);
-        let parts = (0..self.cluster.settings.partitions)
-            .flat_map(|partition| Index::ALL.map(|index| (partition, index)));
-        let copies = stream::iter(parts).map(|(partition, index)| self.copy(partition, index, &at));
+        let serving = self.cluster.serving();
+        let parts = serving.partitions().flat_map(|partition| Index::ALL.map(|index| (partition, index)));
+        let copies = stream::iter(parts)
+            .map(|(partition, index)| self.copy(partition.number, serving.slots(partition), index, &at));
         let work =
             async { Ok((first(&at).await?, copies.buffer_unordered(FILES_AT_ONCE).try_collect().await?)) };
         let outcome = tokio::select! {
@@ -152,10 +153,12 @@ impl Copier<'_> {
         let _ = self.cluster.log.release_hold(&hold, None, Instant::now() + RELEASE_TIME).await;
     }
 
-    /// Returns the puts, deletes, veils and removals of one index in one partition.
+    /// Returns the puts, deletes, veils and removals of one index in one partition. If that is split meanwhile, its
+    /// children supply the rest in turn.
     async fn copy(
         &self,
         partition: u16,
+        slots: SlotRange,
         index: Index,
         at: &PerIndex<CommitStamp>,
     ) -> Result<(Series, Series, Series, Series)> {
@@ -163,8 +166,9 @@ impl Copier<'_> {
         let [mut puts, mut deletes, mut veils, mut removals] =
             ["puts", "deletes", "veils", "removals"].map(series);
         let mut request = Inventory { index, at: at[index].commit, after: None, limit: INVENTORY_PAGE };
+        let mut slot = slots.start;
         loop {
-            let page = self.cluster.ask(partition, at, request.clone()).await?;
+            let (answered, page) = self.cluster.ask(slot, at, |_| request.clone()).await?;
             for chunk in page.iter().filter_map(Stocked::delete).collect::<Vec<_>>().chunks(MAX_BATCH_OPS) {
                 deletes.append(self.archive, chunk).await?;
             }
@@ -179,15 +183,22 @@ impl Copier<'_> {
                 page.iter().filter(|entry| self.with_puts && entry.is_held).map(|entry| entry.key).collect();
             let mut rest = &held[..];
             while !rest.is_empty() {
-                let keys = rest[..rest.len().min(MAX_BATCH_OPS)].to_vec();
-                let rows =
-                    self.cluster.ask(partition, at, ExportPuts { index, at: request.at, keys }).await?;
+                let export = |slots: SlotRange| {
+                    let keys =
+                        rest.iter().copied().take(MAX_BATCH_OPS).take_while(|key| slots.contains(*key));
+                    ExportPuts { index, at: request.at, keys: keys.collect() }
+                };
+                let (_, rows) = self.cluster.ask(rest[0].slot(), at, export).await?;
                 puts.append(self.archive, &rows).await?;
                 self.progress.inc(rows.len() as u64);
                 rest = &rest[rows.len()..];
             }
             match page.get(INVENTORY_PAGE as usize - 1) {
-                Some(last) => request.after = Some(last.key),
+                Some(last) => {
+                    request.after = Some(last.key);
+                    slot = last.key.slot();
+                }
+                None if answered.end < slots.end => slot = answered.end,
                 None => return Ok((puts, deletes, veils, removals)),
             }
         }

@@ -198,8 +198,9 @@ impl<'a> Follower<'a> {
         if record.previous_hash != before.hash || !record.may_follow(before.commit) {
             return Ok(false);
         }
-        let ask =
-            async |deadline| self.cluster.log.recoveries(index, 0, deadline).await.map_err(Failure::passing);
+        let ask = async |deadline| {
+            self.cluster.log.recoveries(index, 0.into(), deadline).await.map_err(Failure::passing)
+        };
         Ok(self.cluster.retry("read the log's recoveries", ask).await?.resumed() <= before.commit)
     }
 

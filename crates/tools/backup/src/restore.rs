@@ -192,8 +192,8 @@ impl<'a> Restore<'a> {
         if let Some(bits) = self.fewer_token_bits().filter(|_| index == Index::Token) {
             puts.iter_mut().for_each(|put| put.content = tidemark_vector::reduce_tokens(bits, &put.content));
         }
-        let mut partitions: Vec<_> =
-            puts.iter().map(|put| put.key.partition(self.cluster.settings.partitions)).collect();
+        let serving = self.cluster.serving();
+        let mut partitions = Vec::from_iter(puts.iter().map(|put| serving.slots(serving.of_key(put.key))));
         partitions.dedup();
         let rows = puts.len() as u64;
         let mut commit = Commit::ZERO;
@@ -204,7 +204,7 @@ impl<'a> Restore<'a> {
             Room::DeletesOnly => Some("its disk is nearly full"),
             _ => (progress.applied[index].commit < commit).then_some("it is behind the log"),
         };
-        try_join_all(partitions.into_iter().map(|partition| self.cluster.wait_for(partition, obstacle)))
+        try_join_all(partitions.into_iter().map(|slots| self.cluster.wait_for(slots.start, obstacle)))
             .await?;
         progress.inc(rows);
         Ok(())

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidemark_core::{CommitStamp, DocKey, Index, Seals, Veil, View, record::Put};
+use tidemark_core::{CommitStamp, DocKey, Index, Seals, SlotRange, Veil, View, record::Put};
 use tidemark_log::{LogError, Submission};
 use tidemark_seals::{EndedOrder, Kinship, OldCluster, Orders, Row, Source, Verdict};
 use tidemark_wire::{
@@ -218,21 +218,26 @@ fn has_same_fields(put: &Put, held: &Held) -> bool {
 
 impl Cluster {
     async fn standings(&self, keys: impl Iterator<Item = DocKey>) -> Result<BTreeMap<DocKey, Standing>> {
-        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
-        for key in keys {
-            by_partition.entry(key.partition(self.settings.partitions)).or_default().push(key);
-        }
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_unstable();
         let mut all = BTreeMap::new();
-        for keys in by_partition.into_values() {
-            let standings = self.ask_about(keys[0], |view| GetStandings { view, keys: keys.clone() }).await?;
-            all.extend(keys.into_iter().zip(standings));
+        let mut rest = &keys[..];
+        while let Some(&first) = rest.first() {
+            let call = |slots: SlotRange, view| GetStandings {
+                view,
+                keys: rest[..rest.partition_point(|key| slots.contains(*key))].to_vec(),
+            };
+            let standings = self.ask_about(first, call).await?;
+            let answered = standings.len();
+            all.extend(rest.iter().copied().zip(standings));
+            rest = &rest[answered..];
         }
         Ok(all)
     }
 
     /// What the keyword index holds of a filing. It has no content if it is sealed.
     async fn keyword_row(&self, key: DocKey) -> Result<Held> {
-        let read = |view: View| Read {
+        let read = |_, view: View| Read {
             text_at: view.at.keyword,
             is_of_past: false,
             index: Index::Keyword,
@@ -244,8 +249,12 @@ impl Cluster {
     }
 
     /// Asks a filing's partition, once it has all that has been acknowledged.
-    async fn ask_about<C: ShardCall>(&self, key: DocKey, call: impl Fn(View) -> C) -> Result<C::Reply> {
+    async fn ask_about<C: ShardCall>(
+        &self,
+        key: DocKey,
+        call: impl Fn(SlotRange, View) -> C,
+    ) -> Result<C::Reply> {
         let least = self.newest().await?.map(|stamp| stamp.commit);
-        self.ask_newest(key.partition(self.settings.partitions), least, call).await
+        self.ask_newest(key.slot(), least, call).await
     }
 }

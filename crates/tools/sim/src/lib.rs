@@ -17,6 +17,7 @@ mod rules;
 mod run;
 mod secrets;
 mod shape;
+mod splits;
 mod stories;
 pub mod trace;
 

@@ -18,7 +18,7 @@ use crate::{
     faults::{Faults, Mishap},
     holdings,
     ledger::{self, Losses},
-    rules, stories,
+    rules, splits, stories,
     trace::{self, Counts},
     within,
 };
@@ -57,6 +57,8 @@ pub enum Load {
     Mishaps,
     /// Corrections, late copies and seals by filter, seen through holds, cursors and receipts while replicas lag
     Stories,
+    /// A split of the partitions, under the load `check` or, for one seed in four, `erasure`
+    Splits,
 }
 
 pub async fn simulate(seed: u64, load: Load) -> Outcome {
@@ -91,6 +93,9 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
             }
             match load {
                 Load::Stories => futures::join!(faults.inflict(), faults.crash_on_cue(cued)).0?,
+                Load::Splits => {
+                    futures::try_join!(faults.inflict(), Box::pin(splits::split(&cluster, seed)))?;
+                }
                 _ => faults.inflict().await?,
             }
             tracing::info!("the faults are over");
@@ -114,7 +119,8 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
     };
 
     let (broken, digest) = match load {
-        Load::Check => check(&cluster, &options, faults).await,
+        Load::Splits if seed % 4 == 3 => erasures::run(&cluster, seed, faults).await,
+        Load::Check | Load::Splits => check(&cluster, &options, faults).await,
         Load::Rules => rules::run(&cluster, seed, faults).await,
         Load::Erasure => erasures::run(&cluster, seed, faults).await,
         Load::Stories => Box::pin(stories::run(&cluster, seed, cues, Box::pin(faults))).await,

@@ -155,8 +155,8 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(shards: Arc<Shards>, pace: Duration) -> Self {
-        let replicas = shards.replicas();
+    /// `replicas` are those of the wave's survey, by whose partitions its requests number their calls.
+    pub fn new(shards: Arc<Shards>, replicas: Arc<Replicas>, pace: Duration) -> Self {
         let usual = vec![None; replicas.len()];
         Self { shards, replicas, pace, usual, calls: Vec::new(), due: Vec::new(), attempts: Vec::new() }
     }

@@ -84,13 +84,8 @@ impl Standing {
 }
 
 impl Replica {
-    pub fn new(address: Address, partition: u16, partitions: u16) -> Self {
-        Self {
-            address,
-            partition,
-            slots: SlotRange::of_partition(partition, partitions),
-            state: Mutex::default(),
-        }
+    pub fn new(address: Address, partition: u16, slots: SlotRange) -> Self {
+        Self { address, partition, slots, state: Mutex::default() }
     }
 
     pub fn standing(&self) -> Standing {

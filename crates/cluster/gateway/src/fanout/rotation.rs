@@ -24,6 +24,9 @@ const CROWDED_FOR: Duration = Duration::from_secs(15);
 /// In the ordinary way, the log is less than this far ahead of the older mark: 700 ms under load.
 const USUAL_LAG_COMMITS: u64 = 35;
 
+/// At a split's switch, the watermark waits this long for the children to reach it before it goes back to theirs.
+const SWITCH_PATIENCE: Duration = Duration::from_secs(1);
+
 /// Enough that a partition can lose two of them and still have one to hedge to.
 pub const MIN_FOLLOWED: usize = 4;
 /// Enough that load evens out among replicas of different speeds.
@@ -40,6 +43,8 @@ pub struct Rotation {
     watermark: Commits,
     partitions: Vec<Pacing>,
     marked: Instant,
+    /// The watermark does not go back before then.
+    steady_until: Instant,
 }
 
 /// How far one partition's replicas should have come.
@@ -87,7 +92,23 @@ pub fn commits_behind(applied: &Commits, wanted: &Commits) -> u64 {
 impl Rotation {
     pub fn new(partitions: u16, now: Instant) -> Self {
         let pacing = Pacing { marks: [Commits::default(); MARKS_KEPT].into(), crowded_until: now };
-        Self { watermark: Commits::default(), partitions: vec![pacing; partitions.into()], marked: now }
+        Self {
+            watermark: Commits::default(),
+            partitions: vec![pacing; partitions.into()],
+            marked: now,
+            steady_until: now,
+        }
+    }
+
+    /// Starts afresh from the present watermark, if a split has changed the number of partitions.
+    pub fn fit_to(&mut self, partitions: u16, now: Instant) {
+        if self.partitions.len() != usize::from(partitions) {
+            *self = Self {
+                watermark: self.watermark,
+                steady_until: now + SWITCH_PATIENCE,
+                ..Self::new(partitions, now)
+            };
+        }
     }
 
     /// Notes that searches queue on all the replicas that the partition has in the rotation.
@@ -125,7 +146,8 @@ impl Rotation {
             servable.push(limit);
         }
         let complete = servable.len() == applied.len();
-        self.watermark = servable.into_iter().reduce(least).unwrap_or(self.watermark);
+        let reached = servable.into_iter().reduce(least).unwrap_or(self.watermark);
+        self.watermark = if now < self.steady_until { reached.merge(self.watermark) } else { reached };
         Decision { watermark: self.watermark, complete, in_rotation }
     }
 }

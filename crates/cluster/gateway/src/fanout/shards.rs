@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
+use tidemark_core::{Partition, Partitioning};
 use tidemark_env::Env;
 use tidemark_rpc::Rpc;
 use tidemark_vector::Codebook;
@@ -42,9 +43,9 @@ pub struct Shards {
     pub(super) rpc: Rpc,
     pub(super) hedges: HedgeBudget,
     pub(super) metrics: Arc<Metrics>,
-    partitions: u16,
+    /// Those of the partitioning that this gateway uses.
     replicas: Arc<ArcSwap<Replicas>>,
-    followers: Mutex<BTreeMap<(u16, Address), Follower>>,
+    followers: Mutex<BTreeMap<(Partition, Address), Follower>>,
     codebooks: Arc<ArcSwap<Vec<Arc<Codebook>>>>,
 }
 
@@ -60,12 +61,11 @@ impl Drop for Follower {
 }
 
 impl Shards {
-    pub fn start(env: Env, rpc: Rpc, partitions: u16, metrics: Arc<Metrics>) -> Arc<Self> {
+    pub fn start(env: Env, rpc: Rpc, partitioning: Partitioning, metrics: Arc<Metrics>) -> Arc<Self> {
         let shards = Arc::new(Self {
             env,
             rpc,
-            partitions,
-            replicas: Arc::new(ArcSwap::from_pointee(vec![Vec::new(); partitions.into()])),
+            replicas: Arc::new(ArcSwap::from_pointee(vec![Vec::new(); partitioning.count().into()])),
             followers: Mutex::default(),
             codebooks: Arc::default(),
             hedges: HedgeBudget::default(),
@@ -80,7 +80,7 @@ impl Shards {
     }
 
     pub fn partitions(&self) -> u16 {
-        self.partitions
+        self.replicas.load().len() as u16
     }
 
     pub fn replicas(&self) -> Arc<Replicas> {
@@ -95,35 +95,45 @@ impl Shards {
     /// Starts following the replicas that `map` gives to the gateway at `me`, and stops following others.
     ///
     /// A change to the map can replace all of a partition's at once, so one that is leaving stands in for each
-    /// that has not answered yet. Returns whether any does, in which case this should soon be called again.
+    /// that has not answered yet. Likewise a split's parents stand in until every child has answered. Returns whether any
+    /// does, in which case this should soon be called again.
     pub fn follow(self: &Arc<Self>, map: &ClusterMap, me: &Address) -> bool {
         let mut followers = self.followers.lock();
         let mut previous = std::mem::take(&mut *followers);
-        let mut replicas = vec![Vec::new(); self.partitions.into()];
+        let partitionings = map.partitionings();
+        let mut replicas = BTreeMap::<Partition, Vec<Arc<Replica>>>::new();
         for (partition, address) in choose(map, me) {
             let follower = previous.remove(&(partition, address.clone())).unwrap_or_else(|| {
-                let replica = Arc::new(Replica::new(address.clone(), partition, self.partitions));
+                let replica = Arc::new(Replica::new(address.clone(), partition.number, map.slots(partition)));
                 Follower { task: self.env.spawn(self.clone().poll(replica.clone())), replica }
             });
-            replicas[usize::from(partition)].push(follower.replica.clone());
+            replicas.entry(partition).or_default().push(follower.replica.clone());
             followers.insert((partition, address), follower);
         }
         let is_ready = |replica: &Replica| replica.standing().is_ready();
         let unready = |chosen: &Vec<Arc<Replica>>| chosen.iter().filter(|replica| !is_ready(replica)).count();
-        let (mut gaps, chosen) = (Vec::from_iter(replicas.iter().map(unready)), followers.len());
+        let mut gaps =
+            BTreeMap::from_iter(replicas.iter().map(|(partition, chosen)| (*partition, unready(chosen))));
+        let chosen = followers.len();
         for ((partition, address), follower) in previous {
-            let (gaps, listed) = (&mut gaps[usize::from(partition)], map.member(&address));
+            let gaps = gaps.entry(partition).or_default();
+            let listed = map.member(&address);
             if *gaps > 0
                 && is_ready(&follower.replica)
                 && listed.is_some_and(|it| it.partition == Some(partition))
             {
                 *gaps -= 1;
-                replicas[usize::from(partition)].push(follower.replica.clone());
+                replicas.entry(partition).or_default().push(follower.replica.clone());
                 followers.insert((partition, address), follower);
             }
         }
-        self.replicas.store(Arc::new(replicas));
-        followers.len() > chosen
+        let is_live = |partition| replicas.get(&partition).into_iter().flatten().any(|it| is_ready(it));
+        let stand_in = partitionings.retiring().filter(|parents| {
+            parents.count() == self.partitions() && !partitionings.serving.partitions().all(is_live)
+        });
+        let used = stand_in.unwrap_or(partitionings.serving).partitions();
+        self.replicas.store(Arc::new(used.map(|it| replicas.remove(&it).unwrap_or_default()).collect()));
+        followers.len() > chosen || stand_in.is_some()
     }
 
     async fn poll(self: Arc<Self>, replica: Arc<Replica>) {
@@ -165,15 +175,15 @@ impl Shards {
 }
 
 /// The replicas that the gateway at `me` follows, by partition.
-fn choose(map: &ClusterMap, me: &Address) -> Vec<(u16, Address)> {
+fn choose(map: &ClusterMap, me: &Address) -> Vec<(Partition, Address)> {
     let others = || {
         map.with_role(Role::Gateway).filter(|other| other.state != NodeState::Down && other.address != *me)
     };
     let (place, gateways) = (others().filter(|other| other.address < *me).count(), others().count() + 1);
     let mut chosen = Vec::new();
-    for partition in 0..map.settings.partitions {
+    for partition in map.partitionings().partitions() {
         let ready = Vec::from_iter(map.scattered_ready(partition));
-        let rest = map.replicas(partition).filter(|shard| shard.state != NodeState::Ready);
+        let rest = map.holders(partition).filter(|shard| shard.state != NodeState::Ready);
         let places = rotation::followed(ready.len(), place, gateways);
         // The map may be out of date, so a partition with few ready replicas has its others followed too.
         let spare = rotation::MIN_FOLLOWED.saturating_sub(places.len());

@@ -22,7 +22,7 @@ pub struct Survey {
     pub watermark: Commits,
     /// Every partition has a live replica.
     pub complete: bool,
-    replicas: Arc<Replicas>,
+    pub(super) replicas: Arc<Replicas>,
     standings: Vec<Vec<Standing>>,
 }
 
@@ -51,6 +51,7 @@ impl Survey {
     /// Also decides which replicas are in the rotation. `saved` is how far the log has come.
     pub fn take(shards: &Shards, rotation: &mut Rotation, saved: Commits) -> Self {
         let (replicas, now) = (shards.replicas(), Instant::now());
+        rotation.fit_to(replicas.len() as u16, now);
         let mut standings: Vec<Vec<_>> = replicas
             .iter()
             .map(|partition| partition.iter().map(|replica| replica.standing()).collect())

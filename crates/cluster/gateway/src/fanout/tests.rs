@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Commits, Index, SlotRange, TokenBits};
+use tidemark_core::{Commit, Commits, Index, Partitioning, SlotRange, TokenBits};
 use tidemark_env::{Env, Testbed};
 use tidemark_rpc::{CallError, Router, Rpc};
 use tidemark_wire::{
@@ -94,7 +94,7 @@ impl Partition {
             address: address.into(),
             role: Role::Shard,
             zone: None,
-            partition: Some(0),
+            partition: Some(0.into()),
             state: NodeState::Ready,
             draining: false,
             voter: false,
@@ -110,9 +110,16 @@ impl Partition {
             models: None,
         };
         let env = testbed.env("gateway:1");
-        let shards = Shards::start(env.clone(), Rpc::new(env), 1, Arc::default());
+        let shards =
+            Shards::start(env.clone(), Rpc::new(env), Partitioning { initial: 1, factor: 1 }, Arc::default());
         shards.follow(
-            &ClusterMap { cluster: 1, version: 1, settings, members: members.into() },
+            &ClusterMap {
+                cluster: 1,
+                version: 1,
+                settings,
+                splits: Default::default(),
+                members: members.into(),
+            },
             &"gateway:1".into(),
         );
         let waves_begun = Arc::new(AtomicUsize::new(0));

@@ -65,7 +65,9 @@ fn seat(
     let mut requests = requests.into_iter();
     Vec::from_iter((1..=count).rev().map(|convoys_left| {
         let (convoy, members) = Convoy::new(requests.len() / convoys_left);
-        shards.env.spawn(convoy.clone().run(Delivery::new(shards.clone(), pace), pace / 4));
+        shards.env.spawn(
+            convoy.clone().run(Delivery::new(shards.clone(), wave.survey.replicas.clone(), pace), pace / 4),
+        );
         for (member, request) in members.into_iter().zip(&mut requests) {
             let _ = request.send(Seat { wave: wave.clone(), convoy: member });
         }
@@ -127,7 +129,7 @@ impl Waves {
             let queue_wait = survey.queue_wait().max(own_wait * TURNS_PER_SEARCH);
             self.shedding.set_queue_wait(queue_wait);
 
-            let pace = pace(shards.partitions(), queue_wait);
+            let pace = pace(survey.partitions(), queue_wait);
             let wave = Arc::new(Wave { number, requests: requests.len(), survey, started });
             self.latest.store(wave.clone());
             let convoys = seat(requests, &wave, &shards, pace);

@@ -61,9 +61,8 @@ async fn doubted_holds(log: &LogClient, replies: &[Option<Cleanness>]) -> Result
 
 /// The shards that are down, of the partitions that can't be looked through for lack of a ready one.
 fn awaited_shards(map: &ClusterMap) -> impl Iterator<Item = &Member> {
-    let unserved =
-        (0..map.settings.partitions).filter(|&partition| map.scattered_ready(partition).len() == 0);
-    unserved.flat_map(|partition| map.replicas(partition)).filter(|shard| shard.state == NodeState::Down)
+    let unserved = map.serving().partitions().filter(|&partition| map.scattered_ready(partition).len() == 0);
+    unserved.flat_map(|partition| map.holders(partition)).filter(|shard| shard.state == NodeState::Down)
 }
 
 impl Gateway {

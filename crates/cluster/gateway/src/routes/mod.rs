@@ -13,6 +13,6 @@ pub(crate) mod readiness;
 pub(crate) mod reading;
 mod seal_transfer;
 mod search;
-mod status;
+pub(crate) mod status;
 mod waivers;
 mod write;

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
 use tidemark_core::{
-    Commit, Commits, DocKey, Index, PerIndex, PutStamp, Veil, limits::MAX_BATCH_OPS, record::Delete,
+    Commit, Commits, DocKey, Index, PerIndex, PutStamp, SLOTS, Veil, limits::MAX_BATCH_OPS, record::Delete,
 };
 use tidemark_log::Submission;
 use tidemark_seals::{EndedOrder, ExportedFact, Fact, Kinship, OrderId, StandingOrder};
@@ -43,10 +43,12 @@ enum Place {
     Ended {
         after: Option<OrderId>,
     },
-    /// It takes the partitions in turn, and in each the indexes. No page is read before the commits in `least`.
+    /// It takes the indexes in turn, and in each the slots, which a split does not change.
+    /// No page is read before the commits in `least`.
     Filings {
         least: Commits,
-        part: usize,
+        index: Index,
+        slot: u16,
         after: Option<DocKey>,
     },
 }
@@ -162,7 +164,7 @@ async fn check_whole(Services { views, .. }: &Services) -> Result<(), ApiError> 
 
 /// Returns the place of the next page, if there is one.
 async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Option<Place>, ApiError> {
-    let Services { settings, views, .. } = services;
+    let Services { views, .. } = services;
     let orders = || services.seal_orders(Instant::now() + SUBMIT_TIMEOUT);
     Ok(Some(match place {
         Place::Standing { after } => {
@@ -178,27 +180,37 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
             let mut rest = orders.ended.iter().filter(|it| Some(it.id) > after);
             match rest.find(|&it| page.add(Fact::Ended(it.clone()))) {
                 Some(last) => Place::Ended { after: Some(last.id) },
-                None => Place::Filings { least: views.acknowledged().await?, part: 0, after: None },
+                None => Place::Filings {
+                    least: views.acknowledged().await?,
+                    index: Index::Keyword,
+                    slot: 0,
+                    after: None,
+                },
             }
         }
-        Place::Filings { least, part, after } => {
-            let partition = (part / Index::ALL.len()) as u16;
-            let index = Index::ALL[part % Index::ALL.len()];
+        Place::Filings { least, index, slot, after } => {
             let seen = views.pass_within(READ_TIMEOUT).await?;
             let mut wanted = Wanted::within(READ_TIMEOUT);
             wanted.session[index] = least[index].max(seen.newest[index].commit);
             let filings = views.pinned(&wanted, |pin| async move {
-                pin.ask(partition, &Inventory { index, at: pin.at[index], after, limit: PAGE }).await
+                let (partition, slots) = pin.partition_with(slot);
+                Ok((
+                    slots,
+                    pin.ask(partition, &Inventory { index, at: pin.at[index], after, limit: PAGE }).await?,
+                ))
             });
-            let filings = filings.await?;
+            let (slots, filings) = filings.await?;
             match filings
                 .iter()
                 .find(|filing| page.add_filing(index, filing, &seen))
                 .or(filings.get(PAGE as usize - 1))
             {
-                Some(last) => Place::Filings { least, part, after: Some(last.key) },
-                None if part + 1 == usize::from(settings.partitions) * Index::ALL.len() => return Ok(None),
-                None => Place::Filings { least, part: part + 1, after: None },
+                Some(last) => Place::Filings { least, index, slot: last.key.slot(), after: Some(last.key) },
+                None if slots.end < SLOTS => Place::Filings { least, index, slot: slots.end, after: None },
+                None => match Index::ALL.into_iter().find(|next| *next > index) {
+                    Some(index) => Place::Filings { least, index, slot: 0, after: None },
+                    None => return Ok(None),
+                },
             }
         }
     }))

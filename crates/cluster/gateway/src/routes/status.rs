@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3, join5};
 use tidemark_api::{
-    ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, Status, WriterStatus, ZoneShortfall,
+    ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, SplitPhase, SplitShard,
+    SplitStatus, Status, WriterStatus, ZoneShortfall,
 };
-use tidemark_core::{Commit, CommitStamp, Index, PerIndex};
+use tidemark_core::{Commit, CommitStamp, Index, Partitioning, PerIndex};
 use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
@@ -74,13 +75,24 @@ pub(super) async fn look(
         nodes: map
             .members
             .iter()
-            .map(|member| node_status(member, vitals.get(&member.address), survey, &saved, &drained, &logs))
+            .map(|member| {
+                node_status(
+                    member,
+                    map.serving(),
+                    vitals.get(&member.address),
+                    survey,
+                    &saved,
+                    &drained,
+                    &logs,
+                )
+            })
             .collect(),
         zone_shortfalls: tidemark_map::zone_shortfalls(&map)
             .into_iter()
             .map(|it| ZoneShortfall { partition: it.partition, zones: it.zones, wanted: it.wanted })
             .collect(),
-        partitions: settings.partitions,
+        partitions: map.settings.partitions,
+        split: split_status(&map),
         replicas: settings.replicas,
         dense_dims: settings.dense_dims.into(),
         token_dims: settings.token_dims.into(),
@@ -90,6 +102,25 @@ pub(super) async fn look(
         closed: views.closed(),
     };
     (status, sequencers, copies)
+}
+
+/// The split that a map shows, if one is under way.
+pub fn split_status(map: &ClusterMap) -> Option<SplitStatus> {
+    let partitionings = map.partitionings();
+    let other = partitionings.other?;
+    let shards = map.members.iter().filter_map(|member| {
+        Some(SplitShard {
+            address: member.address.to_string(),
+            partition: member.partition.filter(|it| other.has(*it))?.number,
+            ready: member.state == map::NodeState::Ready,
+        })
+    });
+    Some(SplitStatus {
+        phase: if partitionings.filling().is_some() { SplitPhase::Filling } else { SplitPhase::Retiring },
+        from: other.count().min(map.settings.partitions),
+        to: other.count().max(map.settings.partitions),
+        shards: shards.collect(),
+    })
 }
 
 /// What the log nodes say of themselves. The map can show one as ready for a second after it has restarted,
@@ -191,6 +222,7 @@ pub(super) fn node_role(role: Role) -> NodeRole {
 
 fn node_status(
     member: &Member,
+    serving: Partitioning,
     vitals: Option<&Vitals>,
     survey: &Survey,
     saved: &PerIndex<CommitStamp>,
@@ -215,7 +247,7 @@ fn node_status(
     NodeStatus {
         address: member.address.to_string(),
         role: node_role(member.role),
-        partition: member.partition,
+        partition: member.partition.filter(|it| serving.has(*it)).map(|it| it.number),
         state: match state {
             map::NodeState::Ready => NodeState::Ready,
             map::NodeState::CatchingUp => NodeState::CatchingUp,

@@ -1,6 +1,7 @@
 //! Bounds on the content that is on its way to answers.
 
 use tidemark_api::ApiError;
+use tidemark_core::SLOTS;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::{Instant, timeout_at},
@@ -22,15 +23,16 @@ const FEW_HITS: usize = 16;
 /// Bounds the memory that content takes on its way to an answer. A reply's size is unknown until a shard has
 /// built it, so a rush for one large filing would otherwise fill every replica of its partition.
 pub struct ContentRoom {
+    /// For as many partitions as splits can make.
     pub(super) calls: Vec<Semaphore>,
     pub(super) gathered_bytes: Semaphore,
     fetched_hits: Semaphore,
 }
 
 impl ContentRoom {
-    pub fn new(partitions: u16) -> Self {
+    pub fn new() -> Self {
         Self {
-            calls: (0..partitions).map(|_| Semaphore::new(MAX_CONTENT_CALLS)).collect(),
+            calls: (0..SLOTS).map(|_| Semaphore::new(MAX_CONTENT_CALLS)).collect(),
             gathered_bytes: Semaphore::new(MAX_GATHERED_BYTES),
             fetched_hits: Semaphore::new(MAX_FETCHED_HITS),
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, Commits, DocKey, View};
+use tidemark_core::{Commit, Commits, DocKey, Partitioning, SlotRange, View};
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
@@ -117,8 +117,16 @@ impl<'a> Pin<'a> {
         self.seat.wave.requests <= 1
     }
 
+    /// It stays the same throughout the attempt, also if a split switches.
     pub fn partitions(&self) -> u16 {
         self.seat.wave.survey.partitions()
+    }
+
+    /// The number and slots of the partition that has this slot.
+    pub fn partition_with(&self, slot: u16) -> (u16, SlotRange) {
+        let all = Partitioning { initial: self.partitions(), factor: 1 };
+        let partition = all.of_slot(slot);
+        (partition.number, all.slots(partition))
     }
 
     /// Calls one partition.

@@ -75,7 +75,7 @@ pub struct Views {
 
 impl Views {
     pub fn start(env: Env, shards: Arc<Shards>, log: LogClient, metrics: Arc<Metrics>) -> Arc<Self> {
-        let (barriers, content) = (Barriers::new(env, log.barrier()), ContentRoom::new(shards.partitions()));
+        let (barriers, content) = (Barriers::new(env, log.barrier()), ContentRoom::new());
         let of_waves = barriers.clone();
         let waves = Waves::start(shards, move |wave| {
             of_waves.begin(wave);

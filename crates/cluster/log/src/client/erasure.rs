@@ -7,7 +7,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
-use tidemark_core::{Commit, Commits, Index, SlotRange};
+use tidemark_core::{Commit, Commits, Index, Partition};
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Address, Refusal,
@@ -96,7 +96,7 @@ impl LogClient {
         }
         let request = FindSealed { seals, holds: holds.iter().map(|hold| hold.at).collect(), limit: 0 };
         let survey = |partition| self.survey(partition, applied, &request, deadline);
-        let found = try_join_all((0..self.map().settings.partitions).map(survey)).await?;
+        let found = try_join_all(self.map().serving().partitions().map(survey)).await?;
         let (mut keeping, mut doubted) = (Vec::new(), Vec::new());
         for (place, hold) in holds.into_iter().enumerate() {
             if found.iter().any(|found| found.keeping[place]) {
@@ -111,13 +111,13 @@ impl LogClient {
     /// Asks the partition's ready replicas in turn, from one chosen at random.
     pub(crate) async fn survey(
         &self,
-        partition: u16,
+        partition: Partition,
         applied: Commits,
         request: &FindSealed,
         deadline: Instant,
     ) -> Result<SealedFound, Refusal> {
         let map = self.map();
-        let slots = SlotRange::of_partition(partition, map.settings.partitions);
+        let slots = map.slots(partition);
         let survey = Survey { slots, applied, request: request.clone() };
         let mut replicas = Vec::from_iter(map.scattered_ready(partition));
         let mut cause = "it has no ready replica".to_owned();

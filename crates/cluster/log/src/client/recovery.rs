@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::{join, join_all, try_join_all};
 use tidemark_core::{
-    Commit, CommitStamp, Index, Lift, PerIndex, PutStamp, SlotRange, Timestamp,
+    Commit, CommitStamp, Index, Lift, Partition, PerIndex, PutStamp, SlotRange, Timestamp,
     record::{BatchId, BatchRef},
 };
 use tidemark_wire::{
@@ -32,7 +32,7 @@ impl LogClient {
     pub async fn recoveries(
         &self,
         index: Index,
-        partition: u16,
+        partition: Partition,
         deadline: Instant,
     ) -> Result<Recoveries, Refusal> {
         self.ask_leader(index, &GetRecoveries { index, partition }, deadline).await.reply
@@ -41,7 +41,7 @@ impl LogClient {
     /// The first offer for each recovery is chosen. `highest` is the basis's highest stamp in each index.
     pub async fn offer_basis(
         &self,
-        partition: u16,
+        partition: Partition,
         basis: Basis,
         highest: PerIndex<PutStamp>,
         deadline: Instant,
@@ -164,7 +164,7 @@ impl LogClient {
         }
         // These are read last, since a batch that was trimmed or given up meanwhile is on no node either.
         let trimmed = self.status(index, Instant::now() + PATIENCE).await?.trimmed;
-        let recoveries = self.recoveries(index, 0, Instant::now() + PATIENCE).await?;
+        let recoveries = self.recoveries(index, 0.into(), Instant::now() + PATIENCE).await?;
         lost.retain(|id| !recoveries.has_lost(*id));
         Ok(missing
             .into_values()

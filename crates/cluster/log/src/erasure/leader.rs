@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::try_join_all;
 use tidemark_consensus::Group;
-use tidemark_core::{Commit, Commits, Index, Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_core::{Commit, Commits, Index, Partition, Timestamp, limits::MAX_BATCH_OPS};
 use tidemark_wire::{
     Address, Refusal,
     erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Removal, Removals, Step},
@@ -216,8 +216,8 @@ impl Leader {
     /// which no codebook in use can have a copy of one.
     async fn spread_deletes(&self, seals: Commits) -> Result<Commits, Failure> {
         let request = FindSealed { seals, holds: Vec::new(), limit: SURVEYED_DELETES };
-        let partitions = self.map.borrow().settings.partitions;
-        for partition in 0..partitions {
+        let serving = self.map.borrow().serving();
+        for partition in serving.partitions() {
             let (mut applied, mut has_more) = (seals, true);
             while std::mem::take(&mut has_more) {
                 let found =
@@ -258,7 +258,7 @@ impl Leader {
     /// Removes a partition's rows that only veils seal, and moves `applied` past that. Returns whether there are more.
     async fn remove_veiled(
         &self,
-        partition: u16,
+        partition: Partition,
         applied: &mut Commits,
         request: &FindSealed,
     ) -> Result<bool, Failure> {
@@ -332,7 +332,7 @@ impl Leader {
         let nodes = Vec::from_iter(map.members.iter().filter(is_asked).cloned());
         let replies = self.client.cleanness(goal, &nodes, |node| roll.turns.contains(node)).await;
         let is_rewriting = replies.contains(&Some(Cleanness::Rewriting));
-        let mut taken = BTreeMap::<u16, usize>::new();
+        let mut taken = BTreeMap::<Partition, usize>::new();
         let mut unclean_nodes = Vec::new();
         roll.turns.clear();
         for (node, reply) in nodes.into_iter().zip(replies) {
@@ -350,7 +350,7 @@ impl Leader {
                         partition.filter(|_| unclean == Cleanness::Rewriting).is_none_or(|partition| {
                             let taken = taken.entry(partition).or_default();
                             *taken += 1;
-                            *taken <= (map.replicas(partition).count() / REPLICAS_A_TURN).max(1)
+                            *taken <= (map.holders(partition).count() / REPLICAS_A_TURN).max(1)
                         });
                     roll.turns.extend((takes_turns && has_turn).then(|| node.address.clone()));
                     unclean_nodes.push((node, unclean));

@@ -19,8 +19,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Fence, Index, Lifts, Numbering, PerIndex, RankingHistory, ReadTerms,
-    Timestamp, WholeThrough,
+    Allowances, Commit, CommitStamp, Fence, Index, Lifts, Numbering, Partition, PerIndex, RankingHistory,
+    ReadTerms, Timestamp, WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
     stored::or_default,
 };
@@ -129,7 +129,7 @@ pub struct State {
     last_earlier_commit: Commit,
     /// By partition, for those that have any. Snapshots of format 6 end before it.
     #[serde(deserialize_with = "or_default")]
-    lifts: BTreeMap<u16, PerIndex<Lifts>>,
+    lifts: BTreeMap<Partition, PerIndex<Lifts>>,
     /// Only the keyword index's is used, and no record depends on it. Snapshots of format 6 end before it.
     #[serde(deserialize_with = "or_default")]
     ranking: RankingHistory,
@@ -553,8 +553,9 @@ impl State {
         self.provenance.loss.given_up.clone()
     }
 
-    pub fn recoveries(&self, partition: u16) -> Recoveries {
-        let lifts = self.lifts.get(&partition).cloned().unwrap_or_default();
+    pub fn recoveries(&self, partition: Partition) -> Recoveries {
+        let inherited = || self.lifts.iter().filter(|(owner, _)| owner.covers(partition));
+        let lifts = PerIndex::from_fn(|index| inherited().map(|(_, lifts)| &lifts[index]).collect());
         self.recoveries.of_partition(partition, &self.provenance.loss, lifts)
     }
 

@@ -25,7 +25,7 @@ async fn join(cluster: &Cluster, keyword: Commit) -> MapClient {
     shard.routes(&router);
     rpc.listen(AWAY, router).await.unwrap();
     let checkpointed = Some(Commits { keyword, ..Commits::default() });
-    shard.set_report(Report { ready: true, partition: Some(0), checkpointed, ..Report::default() });
+    shard.set_report(Report { ready: true, partition: Some(0.into()), checkpointed, ..Report::default() });
     sleep(seconds(2)).await;
     shard
 }

@@ -122,7 +122,7 @@ impl Cluster {
         let applied_ms = commits.map(|_| u64::MAX);
         self.shard.set_report(Report {
             ready: true,
-            partition: Some(0),
+            partition: Some(0.into()),
             checkpointed,
             applied_ms,
             ..Report::default()

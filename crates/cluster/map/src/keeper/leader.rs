@@ -82,11 +82,7 @@ impl Keeper {
             // No leader has recorded this node since it started, so there may have been no leader for a long
             // time. No voter serves the map until this round is saved.
             if !self.is_current(roster) {
-                let all_heard = roster
-                    .nodes
-                    .iter()
-                    .all(|(address, node)| !node.is_up() || seen.report(address).is_some());
-                if !all_heard && seen.listened() < ROLL_CALL {
+                if !seen.has_heard_all(roster) && seen.listened() < ROLL_CALL {
                     return Err(Refusal::NotReady("waiting for the nodes to report".into()));
                 }
                 seen.distrusts_saved_states = true;

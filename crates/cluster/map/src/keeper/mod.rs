@@ -23,6 +23,7 @@ use tidemark_wire::{
         MapUpdate, Role, SetVoterCount, Vitals, WatchMap, WhichStart,
     },
     receipts::{CompleteRing, ReceiptKey},
+    splits::{BeginSplit, CancelSplit},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -65,11 +66,13 @@ impl Keeper {
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
         keeper.route(router, Self::set_voter_count);
+        keeper.route(router, Self::begin_split);
+        keeper.route(router, Self::cancel_split);
         keeper.route(router, Self::complete_ring);
         let rpc = keeper.client.rpc();
         router.pass_on::<Heartbeat>(rpc).pass_on::<WhichStart>(rpc).pass_on::<CompleteRing>(rpc);
         router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc).pass_on::<Adopt>(rpc);
-        router.pass_on::<FindEarlierLog>(rpc);
+        router.pass_on::<FindEarlierLog>(rpc).pass_on::<BeginSplit>(rpc).pass_on::<CancelSplit>(rpc);
         env.spawn(keeper.lead());
         Ok(())
     }
@@ -122,7 +125,10 @@ impl Keeper {
         for member in change.changed.iter().map(|node| &node.member) {
             let (address, state, partition, voter) =
                 (&member.address, member.state, member.partition, member.voter);
-            tracing::info!(%address, role = %member.role, ?state, partition, voter, draining = member.draining, "updating a node");
+            tracing::info!(%address, role = %member.role, ?state, partition = partition.map(|it| it.number), voter, draining = member.draining, "updating a node");
+        }
+        if let Some(splits) = change.splits {
+            tracing::info!(?splits, "a split has moved on");
         }
         for address in &change.forgotten {
             tracing::info!(%address, "forgetting a node");
@@ -224,12 +230,21 @@ impl Keeper {
     }
 
     async fn administer(self: Arc<Self>, request: Administer, context: Context) -> Result<(), Refusal> {
-        let edit = |roster: &mut Roster| {
-            let (term, nothing) = (self.term.lock(), plan::Observations::default());
-            let seen = term.as_ref().map_or(&nothing, |term| &term.seen);
-            plan::administer(roster, seen, &request.address, request.action)
-        };
-        self.obey(context, edit).await
+        self.obey(context, |roster, seen| plan::administer(roster, seen, &request.address, request.action))
+            .await
+    }
+
+    async fn begin_split(self: Arc<Self>, request: BeginSplit, context: Context) -> Result<(), Refusal> {
+        self.check_leading()?;
+        let roster = self.read(|history| history.roster.clone())?;
+        if !self.term.lock().as_ref().is_some_and(|term| term.seen.has_heard_all(&roster)) {
+            return Err(Refusal::NotReady("waiting for the nodes to report".into()));
+        }
+        self.obey(context, |roster, seen| plan::splits::begin(roster, seen, request.partitions)).await
+    }
+
+    async fn cancel_split(self: Arc<Self>, request: CancelSplit, context: Context) -> Result<(), Refusal> {
+        self.obey(context, |roster, _| plan::splits::cancel(roster, request.partitions)).await
     }
 
     async fn set_voter_count(
@@ -237,19 +252,22 @@ impl Keeper {
         request: SetVoterCount,
         context: Context,
     ) -> Result<(), Refusal> {
-        self.obey(context, |roster| plan::set_voter_count(roster, request.0.into())).await
+        self.obey(context, |roster, _| plan::set_voter_count(roster, request.0.into())).await
     }
 
     /// Saves an operator's edit of the roster, unless the edit gives a reason against it.
     async fn obey(
         &self,
         context: Context,
-        edit: impl Fn(&mut Roster) -> Result<(), String>,
+        edit: impl Fn(&mut Roster, &plan::Observations) -> Result<(), String>,
     ) -> Result<(), Refusal> {
         self.check_leading()?;
         let decide = |roster: &Roster| {
             let mut next = roster.clone();
-            edit(&mut next).map_err(Refusal::Invalid)?;
+            let term = self.term.lock();
+            let nothing = plan::Observations::default();
+            let seen = term.as_ref().map_or(&nothing, |term| &term.seen);
+            edit(&mut next, seen).map_err(Refusal::Invalid)?;
             Ok(next)
         };
         while !self.change(context.deadline, decide).await? {}

@@ -4,6 +4,7 @@ mod copies;
 mod observations;
 mod served;
 mod shards;
+pub(crate) mod splits;
 #[cfg(test)]
 mod tests;
 mod trim;
@@ -39,6 +40,7 @@ const FORGET_GATEWAY_AFTER: Duration = Duration::from_secs(3600);
 /// The roster as it should now be. `voters` are the map group's actual ones.
 pub(crate) fn next_roster(roster: &Roster, seen: &Observations, voters: &BTreeSet<Address>) -> Roster {
     let mut next = roster.clone();
+    splits::advance(&mut next, seen);
     for heartbeat in seen.recent() {
         admit(&mut next, heartbeat);
     }
@@ -66,6 +68,7 @@ pub(crate) fn next_roster(roster: &Roster, seen: &Observations, voters: &BTreeSe
 /// A node is known by its address, so it keeps its partition or vote even with an empty disk. A shard whose disk
 /// holds another partition gets that one.
 fn admit(roster: &mut Roster, Heartbeat { identity, start, report, was_draining, .. }: &Heartbeat) {
+    let partitionings = roster.partitionings();
     let node = roster.nodes.entry(identity.address.clone()).or_insert_with(|| {
         let mut node = Node::new(identity.clone());
         node.member.draining = *was_draining;
@@ -82,7 +85,7 @@ fn admit(roster: &mut Roster, Heartbeat { identity, start, report, was_draining,
     node.start = *start;
     if let Claim::Partition(partition) = report.claim
         && identity.role == Role::Shard
-        && partition < roster.settings.partitions
+        && partitionings.has(partition)
     {
         node.member.partition = Some(partition);
     }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidemark_core::Commits;
+use tidemark_core::{Commits, Partition};
 use tidemark_wire::{
     Address,
     map::{Heartbeat, Report, Role},
@@ -23,8 +23,10 @@ pub(crate) struct Observations {
     last_arrival: Duration,
     /// The saved states are from before a restart of the whole cluster, so they earn a silent node no credit.
     pub distrusts_saved_states: bool,
-    /// How far each partition has let the log be trimmed.
-    pub(super) chains: Vec<Chain>,
+    /// How far each serving partition has let the log be trimmed.
+    pub(super) chains: BTreeMap<Partition, Chain>,
+    /// When the leader first found those partitions serving.
+    pub(super) serving_since: Duration,
 }
 
 pub(super) struct Heard {
@@ -79,14 +81,19 @@ impl Observations {
         self.live(address).map(|heard| &heard.heartbeat.report)
     }
 
+    /// Whether every node that the roster shows as up has reported.
+    pub fn has_heard_all(&self, roster: &Roster) -> bool {
+        roster.nodes.iter().all(|(address, node)| !node.is_up() || self.report(address).is_some())
+    }
+
     /// The last report of a node, however old.
     pub(super) fn last_report(&self, address: &Address) -> Option<&Report> {
         self.heard.get(address).map(|heard| &heard.heartbeat.report)
     }
 
     /// The furthest that the log may have been trimmed with a partition's leave, if that is known yet.
-    pub(super) fn allowed_point(&self, partition: usize) -> Option<Commits> {
-        self.chains.get(partition)?.allowed
+    pub(super) fn allowed_point(&self, partition: Partition) -> Option<Commits> {
+        self.chains.get(&partition)?.allowed
     }
 
     pub(super) fn silence(&self, address: &Address) -> Duration {

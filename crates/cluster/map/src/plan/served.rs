@@ -8,11 +8,11 @@ use crate::roster::Roster;
 
 pub(super) fn served(roster: &Roster, seen: &Observations) -> PerIndex<Served> {
     let mut partitions = vec![Vec::<(bool, &Report)>::new(); roster.settings.partitions.into()];
-    for member in roster.members() {
+    for (number, member) in roster.serving_members() {
         let report = seen.last_report(&member.address).filter(|report| report.partition == member.partition);
-        if let Some((partition, report)) = member.partition.zip(report) {
+        if let Some(report) = report {
             let is_ready = report.ready && seen.live(&member.address).is_some();
-            partitions[usize::from(partition)].push((is_ready, report));
+            partitions[number].push((is_ready, report));
         }
     }
     let partitions = Vec::from_iter(partitions.iter().map(|replicas| {

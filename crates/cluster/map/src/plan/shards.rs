@@ -9,6 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use tidemark_core::SlotRange;
 use tidemark_wire::{
     Address,
     map::{Claim, Member, NodeState, Report, Role, Settings, ShardDisk},
@@ -64,6 +65,16 @@ pub(super) struct Partition {
     counts_zones: bool,
     /// The size of its smallest ready replica.
     bytes: Option<u64>,
+    pub duty: Duty,
+}
+
+/// A partition's part in a split. Shards go to those that come first here.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Duty {
+    #[default]
+    Serving,
+    Filling,
+    Retiring,
 }
 
 impl Partition {
@@ -95,12 +106,18 @@ impl Partition {
 pub(super) struct Layout<'a> {
     pub roster: &'a mut Roster,
     pub partitions: Vec<Partition>,
+    /// In the same order.
+    names: Vec<tidemark_core::Partition>,
     pub wanted: usize,
 }
 
 pub(super) fn place(roster: &mut Roster, seen: &Observations) {
-    let mut layout =
-        Layout { partitions: survey(roster, seen), wanted: roster.settings.replicas.into(), roster };
+    let mut layout = Layout {
+        partitions: survey(roster, seen),
+        names: roster.partitionings().partitions().collect(),
+        wanted: roster.settings.replicas.into(),
+        roster,
+    };
     layout.release_drained(seen);
 
     let (mut spares, mut newcomers) = (Vec::new(), Vec::new());
@@ -119,7 +136,15 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
 
     let mut beyond_help = BTreeSet::new();
     while let Some(short) = layout.most_in_need_of_repair(seen, &beyond_help) {
-        let crowding = |place: &usize| layout.partitions[short].in_zone(&spares[*place].zone);
+        // A split uses up the spares, so it takes from the zone with the most, and leaves a choice for the last child.
+        let mut supply = BTreeMap::<_, usize>::new();
+        if layout.partitions[short].duty == Duty::Filling {
+            spares.iter().for_each(|spare| *supply.entry(spare.zone.clone()).or_default() += 1);
+        }
+        let crowding = |place: &usize| {
+            let zone = &spares[*place].zone;
+            (layout.partitions[short].in_zone(zone), Reverse(supply.get(zone)))
+        };
         let fitting = (0..spares.len()).filter(|place| layout.has_room(&spares[*place], short, 0));
         let spare = fitting.min_by_key(crowding).map(|place| spares.remove(place));
         match spare.or_else(|| layout.take_surplus_for(short)) {
@@ -134,12 +159,17 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
     let copies = Copies::count(roster, seen);
     let log_is_whole = seen.recent().any(|heartbeat| heartbeat.report.log_is_whole);
     let counts_zones = voters_outlive_a_zone(roster.members());
-    let mut partitions = vec![
-        Partition { has_source: log_is_whole, counts_zones, ..Partition::default() };
-        roster.settings.partitions.into()
-    ];
+    let partitionings = roster.partitionings();
+    let others = if partitionings.filling().is_some() { Duty::Filling } else { Duty::Retiring };
+    let mut partitions = Vec::from_iter(partitionings.partitions().map(|name| Partition {
+        has_source: log_is_whole,
+        counts_zones,
+        duty: if partitionings.serving.has(name) { Duty::Serving } else { others },
+        ..Partition::default()
+    }));
     for member in roster.members() {
-        let Some(number) = member.partition.map(usize::from) else { continue };
+        let Some(name) = member.partition else { continue };
+        let Some(number) = partitionings.place(name) else { continue };
         let (partition, report) = (&mut partitions[number], seen.report(&member.address));
         if let Some(lender) = report.filter(|report| report.ready && report.partition == member.partition) {
             partition.has_source = true;
@@ -153,25 +183,38 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
         let checkpoint = copy.and_then(|report| report.checkpointed);
         partition.staying.push(Replica {
             is_ready: copy.is_some(),
-            is_settled: checkpoint
-                .zip(seen.allowed_point(number))
-                .is_some_and(|(saved, point)| saved.reaches(&point)),
+            // The log waits only for the serving partitions.
+            is_settled: partition.duty != Duty::Serving
+                || checkpoint
+                    .zip(seen.allowed_point(name))
+                    .is_some_and(|(saved, point)| saved.reaches(&point)),
             ..Replica::new(member, report)
         });
+    }
+    for (place, child) in partitionings.partitions().enumerate() {
+        let Some(name) = partitionings.parent(child) else { continue };
+        let Some(parent) = partitionings.place(name) else { continue };
+        let share = partitions[parent].bytes.map(|bytes| bytes / u64::from(child.factor / name.factor));
+        partitions[place].has_source |= share.is_some();
+        partitions[place].bytes = partitions[place].bytes.or(share);
     }
     partitions
 }
 
 impl Layout<'_> {
     pub fn assign(&mut self, partition: usize, replica: Replica) {
-        self.roster.member_mut(&replica.address).partition = Some(partition as u16);
+        self.roster.member_mut(&replica.address).partition = Some(self.names[partition]);
         self.partitions[partition].staying.push(Replica { is_ready: false, is_settled: false, ..replica });
+    }
+
+    fn slots(&self, partition: usize) -> SlotRange {
+        self.roster.partitionings().serving.slots(self.names[partition])
     }
 
     /// Whether a shard could take a copy of the partition, once `freed_bytes` more are free on its disk.
     pub fn has_room(&self, replica: &Replica, partition: usize, freed_bytes: u64) -> bool {
         let bytes = self.partitions[partition].bytes.unwrap_or(0);
-        replica.disk.copies.contains(&(partition as u16))
+        replica.disk.copies.contains(&self.slots(partition))
             || replica.disk.room_bytes.is_none_or(|room| room + freed_bytes > bytes)
     }
 
@@ -184,11 +227,15 @@ impl Layout<'_> {
 
     /// A shard with no partition shows as drained, so it keeps its own until no copy on its disk is needed.
     fn release_drained(&mut self, seen: &Observations) {
+        let serving = self.roster.partitionings().serving;
         let Roster { nodes, settings, .. } = &mut *self.roster;
-        let is_covered = |partition: u16| self.partitions[usize::from(partition)].is_covered(settings, None);
+
         for member in nodes.values_mut().map(|node| &mut node.member).filter(|member| member.draining) {
-            let has = |it: &u16| member.partition == Some(*it) || copies::may_keep(member, *it, seen);
-            if (0..settings.partitions).filter(has).all(is_covered) {
+            let has = |name| {
+                member.partition == Some(name) || copies::may_keep(member, name, serving.slots(name), seen)
+            };
+            let mut held = self.names.iter().zip(&self.partitions).filter(|(name, _)| has(**name));
+            if held.all(|(_, partition)| partition.is_covered(settings, None)) {
                 member.partition = None;
             }
         }
@@ -208,21 +255,30 @@ impl Layout<'_> {
             // The next shard is likeliest to be from the zone with the fewest so far, so leave room for that one.
             let rarity = partition.staying.iter().map(|replica| in_cluster[&replica.zone]).min();
             if count < self.wanted {
-                (0, partition.in_zone(zone), count, up, rarity)
+                ((0, partition.duty), partition.in_zone(zone), count, up, rarity)
             } else if up < self.wanted {
-                (1, up_in_zone, up, count, rarity)
+                ((1, partition.duty), up_in_zone, up, count, rarity)
             } else {
-                (2, up, up_in_zone, count, rarity)
+                ((2, Duty::Serving), up, up_in_zone, count, rarity)
             }
         };
-        (0..self.partitions.len()).min_by_key(need).expect("a cluster has a partition")
+        (0..self.partitions.len())
+            .filter(|&it| self.partitions[it].duty != Duty::Retiring)
+            .min_by_key(need)
+            .expect("a cluster has a partition")
     }
 
     fn most_in_need_of_repair(&self, seen: &Observations, beyond_help: &BTreeSet<usize>) -> Option<usize> {
         let needs_repair = |partition: &Partition| {
             let is_unused = partition.staying.is_empty() && !partition.has_losses;
             // A place that was never filled is left for the shards that are still starting.
-            let is_due = partition.has_losses || !seen.shards_are_arriving();
+            let is_due = match partition.duty {
+                Duty::Serving => {
+                    partition.has_losses || !seen.shards_are_arriving() || self.roster.splits.serving > 1
+                }
+                Duty::Filling => true,
+                Duty::Retiring => false,
+            };
             partition.staying.len() < self.wanted && is_due && (partition.has_source || is_unused)
         };
         let short = self
@@ -230,7 +286,7 @@ impl Layout<'_> {
             .iter()
             .enumerate()
             .filter(|(number, partition)| needs_repair(partition) && !beyond_help.contains(number));
-        short.min_by_key(|(_, partition)| partition.staying.len()).map(|(number, _)| number)
+        short.min_by_key(|(_, partition)| (partition.duty, partition.staying.len())).map(|(number, _)| number)
     }
 
     /// Takes a replica from a partition that is covered without it.
@@ -241,7 +297,7 @@ impl Layout<'_> {
                 if self.can_donate(number, replica, short) {
                     let crowding = self.partitions[short].in_zone(&replica.zone);
                     let rank = (
-                        !replica.disk.copies.contains(&(short as u16)),
+                        !replica.disk.copies.contains(&self.slots(short)),
                         crowding,
                         donor.in_zone(&replica.zone) == 1,
                         Reverse(donor.staying.len()),

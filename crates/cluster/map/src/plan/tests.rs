@@ -151,8 +151,10 @@ impl Cluster {
     }
 
     fn layout(&self) -> Vec<String> {
-        (0..self.roster.settings.partitions)
-            .map(|number| self.names(|member| member.partition == Some(number)))
+        self.roster
+            .partitionings()
+            .partitions()
+            .map(|partition| self.names(|member| member.partition == Some(partition)))
             .collect()
     }
 
@@ -193,7 +195,7 @@ fn a_shard_is_ready_only_for_the_partition_it_was_given_and_keeps_it_across_a_re
     let mut cluster = Cluster::new(2, 1);
     cluster.start(Role::Shard, "a1 a2");
     cluster.checkpoint("a1 a2", "1.1.1");
-    cluster.running.get_mut("a1").unwrap().report.partition = Some(1);
+    cluster.running.get_mut("a1").unwrap().report.partition = Some(1.into());
     cluster.stop("a2");
     cluster.wait(3);
     assert_eq!(
@@ -205,7 +207,7 @@ fn a_shard_is_ready_only_for_the_partition_it_was_given_and_keeps_it_across_a_re
     cluster.start(Role::Shard, "a2");
     assert_eq!(
         (cluster.member("a2").state, cluster.member("a2").partition),
-        (NodeState::CatchingUp, Some(1))
+        (NodeState::CatchingUp, Some(1.into()))
     );
 }
 
@@ -419,10 +421,10 @@ fn only_gateways_are_forgotten_for_being_away() {
 fn a_shard_gets_the_partition_on_its_disk() {
     let mut cluster = Cluster::new(2, 1);
     cluster.start(Role::Shard, "a1 a2");
-    cluster.claim("a1", Claim::Partition(1));
-    cluster.claim("a2", Claim::Partition(0));
+    cluster.claim("a1", Claim::Partition(1.into()));
+    cluster.claim("a2", Claim::Partition(0.into()));
     assert_eq!(cluster.layout(), ["a2", "a1"]);
-    cluster.claim("a1", Claim::Partition(2));
+    cluster.claim("a1", Claim::Partition(2.into()));
     assert_eq!(cluster.layout(), ["a2", "a1"]);
 }
 
@@ -448,7 +450,8 @@ fn any_placement_comes_to_as_many_zones_as_the_shards_allow() {
             let mut waiting = Vec::from_iter(names.split(' '));
             while let count @ 1.. = waiting.len() {
                 let name = waiting.remove(rest % count).into();
-                cluster.roster.member_mut(&name).partition = Some(count as u16 % partitions);
+                cluster.roster.member_mut(&name).partition =
+                    Some(u32::from(count as u16 % partitions).into());
                 rest /= count;
             }
             cluster.settle();
@@ -482,8 +485,8 @@ fn no_partition_trades_while_one_of_its_replicas_is_away() {
     for names in ["a1 a2", "b1 b2"] {
         cluster.start(Role::Shard, names);
     }
-    cluster.roster.member_mut(&"a2".into()).partition = Some(0);
-    cluster.roster.member_mut(&"b1".into()).partition = Some(1);
+    cluster.roster.member_mut(&"a2".into()).partition = Some(0.into());
+    cluster.roster.member_mut(&"b1".into()).partition = Some(1.into());
     cluster.stop("b2");
     cluster.wait(5);
     assert_eq!(cluster.settle(), 0);

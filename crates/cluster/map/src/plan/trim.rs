@@ -5,9 +5,9 @@
 //! have reached could thus leave none able to go on. So a partition's points form a chain: each reaches all the earlier
 //! ones, and is allowed only once enough copies, in enough zones, have reached it in every index.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use tidemark_core::{Commit, Commits};
+use tidemark_core::{Commit, Commits, Partition};
 use tidemark_wire::map::{Member, Report, Role, TrimPoint};
 
 use super::{
@@ -52,14 +52,25 @@ impl Chain {
     }
 }
 
-/// Moves each partition's point on, as far as its copies' checkpoints allow.
+/// At a split's switch, a child's points go on from the last that its parent allowed.
+fn inherited(parents: &BTreeMap<Partition, Chain>, child: Partition) -> Chain {
+    let allowed =
+        parents.iter().find(|(parent, _)| parent.covers(child)).and_then(|(_, chain)| chain.allowed);
+    Chain { allowed, next: allowed }
+}
+
+/// Moves each serving partition's point on, as far as its copies' checkpoints allow.
 pub(crate) fn follow_checkpoints(roster: &Roster, seen: &mut Observations) {
     let needed = roster.settings.copies_needed();
+    let serving = roster.partitionings().serving;
     let mut chains = std::mem::take(&mut seen.chains);
-    chains.resize(roster.settings.partitions.into(), Chain::default());
+    if !chains.contains_key(&serving.partition(0)) {
+        chains = serving.partitions().map(|child| (child, inherited(&chains, child))).collect();
+        seen.serving_since = seen.listened();
+    }
     let mut replicas = vec![0; chains.len()];
-    for partition in roster.members().filter_map(|it| it.partition) {
-        replicas[usize::from(partition)] += 1;
+    for (number, _) in roster.serving_members() {
+        replicas[number] += 1;
     }
     let copies = Copies::count(roster, seen);
     let logs = seen.recent().filter(|it| it.identity.role == Role::Log);
@@ -67,23 +78,25 @@ pub(crate) fn follow_checkpoints(roster: &Roster, seen: &mut Observations) {
     // By then the log has done all the trimming that earlier leaders allowed.
     let log_has_settled = seen.listened() >= REPLACE_AFTER;
     let redundancies = needed_to_trim(roster, seen);
-    for (number, checkpoints) in copies.checkpoints().enumerate() {
+    for (&partition, chain) in &mut chains {
+        let number = usize::from(partition.number);
+        let checkpoints = copies.checkpoints(partition);
         // Those that reached an earlier leader's point may be among the silent ones, and one may have been wiped since.
         // That matters only if others can make a point without the survivor, and until the log nodes' word covers it.
         let may_hide_wipe = !log_has_settled && needed > 1 && replicas[number] > needed;
         let unknown = replicas[number] - checkpoints.len() + usize::from(may_hide_wipe);
         let earlier = if unknown < needed {
             Some(reached_by(&commits_of(&checkpoints), needed - unknown))
-        } else if log_has_settled && copies.has_ready(number as u16) {
+        } else if log_has_settled && copies.has_ready(partition) {
             // The silent ones may never return.
             Some(reached_by(&commits_of(&checkpoints), 1))
         } else {
             None
         };
         if let Some((earlier, trimmed)) = earlier.zip(trimmed) {
-            chains[number].start_from(earlier, trimmed);
+            chain.start_from(earlier, trimmed);
         }
-        chains[number].advance(&checkpoints, redundancies[number]);
+        chain.advance(&checkpoints, redundancies[number]);
     }
     seen.chains = chains;
 }
@@ -97,12 +110,12 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     let copies = Copies::count(roster, seen);
     let needed = needed_to_trim(roster, seen);
     // Nothing more is trimmed while a partition's point has too few copies.
-    let points = copies.checkpoints().enumerate().map(|(partition, checkpoints)| {
-        let is_safe = |point: &Commits| is_saved(point, &checkpoints, needed[partition]);
+    let points = roster.partitionings().serving.partitions().map(|partition| {
+        let checkpoints = copies.checkpoints(partition);
+        let is_safe = |point: &Commits| is_saved(point, &checkpoints, needed[usize::from(partition.number)]);
         seen.allowed_point(partition).filter(is_safe).unwrap_or_default()
     });
-    let following =
-        Vec::from_iter(copies.by_partition().flatten().map(|it| it.checkpointed.unwrap_or_default()));
+    let following = Vec::from_iter(copies.reports().map(|it| it.checkpointed.unwrap_or_default()));
     TrimPoint {
         checkpointed: least(&Vec::from_iter(points)),
         unwanted: least(&Vec::from_iter(awaited)),
@@ -117,9 +130,9 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
 /// A partition that was in three zones waits for a second even if that is dead: one lost zone would have left it two.
 fn needed_to_trim(roster: &Roster, seen: &Observations) -> Vec<Redundancy> {
     let mut partitions = vec![Vec::new(); roster.settings.partitions.into()];
-    for member in roster.members().filter(|member| seen.silence(&member.address) < AWAITED_FOR) {
-        if let Some(partition) = member.partition.filter(|_| !member.draining) {
-            partitions[usize::from(partition)].push(member);
+    for (number, member) in roster.serving_members() {
+        if !member.draining && seen.silence(&member.address) < AWAITED_FOR {
+            partitions[number].push(member);
         }
     }
     let counts_zones = voters_outlive_a_zone(roster.members());

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::shards::{Layout, Partition, Replica};
+use super::shards::{Duty, Layout, Partition, Replica};
 
 /// Copying takes a replica out of service. So at most one partition in this many, or two, do it for a zone's sake.
 const COPYING_ONE_IN: usize = 4;
@@ -52,8 +52,12 @@ impl Layout<'_> {
             return;
         }
         let spreads = Vec::from_iter(self.partitions.iter().map(Spread::of));
-        let mut whole =
-            Vec::from_iter((0..spreads.len()).filter(|&it| self.partitions[it].is_whole(self.wanted)));
+        let is_whole = |partition: &Partition| match partition.duty {
+            Duty::Serving => partition.is_whole(self.wanted),
+            Duty::Filling => partition.is_whole(self.roster.settings.copies_needed()),
+            Duty::Retiring => false,
+        };
+        let mut whole = Vec::from_iter((0..spreads.len()).filter(|&it| is_whole(&self.partitions[it])));
         whole.sort_by_key(|&number| spreads[number].zones());
         let step_for = |&number: &usize| Some((number, self.step_for(number, &whole, &spreads, spares)?));
         let Some((number, step)) = whole.iter().find_map(step_for) else { return };

@@ -65,6 +65,7 @@ pub fn command(bytes: &[u8]) -> postcard::Result<super::Command> {
                 forgotten,
                 voters_changing,
                 voter_count: None,
+                splits: None,
             })
         }
     })
@@ -94,13 +95,14 @@ impl From<History> for super::History {
 impl From<Roster> for super::Roster {
     fn from(Roster { settings, nodes, voter_count, voters_changing }: Roster) -> Self {
         let nodes = nodes.into_iter().map(|(address, node)| (address, node.into())).collect();
-        Self { settings: settings.into(), nodes, voter_count, voters_changing }
+        Self { settings: settings.into(), splits: Default::default(), nodes, voter_count, voters_changing }
     }
 }
 
 impl From<Node> for super::Node {
     fn from(node: Node) -> Self {
         let Node { address, role, zone, partition, state, draining, voter, spare, outgoing, start } = node;
+        let partition = partition.map(|number| u32::from(number).into());
         let member = map::Member { address, role, zone, partition, state, draining, voter };
         Self { member, spare, outgoing, start }
     }
@@ -122,7 +124,7 @@ mod tests {
         assert_eq!((&replayed.roster, replayed.checksum), (&loaded.roster, loaded.checksum));
         assert_eq!((loaded.cluster, loaded.version, loaded.roster.settings.token_dims), (77, 2, 32));
         let shard = &loaded.roster.nodes["s:2"];
-        assert_eq!((shard.member.zone.as_deref(), shard.member.partition), (Some("east"), Some(1)));
+        assert_eq!((shard.member.zone.as_deref(), shard.member.partition), (Some("east"), Some(1.into())));
         assert_eq!((shard.spare, shard.outgoing, shard.start), (true, false, 9));
     }
 }

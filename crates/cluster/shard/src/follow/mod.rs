@@ -40,13 +40,14 @@ const ABSENCE: Duration = Duration::from_secs(3);
 pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> Ended {
     let backlog = Semaphore::new(BACKLOG_WEIGHT);
     let follower = Follower { shard, replica, index, source: Source::new(shard, replica, index), backlog };
+    let partitions = shard.map().serving().initial * replica.partition.factor;
     let applier = Applier { shard, replica, index };
     let (sealed, to_fetch) = mpsc::unbounded_channel();
     let (fetched, to_apply) = mpsc::channel(1);
     tokio::select! {
         biased;
         ended = follower.seal(sealed) => ended,
-        ended = follower.fetch(Steps::new(to_fetch, shard.map().settings.partitions), fetched) => ended,
+        ended = follower.fetch(Steps::new(to_fetch, partitions), fetched) => ended,
         ended = applier.apply(to_apply) => ended,
         ended = applier.merge() => ended,
     }

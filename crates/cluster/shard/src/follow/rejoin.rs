@@ -7,6 +7,8 @@
 //!
 //! Replicas with the chosen basis then apply the rest of the surviving commits, without the lost batches, and the
 //! commit at which the log resumed. The others hand over what only they have, and copy one of those.
+//!
+//! During a split only the serving partitions offer. A child goes by its parent's basis, and a retiring parent waits to be let go.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -177,7 +179,8 @@ async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, ow
         if let Some(chosen) = keyword.recoveries().await.basis.filter(|it| it.resumed.reaches(&own.resumed)) {
             return chosen;
         }
-        if began.elapsed() >= patience_for_peers(shard, replica).await
+        if shard.map().serving().has(replica.partition)
+            && began.elapsed() >= patience_for_peers(shard, replica).await
             && shard
                 .log
                 .offer_basis(replica.partition, own, highest, Instant::now() + CALL_TIME)
@@ -194,7 +197,7 @@ async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, ow
 async fn patience_for_peers(shard: &Shard, replica: &Replica) -> Duration {
     let total = |commits: Commits| commits.values().map(|commit| commit.0).sum::<u64>();
     let (map, own, deadline) = (shard.map(), total(replica.store.applied()), Instant::now() + CALL_TIME);
-    let peers = map.replicas(replica.partition).filter(|peer| peer.address != shard.address);
+    let peers = map.holders(replica.partition).filter(|peer| peer.address != shard.address);
     let replies = join_all(peers.map(|peer| shard.rpc.call(&peer.address, &GetProgress, deadline))).await;
     let patience = replies.into_iter().map(|reply| match reply {
         Ok(progress) if total(progress.applied.map(|stamp| stamp.commit)) <= own => Duration::ZERO,
@@ -216,7 +219,7 @@ async fn wait_for_ready_peer(
          it is lost for good, force another recovery"
     );
     loop {
-        for peer in shard.ready_replicas(replica.partition) {
+        for peer in shard.lenders(replica.partition) {
             let progress = shard.rpc.call(&peer, &GetProgress, Instant::now() + CALL_TIME).await;
             if progress.is_ok_and(|it| it.ready && it.applied.map(|stamp| stamp.commit).reaches(&resumed)) {
                 return Ended::Superseded;

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidemark_core::Partition;
 use tidemark_wire::{
     Address,
     map::{ClusterMap, NodeState},
@@ -33,8 +34,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(10);
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 /// Whether a partition has replicas that could follow others.
-pub(crate) fn is_crowded(map: &ClusterMap, partition: u16) -> bool {
-    map.replicas(partition).filter(|member| member.state != NodeState::Down).count() > ROOTS
+pub(crate) fn is_crowded(map: &ClusterMap, partition: Partition) -> bool {
+    map.holders(partition).filter(|member| member.state != NodeState::Down).count() > ROOTS
 }
 
 /// The places of a replica's parents among the ready replicas. A root has none.

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_core::Commits;
 use tidemark_env::LaneLoad;
+use tidemark_store::Exported;
 use tidemark_wire::{
     Refusal,
-    replica::{LentFile, ReadLentFile},
+    replica::{CutLentFile, LentFile, ReadLentFile},
 };
 use tokio::time::Instant;
 
@@ -38,10 +39,18 @@ struct Pace {
 }
 
 struct Loan {
-    files: Vec<(String, Bytes)>,
+    files: Vec<Exported>,
+    /// The file that was last cut for a child, by its name.
+    cut: Option<(String, Bytes)>,
     /// The cut of the last erasure that the files had been through.
     erased: Commits,
     used: Instant,
+}
+
+impl Loan {
+    fn file(&self, name: &str) -> Result<&Exported, Refusal> {
+        self.files.iter().find(|file| file.path == name).ok_or_else(ended)
+    }
 }
 
 impl Loans {
@@ -55,15 +64,29 @@ impl Loans {
             }
             pace.next_loan = Some(now + BETWEEN_LOANS);
         }
-        loans.insert(loan, Loan { files: Vec::new(), erased, used: Instant::now() });
+        loans.insert(loan, Loan { files: Vec::new(), cut: None, erased, used: Instant::now() });
         Ok(())
     }
 
     /// Fills a loan that has been reserved.
-    pub fn lend(&self, loan: u128, files: Vec<(String, Bytes)>) -> Result<Vec<LentFile>, Refusal> {
-        let listing = files.iter().map(|(name, bytes)| describe(name, bytes)).collect();
+    pub fn lend(&self, loan: u128, files: Vec<Exported>) -> Result<Vec<LentFile>, Refusal> {
+        let listing = files.iter().map(|file| describe(&file.path, &file.bytes)).collect();
         self.open.lock().get_mut(&loan).ok_or_else(ended)?.files = files;
         Ok(listing)
+    }
+
+    /// Takes as long as a merge of the file. Returns the size of the result, which is kept in memory until the next.
+    pub fn cut(&self, request: &CutLentFile) -> Result<u64, Refusal> {
+        let file = {
+            let mut loans = self.open.lock();
+            let loan = loans.get_mut(&request.loan).ok_or_else(ended)?;
+            loan.cut = None;
+            loan.file(&request.name)?.clone()
+        };
+        let part = file.cut().map_err(|error| Refusal::NotReady(error.to_string()))?;
+        let bytes = part.len() as u64;
+        self.open.lock().get_mut(&request.loan).ok_or_else(ended)?.cut = Some((file.path, part));
+        Ok(bytes)
     }
 
     /// When so many bytes may be sent, given the load of this node's search threads.
@@ -85,7 +108,10 @@ impl Loans {
         let mut loans = self.open.lock();
         let loan = loans.get_mut(&request.loan).ok_or_else(ended)?;
         loan.used = Instant::now();
-        let (_, bytes) = loan.files.iter().find(|(name, _)| *name == request.name).ok_or_else(ended)?;
+        let bytes = match &loan.cut {
+            Some((name, part)) if *name == request.name => part,
+            _ => &loan.file(&request.name)?.bytes,
+        };
         let start = bytes.len().min(request.offset as usize);
         Ok(bytes.slice(start..bytes.len().min(start + request.length as usize)))
     }

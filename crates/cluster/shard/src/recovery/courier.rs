@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, PutStamp, PutVersion, SlotRange, Veil, View,
+    Commit, CommitStamp, DocKey, Index, Partition, PutStamp, PutVersion, Veil, View,
     record::{Delete, Put},
 };
 use tidemark_env::{Lane, state_file::StateFileError};
@@ -93,10 +93,6 @@ impl<'a> Courier<'a> {
         Self { shard, log: shard.log.afresh(), following }
     }
 
-    fn slots(&self, partition: u16) -> SlotRange {
-        SlotRange::of_partition(partition, self.shard.map().settings.partitions)
-    }
-
     /// Keyword puts must come before the others. Those that a seal by filter covers join `covered`, and are left out
     /// of every index.
     pub async fn deliver(&self, parcel: &Parcel, covered: &mut BTreeSet<DocKey>) -> Result<(), Obstacle> {
@@ -145,11 +141,11 @@ impl<'a> Courier<'a> {
     /// since a wait may have let an erasure by.
     async fn send_puts(
         &self,
-        &Parcel { partition, index, last_keyword_commit, .. }: &Parcel,
+        &Parcel { index, last_keyword_commit, .. }: &Parcel,
         puts: &[Put],
         covered: &mut BTreeSet<DocKey>,
     ) -> Result<usize, Obstacle> {
-        let standings = self.look_up(partition, puts.iter().map(|put| put.key).collect()).await?;
+        let standings = self.look_up(puts.iter().map(|put| put.key).collect()).await?;
         let mut submission = Submission::default();
         let mut done = 0;
         for (put, now) in puts.iter().zip(&standings) {
@@ -195,8 +191,19 @@ impl<'a> Courier<'a> {
         Ok(covered.map(|put| put.key).collect())
     }
 
-    /// Some documents as the partition has them, with all that has been acknowledged.
-    pub async fn look_up(&self, partition: u16, keys: Vec<DocKey>) -> Result<Vec<Standing>, Obstacle> {
+    /// Some documents as the serving partitions have them, with all that has been acknowledged. After a split, those are
+    /// not the partition that the documents came from.
+    pub async fn look_up(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, Obstacle> {
+        let serving = self.shard.map().serving();
+        let mut standings = Vec::with_capacity(keys.len());
+        let runs = Vec::from_iter(keys.chunk_by(|one, next| serving.of_key(*one) == serving.of_key(*next)));
+        for run in runs {
+            standings.extend(self.look_up_in(serving.of_key(run[0]), run.to_vec()).await?);
+        }
+        Ok(standings)
+    }
+
+    async fn look_up_in(&self, partition: Partition, keys: Vec<DocKey>) -> Result<Vec<Standing>, Obstacle> {
         let Self { shard, log, following, .. } = self;
         let deadline = Instant::now() + CALL_TIME;
         let passed = log.pass_barrier(deadline).await?;
@@ -216,7 +223,7 @@ impl<'a> Courier<'a> {
 
     async fn ask_peer(
         &self,
-        partition: u16,
+        partition: Partition,
         call: Guarded<GetStandings>,
         deadline: Instant,
     ) -> Result<Vec<Standing>, Obstacle> {
@@ -227,7 +234,8 @@ impl<'a> Courier<'a> {
             return Err(Obstacle::NoPeer);
         }
         let peer = &peers[shard.env.random() as usize % peers.len()];
-        let request = Addressed::<GetStandings>::new(self.slots(partition), vec![calls::encode(&call)]);
+        let request =
+            Addressed::<GetStandings>::new(shard.map().slots(partition), vec![calls::encode(&call)]);
         let malformed = || CallError::from(LinkError::Malformed);
         let (_, reply) =
             shard.rpc.call(peer, &request, deadline).await?.answers.pop().ok_or_else(malformed)?;

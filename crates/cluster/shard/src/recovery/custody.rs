@@ -4,11 +4,14 @@
 //! disk holds, and opens nothing until the map agrees. When the map later moves the shard, the copy that it
 //! leaves is kept until that partition has all its replicas again, and is claimed back if it has none, or if the
 //! disk takes no copy of the new one. A kept copy that has missed an erasure is [erased where it lies](kept).
+//!
+//! A split leaves *obsolete* copies, whose slots are those of no partition: a retired parent's, or a cancelled child's.
+//! They go once every serving partition has a ready replica. Until then, it may be the map that is out of date.
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use futures::future::join_all;
-use tidemark_core::SlotRange;
+use tidemark_core::{Partition, SlotRange};
 use tidemark_env::Disk;
 use tidemark_store::{Shelf, StoreError};
 use tidemark_wire::{
@@ -47,13 +50,17 @@ impl<'a> Custody<'a> {
     pub async fn claim_disk(shard: &'a Shard) -> Result<Self, StoreError> {
         let shelf = until_done(shard, Shelf::read).await?;
         report_copies(shard, &shelf).await;
-        if let Some(held) = shelf.in_use.and_then(|slots| partition_of(shard, slots)) {
-            shard.claim(Claim::Partition(held));
-            let is_drained =
-                || shard.map().member(&shard.address).is_some_and(|me| me.draining && me.partition.is_none());
-            while shard.partition() != Some(held) && !is_drained() {
-                sleep(PAUSE).await;
+        let is_drained =
+            || shard.map().member(&shard.address).is_some_and(|me| me.draining && me.partition.is_none());
+        while let Some(slots) = shelf.in_use {
+            match partition_of(shard, slots) {
+                Some(held) if shard.partition() != Some(held) && !is_drained() => {
+                    shard.claim(Claim::Partition(held))
+                }
+                None if may_be_forgotten_child(shard, slots) => shard.claim(Claim::Undecided),
+                _ => break,
             }
+            sleep(PAUSE).await;
         }
         shard.claim(Claim::Nothing);
         Ok(Self {
@@ -64,15 +71,21 @@ impl<'a> Custody<'a> {
         })
     }
 
-    pub async fn partition_in_use(&self) -> Option<u16> {
+    pub async fn partition_in_use(&self) -> Option<Partition> {
         partition_of(self.shard, self.shelf.lock().await.in_use?)
     }
 
-    /// Returns once the shard has this partition, or another replica of it is ready.
-    pub async fn claim_unless_served(&self, partition: u16) {
+    pub async fn has_obsolete_store(&self) -> bool {
+        self.shelf.lock().await.in_use.is_some_and(|slots| partition_of(self.shard, slots).is_none())
+    }
+
+    /// Returns once the shard has this partition, or others serve its slots.
+    pub async fn claim_unless_served(&self, partition: Partition) {
         // With this held, nothing else withdraws the claim.
         let _shelf = self.shelf.lock().await;
-        while self.shard.partition() != Some(partition) && self.other_ready_replicas(partition) == 0 {
+        let is_served =
+            || self.shard.map().serving().overlapping(partition).all(|it| self.other_ready_replicas(it) > 0);
+        while self.shard.partition() != Some(partition) && !is_served() {
             self.shard.claim(Claim::Partition(partition));
             sleep(PAUSE).await;
         }
@@ -111,29 +124,48 @@ impl<'a> Custody<'a> {
             let mut shelf = self.shelf.lock().await;
             let mut claim = Claim::Nothing;
             for slots in shelf.kept.clone() {
-                let left = partition_of(self.shard, slots).filter(|it| Some(*it) != self.shard.partition());
-                let Some(partition) = left else { continue };
-                let ready = self.other_ready_replicas(partition);
-                // In a trade, the other shard keeps its old copy too, and so gets its place back.
-                let gives_up = ready < self.replicas() && self.shard.health.fails_at(Task::Copy);
-                if (ready == 0 || gives_up) && self.can_leave().await {
-                    claim = Claim::Partition(partition);
-                }
-                let others = ready + self.unready_copies(partition, slots).await;
-                if others < self.replicas_that_replace_a_copy(slots).await {
-                    replaced_since.remove(&partition);
-                } else if replaced_since.entry(partition).or_insert_with(Instant::now).elapsed()
-                    >= DISCARD_AFTER
+                let is_replaced = match partition_of(self.shard, slots) {
+                    Some(partition) if Some(partition) == self.shard.partition() => continue,
+                    Some(partition) => {
+                        let ready = self.other_ready_replicas(partition);
+                        // In a trade, the other shard keeps its old copy too, and so gets its place back.
+                        let gives_up = ready < self.replicas() && self.shard.health.fails_at(Task::Copy);
+                        if (ready == 0 || gives_up)
+                            && self.shard.map().serving().has(partition)
+                            && self.can_leave().await
+                        {
+                            claim = Claim::Partition(partition);
+                        }
+                        ready + self.unready_copies(partition, slots).await
+                            >= self.replicas_that_replace_a_copy(slots).await
+                    }
+                    None => self.has_every_partition_a_copy().await,
+                };
+                if !is_replaced {
+                    replaced_since.remove(&slots);
+                } else if replaced_since.entry(slots).or_insert_with(Instant::now).elapsed() >= DISCARD_AFTER
                     && self.discard(slots).await.is_ok()
                 {
-                    tracing::info!(partition, "removed a copy that other shards have replaced");
-                    replaced_since.remove(&partition);
+                    tracing::info!(?slots, "removed a copy that other shards have replaced");
+                    replaced_since.remove(&slots);
                     shelf.kept.retain(|other| *other != slots);
                     report_copies(self.shard, &shelf).await;
                 }
             }
             self.shard.claim(claim);
         }
+    }
+
+    async fn has_every_partition_a_copy(&self) -> bool {
+        let serving = self.shard.map().serving();
+        for partition in serving.partitions() {
+            if self.shard.ready_replicas(partition).is_empty()
+                && self.unready_copies(partition, serving.slots(partition)).await == 0
+            {
+                return false;
+            }
+        }
+        true
     }
 
     async fn discard(&self, slots: SlotRange) -> Result<(), StoreError> {
@@ -178,30 +210,33 @@ impl<'a> Custody<'a> {
         drop(is_open);
         report_copies(shard, &*self.shelf.lock().await).await;
         if let Err(reason) = outcome {
-            tracing::warn!(partition, %reason, "a kept copy could not be erased; trying again");
+            tracing::warn!(%partition, %reason, "a kept copy could not be erased; trying again");
             sleep(ERASE_AGAIN_AFTER).await;
         }
     }
 
-    fn other_ready_replicas(&self, partition: u16) -> usize {
+    fn other_ready_replicas(&self, partition: Partition) -> usize {
         self.shard.ready_replicas(partition).iter().filter(|peer| **peer != self.shard.address).count()
     }
 
     /// The partition's replicas that are up to date but not ready, if this shard can't be ready before its copy has gone.
     /// Two that have traded places would otherwise wait for each other.
-    async fn unready_copies(&self, partition: u16, slots: SlotRange) -> usize {
+    async fn unready_copies(&self, partition: Partition, slots: SlotRange) -> usize {
         if !self.shard.erasure.keeps_overdue_copy() {
             return 0;
         }
         let (map, call, deadline) = (self.shard.map(), HasCopy { slots }, Instant::now() + CALL_TIME);
-        let unready = map.replicas(partition).filter(|peer| peer.state == NodeState::CatchingUp);
+        let unready = map.holders(partition).filter(|peer| peer.state == NodeState::CatchingUp);
         let replies = join_all(unready.map(|peer| self.shard.rpc.call(&peer.address, &call, deadline))).await;
         replies.into_iter().filter(|reply| matches!(reply, Ok(true))).count()
     }
 
     /// Whether the shard's present partition would lose nothing that it needs.
     async fn can_leave(&self) -> bool {
-        self.shard.partition().is_none_or(|partition| self.other_ready_replicas(partition) > 0)
+        self.shard
+            .partition()
+            .filter(|it| self.shard.map().serving().has(*it))
+            .is_none_or(|partition| self.other_ready_replicas(partition) > 0)
             || self.shard.on_disk(Shelf::read).await.is_ok_and(|shelf| shelf.in_use.is_none())
     }
 
@@ -232,17 +267,22 @@ impl<'a> Custody<'a> {
 /// Tells the map which copies the disk has, and the shard's erasure how clean the kept ones are.
 async fn report_copies(shard: &Shard, shelf: &Shelf) {
     let mut left = shelf.kept.clone();
-    left.retain(|slots| Some(*slots) != shelf.in_use && partition_of(shard, *slots).is_some());
+    left.retain(|slots| Some(*slots) != shelf.in_use);
     let cuts = move |disk: &dyn Disk| left.into_iter().map(|slots| Shelf::erased(disk, slots)).collect();
     shard.erasure.note_kept(shard.on_disk(cuts).await);
-    let copies =
-        shelf.in_use.iter().chain(&shelf.kept).filter_map(|slots| partition_of(shard, *slots)).collect();
+    let copies = shelf.in_use.iter().chain(&shelf.kept).copied().collect();
     shard.membership.update_report(|report| report.disk.copies = copies);
 }
 
-fn partition_of(shard: &Shard, slots: SlotRange) -> Option<u16> {
-    let partitions = shard.map().settings.partitions;
-    (0..partitions).find(|&partition| SlotRange::of_partition(partition, partitions) == slots)
+fn partition_of(shard: &Shard, slots: SlotRange) -> Option<Partition> {
+    shard.map().partitionings().with_slots(slots)
+}
+
+/// Whether obsolete slots are part of a serving partition, while one of those has no ready replica.
+fn may_be_forgotten_child(shard: &Shard, slots: SlotRange) -> bool {
+    let serving = shard.map().serving();
+    serving.partitions().any(|it| serving.slots(it).covers(slots))
+        && serving.partitions().any(|it| shard.ready_replicas(it).is_empty())
 }
 
 /// Repeats a job for as long as the disk fails.

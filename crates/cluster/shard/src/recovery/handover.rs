@@ -178,7 +178,7 @@ impl<'a> Handover<'a> {
 
     async fn compare_part(&self, index: Index, part: &[Stocked]) -> Result<Lacked, Obstacle> {
         let keys = Vec::from_iter(part.iter().map(|stocked| stocked.key));
-        let at_peer = self.courier.look_up(self.replica.partition, keys.clone()).await?;
+        let at_peer = self.courier.look_up(keys.clone()).await?;
         let mut lacked = Lacked::default();
         for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(&at_peer) {
             let is_lacked = |delete: &Delete| {

@@ -4,7 +4,7 @@
 //! content. So it is opened beside the store in use, follows the log, and is rewritten like any other. It answers no call.
 
 use futures::{FutureExt, future::select_all};
-use tidemark_core::{Index, SlotRange};
+use tidemark_core::{Index, Partition, SlotRange};
 use tidemark_env::Lane;
 use tidemark_store::{Shelf, Tier};
 use tidemark_wire::erasure::Goal;
@@ -22,7 +22,7 @@ use crate::{
 /// Stops early if `is_wanted` completes. The copy is closed by the time that this returns.
 pub(super) async fn erase(
     shard: &Shard,
-    partition: u16,
+    partition: Partition,
     slots: SlotRange,
     goal: Goal,
     is_wanted: impl Future<Output = ()>,

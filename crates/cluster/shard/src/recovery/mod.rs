@@ -21,7 +21,7 @@ use futures::{
 };
 use handover::WithoutPeer;
 pub(crate) use handover::has_parcels;
-use tidemark_core::{Commit, Index, SlotRange};
+use tidemark_core::{Commit, Index, Partition, SlotRange};
 use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_wire::map::Report;
@@ -76,7 +76,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         };
         custody.claim_unless_served(partition).await;
         stand_down(shard, "the shard is opening its files".into());
-        let slots = SlotRange::of_partition(partition, shard.map().settings.partitions);
+        let slots = shard.map().slots(partition);
         custody.switch_to(slots).await?;
         // The shard has nothing else to do, so opening takes the cores that searches will have.
         let most_threads = shard.env.load(Lane::Search).threads;
@@ -133,8 +133,9 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
 }
 
 fn store_config(shard: &Shard, slots: SlotRange) -> StoreConfig {
-    let settings = &shard.map().settings;
-    StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into())
+    let map = shard.map();
+    let config = StoreConfig::new(slots, map.settings.dense_dims.into(), map.settings.token_dims.into());
+    StoreConfig { is_first_trainer: slots == map.slots(0.into()), ..config }
 }
 
 /// The files may be the last copy of saved writes, so nothing is done with them until an operator forces a recovery.
@@ -142,7 +143,10 @@ async fn until_recovered(shard: &Shard, index: Index, commit: Commit) {
     let log = shard.log.afresh();
     loop {
         sleep(RETRY_PAUSE).await;
-        if log.recoveries(index, 0, Instant::now() + RETRY_PAUSE).await.is_ok_and(|it| it.resumed() > commit)
+        if log
+            .recoveries(index, 0.into(), Instant::now() + RETRY_PAUSE)
+            .await
+            .is_ok_and(|it| it.resumed() > commit)
         {
             return;
         }
@@ -154,7 +158,7 @@ fn stand_down(shard: &Shard, reason: String) {
     shard.report(Report::default());
 }
 
-async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
+async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> Partition {
     loop {
         if let Some(partition) = shard.partition() {
             return partition;
@@ -179,7 +183,8 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
         let has_files = custody.has_files().await;
         let is_overdue = has_files && erasure::has_missed_one(shard).await;
         shard.report(Report { ready: !is_overdue, ..Report::default() });
-        if shard.partition().is_none() && (is_overdue || shard.erasure.has_turn()) {
+        let is_obsolete = custody.has_obsolete_store().await;
+        if shard.partition().is_none() && (is_overdue || is_obsolete || shard.erasure.has_turn()) {
             custody.put_away().await;
         }
         sleep(if has_files { 5 * PAUSE } else { PAUSE }).await;
@@ -209,7 +214,7 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) 
 }
 
 async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool, cleaned: Option<Cleaned>) -> Ended {
-    tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
+    tracing::info!(partition = replica.partition.number, commits = %replica.state().applied, "opened the store");
     let replica = Arc::new(replica);
     // With parcels, the shard shows what they wait for instead.
     if must_rejoin || !has_parcels(shard).await {
@@ -294,7 +299,7 @@ async fn become_ready(shard: &Shard, replica: &Arc<Replica>) -> Ended {
     std::future::pending().await
 }
 
-async fn until_no_peer_is_ready(shard: &Shard, partition: u16) {
+async fn until_no_peer_is_ready(shard: &Shard, partition: Partition) {
     while shard.ready_replicas(partition).iter().any(|peer| *peer != shard.address) {
         sleep(PAUSE).await;
     }

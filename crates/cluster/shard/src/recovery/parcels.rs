@@ -8,7 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Index, PutStamp, Veil,
+    Commit, CommitStamp, Index, Partition, PutStamp, Veil,
     record::{Delete, Put, UnstampedPut},
 };
 use tidemark_env::{
@@ -26,7 +26,7 @@ const UNSTAMPED_VERSION: u32 = 1;
 /// About one batch of writes that only this replica has. It is never empty.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Parcel<P = Put, C = Commit> {
-    pub partition: u16,
+    pub partition: Partition,
     pub index: Index,
     /// How far the replica had come, which tells the seals by filter that it has missed.
     pub last_keyword_commit: CommitStamp,

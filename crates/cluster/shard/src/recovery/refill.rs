@@ -3,18 +3,21 @@
 //! The old files go only once there is a source: a peer, or a log that still starts at commit 1. The log waits
 //! for a copy while it has room, but a large one can outlast that, so it runs in passes. Each fetches only the
 //! files that the peer has written since the last, until little is left to replay.
+//!
+//! A split's child is filled in the same way, from a parent that cuts each file down to the child's slots.
 
 use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream};
-use tidemark_core::{Commit, Commits, Index, SlotRange};
+use tidemark_core::{Commit, Commits, Index, Partition, SlotRange};
 use tidemark_env::Disk;
 use tidemark_rpc::CallError;
 use tidemark_store::{Store, StoreError};
 use tidemark_wire::{
     Address, Refusal,
     log::SequencerStatus,
-    replica::{LendFiles, LentFile, ReadLentFile, ReturnFiles},
+    map::NodeState,
+    replica::{CutLentFile, LendFiles, LentFile, ReadLentFile, ReturnFiles},
 };
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +27,8 @@ use crate::{follow::tree, health::Task, peers::loans::IDLE_LIMIT, shard::Shard};
 const CHUNK_BYTES: u32 = 2 << 20;
 const CHUNKS_IN_FLIGHT: usize = 3;
 const CALL_PATIENCE: Duration = Duration::from_secs(15);
+/// A merge of the largest file takes under a minute, but this one gives way to searches.
+const CUT_PATIENCE: Duration = Duration::from_secs(900);
 const SHORT_PASS: Duration = Duration::from_secs(8);
 /// After this many the copy is opened as it is. If the log has moved on by then, it starts again.
 const MAX_PASSES: usize = 12;
@@ -45,21 +50,23 @@ enum CopyError {
 }
 
 /// Whether an empty store should be copied even if the log is whole: in a crowd, each would read all of it.
-pub(super) async fn spares_the_log(shard: &Shard, store: &Store, partition: u16) -> bool {
+/// A split's child never starts from the log, whose early directives and recoveries were for its parent.
+pub(super) async fn spares_the_log(shard: &Shard, store: &Store, partition: Partition) -> bool {
     let has_peers = || shard.ready_replicas(partition).iter().any(|peer| *peer != shard.address);
     let bytes = |log: &SequencerStatus| log.backlog_bytes + log.kept.archived_bytes;
     let is_large = |logs: [SequencerStatus; 3]| logs.iter().map(bytes).sum::<u64>() > SMALL_LOG_BYTES;
     store.applied() == Commits::default()
-        && tree::is_crowded(&shard.map(), partition)
-        && has_peers()
-        && logs(shard).await.is_none_or(is_large)
+        && (partition.factor > 1
+            || tree::is_crowded(&shard.map(), partition)
+                && has_peers()
+                && logs(shard).await.is_none_or(is_large))
 }
 
 /// Returns once the store is worth opening again, with the peer that it came from, or once the shard has been
 /// given another partition. If the trouble is an `unreadable` file, the store stays as it is should that pass.
 pub(super) async fn refill(
     shard: &Shard,
-    partition: u16,
+    partition: Partition,
     slots: SlotRange,
     unreadable: Option<&str>,
 ) -> Option<Address> {
@@ -70,7 +77,7 @@ pub(super) async fn refill(
 
 async fn keep_trying(
     shard: &Shard,
-    partition: u16,
+    partition: Partition,
     slots: SlotRange,
     unreadable: Option<&str>,
 ) -> Option<Address> {
@@ -80,11 +87,11 @@ async fn keep_trying(
         {
             return None;
         }
-        let mut peers = shard.ready_replicas(partition);
-        peers.retain(|peer| *peer != shard.address);
+        let mut peers = shard.lenders(partition);
         let outcome = if !peers.is_empty() {
             let peer = peers.swap_remove(shard.env.random() as usize % peers.len());
-            let copy = PeerCopy { shard, peer, loan: shard.env.random_id() };
+            let is_parent = shard.map().member(&peer).is_some_and(|it| it.partition != Some(partition));
+            let copy = PeerCopy { shard, peer, is_parent, loan: shard.env.random_id() };
             let outcome = copy.run(slots).await;
             if matches!(outcome, Err(CopyError::Call(CallError::Refused(Refusal::Overloaded)))) {
                 *shard.replica.write() = Err("the shard is waiting for its turn to copy from a peer".into());
@@ -94,7 +101,7 @@ async fn keep_trying(
                 let _ = shard.rpc.call(&copy.peer, &ReturnFiles { loan: copy.loan }, deadline).await;
                 Some(outcome.map(|()| Some(copy.peer)))
             }
-        } else if log_is_whole(shard).await {
+        } else if partition.factor == 1 && log_is_whole(shard).await {
             Some(shard.on_disk(Store::wipe).await.map(|()| None).map_err(CopyError::from))
         } else {
             *shard.replica.write() = Err("the shard is waiting for a peer to copy its partition from".into());
@@ -134,8 +141,9 @@ fn read_through(disk: &dyn Disk, path: &str) -> std::io::Result<()> {
 pub(super) async fn tell_of_whole_log(shard: &Shard) -> Infallible {
     loop {
         sleep(LOG_POLL).await;
-        let lacks_peer = (0..shard.map().settings.partitions).any(|it| shard.ready_replicas(it).is_empty());
-        let is_whole = lacks_peer && log_is_whole(shard).await;
+        let serving = shard.map().serving();
+        let lacks_peer = serving.partitions().any(|it| shard.ready_replicas(it).is_empty());
+        let is_whole = lacks_peer && serving.factor == 1 && log_is_whole(shard).await;
         shard.membership.update_report(|report| report.log_is_whole = is_whole);
     }
 }
@@ -158,12 +166,13 @@ pub(super) async fn positions(shard: &Shard, of: fn(SequencerStatus) -> Commit) 
 struct PeerCopy<'a> {
     shard: &'a Shard,
     peer: Address,
+    is_parent: bool,
     loan: u128,
 }
 
 impl PeerCopy<'_> {
     async fn run(&self, slots: SlotRange) -> Result<(), CopyError> {
-        let Self { shard, peer, loan } = self;
+        let Self { shard, peer, loan, .. } = self;
         let mut have: Vec<LentFile> = Vec::new();
         let mut last_took = None;
         let kept_after = || positions(shard, |log| log.kept.after);
@@ -210,17 +219,30 @@ impl PeerCopy<'_> {
         }
     }
 
+    /// Returns the size of the child's part of the file. It gives up early on a parent that is down.
+    async fn cut(&self, file: &LentFile) -> Result<u64, CallError> {
+        let request = CutLentFile { loan: self.loan, name: file.name.clone() };
+        let mut maps = self.shard.map.clone();
+        let is_down =
+            maps.wait_for(|map| map.member(&self.peer).is_none_or(|it| it.state == NodeState::Down));
+        tokio::select! {
+            biased;
+            bytes = self.shard.rpc.call(&self.peer, &request, Instant::now() + CUT_PATIENCE) => bytes,
+            _ = is_down => Err(CallError::Timeout),
+        }
+    }
+
     async fn copy_file(&self, file: &LentFile) -> Result<(), CopyError> {
+        let bytes = if self.is_parent { self.cut(file).await? } else { file.bytes };
         let read = |offset| async move {
             let request =
                 ReadLentFile { loan: self.loan, name: file.name.clone(), offset, length: CHUNK_BYTES };
             (offset, self.shard.rpc.transfer(&self.peer, &request, Instant::now() + CALL_PATIENCE).await)
         };
-        let offsets = (0..file.bytes.max(1)).step_by(CHUNK_BYTES as usize);
+        let offsets = (0..bytes.max(1)).step_by(CHUNK_BYTES as usize);
         let mut chunks = stream::iter(offsets).map(read).buffered(CHUNKS_IN_FLIGHT);
         while let Some((offset, chunk)) = chunks.next().await {
-            let (name, chunk, last) =
-                (file.name.clone(), chunk?, offset + u64::from(CHUNK_BYTES) >= file.bytes);
+            let (name, chunk, last) = (file.name.clone(), chunk?, offset + u64::from(CHUNK_BYTES) >= bytes);
             self.shard.on_disk(move |disk| Store::install(disk, &name, offset, &chunk, last)).await?;
         }
         Ok(())

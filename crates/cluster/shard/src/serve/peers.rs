@@ -6,7 +6,7 @@ use tidemark_env::Lane;
 use tidemark_rpc::Router;
 use tidemark_wire::{
     Refusal,
-    replica::{LendFiles, ReadLentFile, RelayChanges, RelayRecords, ReturnFiles},
+    replica::{CutLentFile, LendFiles, ReadLentFile, RelayChanges, RelayRecords, ReturnFiles},
 };
 use tokio::time::sleep_until;
 
@@ -14,13 +14,23 @@ use crate::shard::Shard;
 
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, request: LendFiles, _| {
-        let replica = shard.holding(request.slots)?;
+        let replica = shard.ready_replica()?;
+        if !replica.slots.covers(request.slots) {
+            return Err(Refusal::NotReady("the shard holds another partition".into()));
+        }
         replica.loans.reserve(request.loan, replica.store.erased())?;
         let lend = move || {
-            let files = replica.store.export().map_err(|error| Refusal::NotReady(error.to_string()))?;
+            let files = replica
+                .store
+                .export_for(request.slots)
+                .map_err(|error| Refusal::NotReady(error.to_string()))?;
             replica.loans.lend(request.loan, files)
         };
         shard.env.run(Lane::Heavy, lend).await
+    });
+    shard.route(router, async |shard, request: CutLentFile, _| {
+        let replica = shard.open_replica()?;
+        shard.env.run(Lane::Heavy, move || replica.loans.cut(&request)).await
     });
     shard.route(router, async |shard, request: ReadLentFile, _| {
         let replica = shard.open_replica()?;

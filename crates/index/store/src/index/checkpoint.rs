@@ -9,7 +9,6 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use bytes::Bytes;
 use tidemark_core::{Commit, DocKey};
 use tidemark_env::{File, state_file};
 use tidemark_segment::SectionWriter;
@@ -34,7 +33,7 @@ const MOST_KEPT_FREE_ONE_IN: u64 = 20;
 
 pub struct Saved {
     /// The last one known to be on disk.
-    manifest: Manifest,
+    pub(super) manifest: Manifest,
     /// Every file that this or a later, failed manifest names.
     paths: BTreeSet<String>,
     /// The last write of the manifest failed, so replaced files may still take up room.
@@ -279,21 +278,6 @@ impl<F: IndexFormat> IndexStore<F> {
             .paths
             .retain(|path| named.contains(path) || in_use.contains(path) || self.disk.remove(path).is_err());
         Ok(())
-    }
-
-    /// The last checkpoint's files, ending with the manifest.
-    pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
-        let saved = self.saved.lock();
-        let snapshot = self.snapshot.load_full();
-        // While a segment was mapped a second time, it would count as open to changes.
-        let bytes = |path: &str| match snapshot.mapped(path) {
-            Some(file) => Ok(file.bytes().clone()),
-            None => self.disk.map(path).map_err(StoreError::reading(path)),
-        };
-        let map = |path: String| bytes(&path).map(|bytes| (path, bytes));
-        let manifest =
-            (files::manifest_path(F::INDEX), state_file::encode(files::VERSION, &saved.manifest).into());
-        saved.manifest.paths(F::INDEX).map(map).chain([Ok(manifest)]).collect()
     }
 
     /// The path of the saved file that comes next after `after`.

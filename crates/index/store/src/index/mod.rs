@@ -18,6 +18,7 @@ mod checkpoint;
 mod compact;
 mod demand;
 mod erase;
+mod export;
 mod files;
 mod join;
 mod open;

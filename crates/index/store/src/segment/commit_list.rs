@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_core::{Commit, Veil};
+use tidemark_core::{Commit, DocKey, SlotRange, Veil};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
 
@@ -15,18 +15,32 @@ use crate::tombstones::Carried;
 
 pub trait Listed: Serialize + DeserializeOwned {
     const SECTION: &'static str;
+
+    fn key(&self) -> DocKey;
 }
 
 impl Listed for Veil {
     const SECTION: &'static str = "s.veils";
+
+    fn key(&self) -> DocKey {
+        self.key
+    }
 }
 
 impl Listed for Removal {
     const SECTION: &'static str = "s.gone";
+
+    fn key(&self) -> DocKey {
+        self.key
+    }
 }
 
 impl Listed for Carried {
     const SECTION: &'static str = "s.tombc";
+
+    fn key(&self) -> DocKey {
+        self.key
+    }
 }
 
 /// In postcard, one item after another with its commit, in commit order. A segment that has none lacks the section.
@@ -45,14 +59,24 @@ impl<T: Listed> CommitList<T> {
     }
 
     /// Joins the lists of neighbouring segments, which come in commit order, and leaves out the commits up to `dropped`.
+    /// With `only`, it also leaves out the other slots' items.
     pub(super) fn merge<'a>(
         inputs: impl Iterator<Item = &'a Self>,
         dropped: Commit,
+        only: Option<SlotRange>,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()>
     where
         T: 'a,
     {
+        if let Some(slots) = only {
+            let mut kept = Vec::new();
+            for input in inputs {
+                kept.extend(input.read().map_err(io::Error::other)?);
+            }
+            kept.retain(|(commit, item)| *commit > dropped && slots.contains(item.key()));
+            return Self::write(&kept, out);
+        }
         let mut has_begun = false;
         for input in inputs {
             let mut rest = input.encoded();

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tidemark_core::{Commit, Index, Veil, record::Put};
+use tidemark_core::{Commit, DocKey, Index, SlotRange, Veil, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
@@ -99,6 +99,8 @@ pub struct Merge<'a, F> {
     pub blanks: Blanks,
     /// The cold store has the tombstones up to this commit, so they are left out.
     pub cooled: Commit,
+    /// The slots of a split's child. All that belongs to others is left out.
+    pub only: Option<SlotRange>,
     retention: &'a Retention,
     death_counts: Vec<usize>,
     origins: Vec<Origin>,
@@ -111,6 +113,7 @@ impl<'a, F: Format> Merge<'a, F> {
             inputs,
             blanks: Blanks::default(),
             cooled: Commit::ZERO,
+            only: None,
             retention,
             death_counts,
             origins: Vec::new(),
@@ -120,7 +123,11 @@ impl<'a, F: Format> Merge<'a, F> {
     /// Writes exactly the rows and deletes that a readable commit can see, and all the veils and removals.
     pub fn write(&mut self, mut out: SectionWriter<'_>) -> io::Result<()> {
         let visible = |input: &Arc<Segment<F>>| -> Vec<u32> {
-            (0..input.rows()).filter(|&row| self.retention.sees(input.born(row), input.died(row))).collect()
+            let is_own = |&row: &u32| self.only.is_none_or(|slots| slots.contains(input.catalog.key(row)));
+            (0..input.rows())
+                .filter(|&row| self.retention.sees(input.born(row), input.died(row)))
+                .filter(is_own)
+                .collect()
         };
         let mut kept: Vec<Vec<u32>> = self.inputs.iter().map(visible).collect();
         kept[0].retain(|&row| !self.blanks.has(0, row));
@@ -150,14 +157,16 @@ impl<'a, F: Format> Merge<'a, F> {
         WrittenSection::write(commits, &mut out)?;
         let catalogs = || self.inputs.iter().map(|input| &input.catalog);
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
-        let is_kept = |it: &&StoredTombstone| it.commit.get() > self.cooled;
+        let is_kept = |it: &&StoredTombstone| {
+            it.commit.get() > self.cooled && self.only.is_none_or(|slots| slots.contains(DocKey(it.key)))
+        };
         let kept = Vec::from_iter(sections.map(|section| section.iter().filter(is_kept)));
         let at_most = kept.iter().map(|section| section.clone().count()).sum();
         let sorted = kept.into_iter().kmerge_by(|a, b| a.order() < b.order()).copied();
         TombstoneSection::write(self.unsuperseded(sorted), at_most, &mut out)?;
-        CommitList::merge(catalogs().map(|it| &it.veils), Commit::ZERO, &mut out)?;
-        CommitList::merge(catalogs().map(|it| &it.removals), Commit::ZERO, &mut out)?;
-        CommitList::merge(catalogs().map(|it| &it.carried), self.cooled, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.veils), Commit::ZERO, self.only, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.removals), Commit::ZERO, self.only, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.carried), self.cooled, self.only, &mut out)?;
         out.finish()
     }
 

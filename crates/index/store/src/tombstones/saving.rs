@@ -4,14 +4,16 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
-use tidemark_env::state_file;
+use tidemark_core::SlotRange;
+use tidemark_env::{Disk, MemoryDisk, state_file};
+use tidemark_segment::Guard;
 
 use super::{
     Cold, Deleted, TombstoneFile,
-    cold::{FOLDER, MANIFEST, VERSION},
+    cold::{FOLDER, MANIFEST, VERSION, file_path},
     file::FileWriter,
 };
-use crate::{Store, StoreError, index};
+use crate::{Exported, Store, StoreError, index};
 
 /// The cold store as a job will leave it.
 pub(super) struct Draft<'a> {
@@ -93,13 +95,23 @@ impl Store {
     /// The cold store's files, followed by those of the indexes. No tombstone moves between the two meanwhile.
     pub(crate) fn export_with_tombstones(
         &self,
-        indexes: impl FnOnce() -> Result<Vec<(String, Bytes)>, StoreError>,
-    ) -> Result<Vec<(String, Bytes)>, StoreError> {
+        slots: SlotRange,
+        indexes: impl FnOnce() -> Result<Vec<Exported>, StoreError>,
+    ) -> Result<Vec<Exported>, StoreError> {
         let _naming = self.documents.tombstones.naming.lock();
         let cold = self.documents.tombstones.cold();
-        let export = |path: String| match path == MANIFEST {
-            true => Ok((path, state_file::encode(VERSION, &cold.manifest()).into())),
-            false => self.disk.map(&path).map_err(StoreError::reading(&path)).map(|bytes| (path, bytes)),
+        let export = |path: String| {
+            let bytes = match path == MANIFEST {
+                true => state_file::encode(VERSION, &cold.manifest()).into(),
+                false => self.disk.map(&path).map_err(StoreError::reading(&path))?,
+            };
+            let source = cold.files().find(|file| file_path(file.number) == path).cloned();
+            let mut file = Exported::whole(path, bytes);
+            if let Some(source) = source.filter(|_| slots != self.config.shape.slots) {
+                let guard = self.guard.clone();
+                file.set_cutter(move || cut(&guard, &source, slots));
+            }
+            Ok::<_, StoreError>(file)
         };
         Ok([cold.paths().map(export).collect::<Result<_, _>>()?, indexes()?].concat())
     }
@@ -114,4 +126,17 @@ impl Store {
         drop(naming);
         index::verify_on_device(path, &*file)
     }
+}
+
+/// A file with only the documents of these slots. It may have none.
+fn cut(guard: &Arc<Guard>, source: &TombstoneFile, slots: SlotRange) -> Result<Bytes, StoreError> {
+    let path = file_path(source.number);
+    let write = || {
+        let memory = MemoryDisk::default();
+        let mut writer = FileWriter::create(&memory, source.number)?;
+        source.all().filter(|it| slots.contains(it.key)).try_for_each(|it| writer.push(&it))?;
+        writer.finish(guard)?;
+        memory.map(&path)
+    };
+    index::checked_in_order(guard, write)?.map_err(StoreError::io(&path))
 }

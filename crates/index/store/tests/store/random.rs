@@ -3,6 +3,8 @@
 //!
 //! `STORE_SEEDS=5000` runs more of them.
 
+mod children;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{
@@ -452,15 +454,20 @@ fn one_two_and_eight_partitions_give_the_same_scores() {
 }
 
 fn partition_of(history: &History, slots: SlotRange) -> Store {
-    let store =
-        Store::open(Arc::new(MemoryDisk::new(0)), StoreConfig::new(slots, DENSE_DIMS, TOKEN_DIMS)).unwrap();
+    let store = caught_up(MemoryDisk::new(0), history, slots);
+    compact(&store);
+    store
+}
+
+/// Opens a store of these slots, and applies the commits that it lacks.
+fn caught_up(disk: MemoryDisk, history: &History, slots: SlotRange) -> Store {
+    let store = Store::open(Arc::new(disk), StoreConfig::new(slots, DENSE_DIMS, TOKEN_DIMS)).unwrap();
     for (index, commits) in history.commits.iter() {
-        for (record, mut changes) in commits.clone() {
+        for (record, mut changes) in commits.iter().skip(store.applied()[index].0 as usize).cloned() {
             changes.puts.retain(|put| slots.contains(put.key));
             store.apply(index, &[(record, changes)]);
         }
     }
-    compact(&store);
     store
 }
 

@@ -106,7 +106,7 @@ impl Faults {
         );
 
         let mut partitions =
-            Vec::from_iter((0..map.settings.partitions).map(|p| zones(&|it| it.partition == Some(p))));
+            Vec::from_iter(map.serving().partitions().map(|p| zones(&|it| it.partition == Some(p))));
         partitions.retain(|zones| zones.len() >= usize::from(map.settings.replicas).max(2));
         for (ours, theirs) in
             partitions.iter().flat_map(|ours| partitions.iter().map(move |theirs| (ours, theirs)))

@@ -47,7 +47,7 @@ fn assert_readable(cluster: &Cluster, shard: &Address) {
 }
 
 async fn ready_replicas(cluster: &Cluster) -> Vec<Address> {
-    cluster.map().await.unwrap().scattered_ready(0).map(|member| member.address.clone()).collect()
+    cluster.map().await.unwrap().scattered_ready(0.into()).map(|member| member.address.clone()).collect()
 }
 
 async fn assert_all_held(cluster: &Arc<Cluster>, client: &Client) {

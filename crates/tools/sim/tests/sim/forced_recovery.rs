@@ -179,7 +179,7 @@ async fn try_recovery(cluster: &Cluster, survivors: &[Address]) -> Result<WholeT
     Ok(tidemark_log::force_recovery(&env, &cluster.operator, survivors, deadline).await?.unwrap())
 }
 
-async fn open(client: &Client) -> Result<(), Failure> {
+pub async fn open(client: &Client) -> Result<(), Failure> {
     let request = closure(client).await;
     client.call(|gateway| async move { gateway.open(request).await }).await
 }

@@ -605,7 +605,10 @@ async fn assert_hands_over_despite_drain(story: &Story, drained: &Address, parti
     sleep(seconds(8)).await;
     cluster.restore_speed(witness);
     sleep(seconds(5)).await;
-    assert_eq!(cluster.map().await.unwrap().member(witness).unwrap().partition, partition);
+    assert_eq!(
+        cluster.map().await.unwrap().member(witness).unwrap().partition.map(|it| it.number),
+        partition
+    );
     assert_eq!(count_held(client, 100..120, Session::default()).await, 10, "the lost filings are gone");
 }
 

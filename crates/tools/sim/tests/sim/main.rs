@@ -30,6 +30,7 @@ mod returning;
 mod seeds;
 mod since;
 mod slow_leader;
+mod splits;
 mod staleness;
 mod support;
 mod thin_links;

@@ -27,7 +27,7 @@ async fn assert_all_held(client: &Client) {
 }
 
 async fn partition_of(cluster: &Cluster, shard: &Address) -> Option<u16> {
-    cluster.map().await.unwrap().member(shard)?.partition
+    cluster.map().await.unwrap().member(shard)?.partition.map(|it| it.number)
 }
 
 async fn until_spread(cluster: &Arc<Cluster>, zones: usize) {

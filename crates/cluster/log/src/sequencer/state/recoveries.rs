@@ -13,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Index, Lifts, PerIndex, Timestamp, WholeThrough,
+    Commit, CommitStamp, Index, Lifts, Partition, PerIndex, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
 use tidemark_wire::{
@@ -61,7 +61,7 @@ pub struct RecoveryBook {
     /// Oldest first.
     pub past: Vec<Recovery>,
     /// By partition.
-    bases: BTreeMap<u16, Basis>,
+    bases: BTreeMap<Partition, Basis>,
     /// The next commit comes after this number.
     pub skipping_through: Commit,
     /// The voters' clock at the last skip. Commit times may stay far behind it.
@@ -150,20 +150,25 @@ impl RecoveryBook {
             .find(|lost| lost.contains(&commit))
     }
 
-    /// Returns whether it is chosen.
-    pub fn offer_basis(&mut self, partition: u16, basis: Basis) -> bool {
-        let is_first =
-            self.bases.get(&partition).is_none_or(|chosen| !chosen.resumed.reaches(&basis.resumed));
+    /// Returns whether it is chosen. A parent and its child must have the same contents, so they never both choose.
+    pub fn offer_basis(&mut self, partition: Partition, basis: Basis) -> bool {
+        let mut rivals = self.bases.iter().filter(|(owner, _)| owner.overlaps(partition));
+        let is_first = rivals.all(|(_, chosen)| !chosen.resumed.reaches(&basis.resumed));
         if is_first {
             self.bases.insert(partition, basis);
         }
         is_first
     }
 
-    pub fn of_partition(&self, partition: u16, loss: &Loss, lifts: PerIndex<Lifts>) -> Recoveries {
+    pub fn of_partition(&self, partition: Partition, loss: &Loss, lifts: PerIndex<Lifts>) -> Recoveries {
         let hidden = self.gaps.iter().filter(|gap| !loss.was_named(gap.commits.start, gap.whole));
         let skipped = hidden.map(|gap| gap.commits.clone()).collect();
-        Recoveries { all: self.past.clone(), basis: self.bases.get(&partition).copied(), lifts, skipped }
+        Recoveries {
+            all: self.past.clone(),
+            basis: self.bases.iter().rfind(|(owner, _)| owner.covers(partition)).map(|(_, basis)| *basis),
+            lifts,
+            skipped,
+        }
     }
 }
 

@@ -21,10 +21,12 @@ impl Cluster {
         let mut cluster = Self::new(2, 2);
         cluster.start(Role::Shard, "a1 a2 b1 b2");
         for (name, partition) in [("a1", 0), ("a2", 0), ("b1", 1), ("b2", 1)] {
+            let serving = cluster.roster.partitionings().serving;
+            let partition = serving.partition(partition);
             cluster.roster.member_mut(&name.into()).partition = Some(partition);
             let report = cluster.report(name);
             (report.stored_bytes, report.disk.room_bytes) = (100, Some(room_bytes));
-            report.disk.copies = [partition].into();
+            report.disk.copies = [serving.slots(partition)].into();
         }
         cluster
     }
@@ -56,7 +58,7 @@ fn a_folder_that_moves_is_no_successor_for_a_draining_shard() {
     cluster.administer("b1", NodeAction::Drain).unwrap();
     cluster.move_folder("a1", "a2");
     cluster.wait(10);
-    assert_eq!(cluster.member("b1").partition, Some(0));
+    assert_eq!(cluster.member("b1").partition, Some(0.into()));
 }
 
 #[test]
@@ -70,7 +72,7 @@ fn a_drain_waits_for_the_partition_that_a_trader_left() {
     let mut cluster = Cluster::before_a_trade(1000);
     cluster.checkpoint("a1 a2 b1 b2", "1.1.1");
     assert_eq!(cluster.layout(), ["a1 b1", "a2 b2"]);
-    cluster.report("a2").disk.copies.insert(1);
+    cluster.report("a2").disk.copies.insert(tidemark_core::SlotRange::of_partition(1, 2));
     cluster.administer("a2", NodeAction::Drain).unwrap();
     cluster.start(Role::Shard, "a3");
     cluster.checkpoint("a2 a3", "1.1.1");

@@ -1,0 +1,177 @@
+//! Takes a split from one phase to the next. `docs/internals/splits.md` gives the design.
+//!
+//! Parents and children follow the same log, so either can serve any commit, and no answer depends on when a phase
+//! ends. These rules decide only that searches stay fast, and that no copy goes before others have replaced it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tidemark_core::{Partition, Partitioning, SLOTS};
+use tidemark_wire::{
+    map::{Member, NodeState, Report, Role, Settings},
+    splits::Splits,
+};
+
+use super::{Observations, REPLACE_AFTER, copies::Copies, served::served};
+use crate::{
+    redundancy::{Redundancy, count_zones, voters_outlive_a_zone},
+    roster::Roster,
+};
+
+/// Two reports can be a heartbeat apart, so a child that keeps up may seem to trail by most of this.
+const MOST_LAG_MS: u64 = 2000;
+/// Twice as long as a voter that is cut off can keep the switch from a gateway.
+const RETIRE_AFTER: Duration = Duration::from_secs(10);
+
+/// The shards that a split takes, beyond the replicas that the present partitions need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardsForSplit {
+    /// Two for each child, and enough that the parents' shards then make up the rest of the replicas.
+    pub needed: usize,
+    /// The spares and the surplus replicas that are up.
+    pub free: usize,
+}
+
+impl ShardsForSplit {
+    pub fn count<'a>(settings: &Settings, members: impl Iterator<Item = &'a Member>, children: u16) -> Self {
+        let replicas = usize::from(settings.replicas);
+        let for_parents = usize::from(settings.partitions) * replicas;
+        let children = usize::from(children);
+        let usable =
+            members.filter(|it| it.role == Role::Shard && it.state != NodeState::Down && !it.draining);
+        Self {
+            needed: (children * settings.copies_needed())
+                .max((children * replicas).saturating_sub(for_parents)),
+            free: usable.count().saturating_sub(for_parents),
+        }
+    }
+}
+
+/// Carries out an operator's decision to have this many partitions, or says why not.
+pub(crate) fn begin(roster: &mut Roster, seen: &Observations, partitions: u16) -> Result<(), String> {
+    let partitionings = roster.partitionings();
+    let present = partitionings.serving.count();
+    if partitionings.filling().map_or(present, Partitioning::count) == partitions {
+        return Ok(());
+    } else if partitionings.other.is_some() {
+        return Err("another split is under way; wait until `tidemark status` no longer shows it".into());
+    } else if partitions <= present || partitions > SLOTS || !partitions.is_multiple_of(present) {
+        return Err(format!("{present} partitions can be split only into a multiple of that, up to {SLOTS}"));
+    }
+    // A child could not tell which of its rows a parent's directive to resplit means.
+    if seen.recent().any(|it| it.report.has_old_words) {
+        return Err(
+            "filings are still being brought under the newest rules for words; wait until `tidemark status` \
+                    shows none left"
+                .into(),
+        );
+    }
+    let ShardsForSplit { needed, free } =
+        ShardsForSplit::count(&roster.settings, roster.members(), partitions);
+    if free < needed {
+        return Err(format!(
+            "the split needs {needed} free shards, and the cluster has {free}; start {} more",
+            needed - free
+        ));
+    }
+    roster.set_splits(Splits { other: Some(partitions / partitionings.serving.initial), ..roster.splits });
+    Ok(())
+}
+
+/// Carries out an operator's decision to stay at this many partitions, or says why not.
+pub(crate) fn cancel(roster: &mut Roster, partitions: u16) -> Result<(), String> {
+    if roster.settings.partitions != partitions || roster.partitionings().retiring().is_some() {
+        return Err(format!(
+            "the split has switched to {} partitions, and can no longer be cancelled",
+            roster.settings.partitions
+        ));
+    }
+    roster.set_splits(Splits { other: None, ..roster.splits });
+    Ok(())
+}
+
+pub(super) fn advance(roster: &mut Roster, seen: &Observations) {
+    let judge = Judge { roster, seen, copies: Copies::count(roster, seen) };
+    let partitionings = roster.partitionings();
+    let switch_to =
+        |children: Partitioning| Splits { serving: children.factor, other: Some(roster.splits.serving) };
+    let next = if partitionings.retiring().is_some() {
+        judge.can_retire().then_some(Splits { other: None, ..roster.splits })
+    } else {
+        let filled = partitionings.filling().filter(|children| judge.can_switch(*children));
+        filled.or_else(|| judge.forgotten_split()).map(switch_to)
+    };
+    if let Some(next) = next {
+        roster.set_splits(next);
+    }
+}
+
+struct Judge<'a> {
+    roster: &'a Roster,
+    seen: &'a Observations,
+    copies: Copies<'a>,
+}
+
+impl Judge<'_> {
+    /// A partition's replicas, apart from those that are leaving or have been given up.
+    fn staying(&self, partition: Partition) -> impl Iterator<Item = &Member> {
+        let is_lost =
+            |it: &Member| self.seen.is_dead(&it.address) || self.seen.has_lost_its_disk(&it.address);
+        self.roster
+            .members()
+            .filter(move |it| it.partition == Some(partition) && !it.draining && !is_lost(it))
+    }
+
+    fn ready_report(&self, member: &Member) -> Option<&Report> {
+        self.copies.report(member).filter(|report| report.ready && member.state == NodeState::Ready)
+    }
+
+    /// Whether all the children's replicas keep up, and each child is as safe from a lost disk or zone as its parent.
+    fn can_switch(&self, children: Partitioning) -> bool {
+        let served = served(self.roster, self.seen);
+        let counts_zones = voters_outlive_a_zone(self.roster.members());
+        let keeps_up = |report: &Report| {
+            report.checkpointed.is_some()
+                && report.applied_ms.iter().all(|(index, ms)| ms + MOST_LAG_MS >= served[index].by_best_ms)
+        };
+        children.partitions().all(|child| {
+            let parent = self.roster.partitionings().parent(child);
+            let is_spread =
+                counts_zones && parent.is_some_and(|parent| count_zones(self.staying(parent)) > 1);
+            let needed = Redundancy::new(self.roster.settings.copies_needed(), is_spread);
+            needed.is_met_by(self.staying(child).map(|replica| &replica.zone))
+                && self.staying(child).all(|replica| self.ready_report(replica).is_some_and(keeps_up))
+        })
+    }
+
+    /// Whether all the children's replicas can go on from the log alone. One that is dead is not waited for, since only
+    /// the parents' shards may be left to replace it.
+    fn can_retire(&self) -> bool {
+        let stands_alone = |child| {
+            let is_settled = |replica| {
+                let saved = self.ready_report(replica).and_then(|report| report.checkpointed);
+                saved.zip(self.seen.allowed_point(child)).is_some_and(|(saved, point)| saved.reaches(&point))
+            };
+            let mut all = self.roster.members().filter(|it| it.partition == Some(child));
+            all.any(is_settled) && self.staying(child).all(is_settled)
+        };
+        self.seen.listened() >= self.seen.serving_since + RETIRE_AFTER
+            && self.roster.partitionings().serving.partitions().all(stands_alone)
+    }
+
+    /// A voter's old disk can set the map back to before a switch, although the parents are gone. That shows
+    /// as a partition that nobody serves, beside a copy of every child.
+    fn forgotten_split(&self) -> Option<Partitioning> {
+        let serving = self.roster.partitionings().serving;
+        let is_gone = |parent| {
+            let may_have = |it: &Member| self.seen.report(&it.address).is_none_or(|it| it.stored_bytes > 0);
+            !self.copies.has_ready(parent) && !self.staying(parent).any(may_have)
+        };
+        if self.seen.listened() < REPLACE_AFTER || !serving.partitions().any(is_gone) {
+            return None;
+        }
+        let on_disks = BTreeSet::from_iter(self.seen.recent().flat_map(|it| &it.report.disk.copies));
+        let mut finer =
+            (2..=SLOTS / serving.count()).map(|by| Partitioning { factor: serving.factor * by, ..serving });
+        finer.rfind(|children| children.partitions().all(|child| on_disks.contains(&children.slots(child))))
+    }
+}

@@ -1,0 +1,77 @@
+//! One index's part of [lending](crate::lending) a checkpoint.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_core::SlotRange;
+use tidemark_env::state_file;
+use tidemark_segment::{Guard, SectionWriter};
+
+use super::{
+    IndexStore, checked_in_order,
+    files::{self, Manifest},
+};
+use crate::{
+    Exported, StoreError,
+    formats::IndexFormat,
+    segment::{Merge, Segment},
+};
+
+impl<F: IndexFormat> IndexStore<F> {
+    /// The last checkpoint's files for a store of these slots, ending with the manifest.
+    pub fn export(&self, slots: SlotRange) -> Result<Vec<Exported>, StoreError> {
+        let mut saved = self.saved.lock();
+        let is_for_child = slots != self.config.shape.slots;
+        let mut snapshot = self.snapshot.load_full();
+        // Only an open segment can be cut, and a merge may have replaced some that the manifest still names.
+        while is_for_child
+            && !saved
+                .manifest
+                .segments
+                .iter()
+                .all(|&file| snapshot.segments.iter().any(|it| it.file == Some(file)))
+        {
+            self.save(&mut saved)?;
+            snapshot = self.snapshot.load_full();
+        }
+        let mut manifest = saved.manifest.clone();
+        manifest.shape.slots = slots;
+        let manifest = Arc::new(manifest);
+        let export = |path: String| {
+            // While a segment was mapped a second time, it would count as open to changes.
+            let bytes = match snapshot.mapped(&path) {
+                Some(file) => file.bytes().clone(),
+                None => self.disk.map(&path).map_err(StoreError::reading(&path))?,
+            };
+            let segment = snapshot
+                .segments
+                .iter()
+                .find(|it| it.file.is_some_and(|file| files::segment_path(F::INDEX, file) == path));
+            let mut file = Exported::whole(path, bytes);
+            if let Some(segment) = segment.filter(|_| is_for_child).cloned() {
+                let guard = self.guard.clone();
+                let manifest = manifest.clone();
+                file.set_cutter(move || Self::cut(&guard, &segment, &manifest));
+            }
+            Ok(file)
+        };
+        let last = Exported::whole(
+            files::manifest_path(F::INDEX),
+            state_file::encode(files::VERSION, &*manifest).into(),
+        );
+        manifest.paths(F::INDEX).map(export).chain([Ok(last)]).collect()
+    }
+
+    /// A merge with one input, which keeps what the child's manifest promises.
+    fn cut(guard: &Arc<Guard>, segment: &Arc<Segment<F>>, manifest: &Manifest) -> Result<Bytes, StoreError> {
+        let mut merge = Merge::new(std::slice::from_ref(segment), &manifest.retention);
+        merge.cooled = manifest.cooled;
+        merge.only = Some(manifest.shape.slots);
+        Self::verify_inputs(&merge)?;
+        let mut bytes = Vec::new();
+        let written =
+            checked_in_order(guard, || merge.write(SectionWriter::with_block_checksums(&mut bytes)))?;
+        written.map_err(StoreError::io(&files::folder(F::INDEX)))?;
+        Ok(bytes.into())
+    }
+}

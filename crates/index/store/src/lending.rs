@@ -1,0 +1,62 @@
+//! A checkpoint's files, for a peer that copies them all, or for a split's child that takes some of the slots.
+//!
+//! A child's file is its parent's without the other slots' documents. It has the same name, and the same commits. So
+//! the child is the store that would have come of following the log with its slots from the start, holds included.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_core::SlotRange;
+
+use crate::{Store, StoreError, index};
+
+type Cutter = dyn Fn() -> Result<Bytes, StoreError> + Send + Sync;
+
+/// One file of a checkpoint. It stays valid through later compactions.
+#[derive(Clone)]
+pub struct Exported {
+    pub path: String,
+    /// Before any cut.
+    pub bytes: Bytes,
+    cutter: Option<Arc<Cutter>>,
+}
+
+impl Exported {
+    pub(crate) fn whole(path: String, bytes: Bytes) -> Self {
+        Self { path, bytes, cutter: None }
+    }
+
+    pub(crate) fn set_cutter(
+        &mut self,
+        cutter: impl Fn() -> Result<Bytes, StoreError> + Send + Sync + 'static,
+    ) {
+        self.cutter = Some(Arc::new(cutter));
+    }
+
+    /// The file with only the slots that it was exported for. It takes as long as a merge, and is made in memory.
+    pub fn cut(&self) -> Result<Bytes, StoreError> {
+        self.cutter.as_ref().map_or_else(|| Ok(self.bytes.clone()), |cut| cut())
+    }
+}
+
+impl Store {
+    /// The last checkpoints' files by path, manifests last.
+    pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+        Ok(self
+            .export_for(self.config.shape.slots)?
+            .into_iter()
+            .map(|file| (file.path, file.bytes))
+            .collect())
+    }
+
+    /// As [`Self::export`], for a store of all or some of this one's slots.
+    pub fn export_for(&self, slots: SlotRange) -> Result<Vec<Exported>, StoreError> {
+        self.ensure_sound()?;
+        let indexes = || {
+            Ok([self.keyword.export(slots)?, self.dense.export(slots)?, self.token.export(slots)?].concat())
+        };
+        let mut files = self.export_with_tombstones(slots, indexes)?;
+        files.sort_by_key(|file| index::is_manifest(&file.path));
+        Ok(files)
+    }
+}

@@ -1,0 +1,58 @@
+//! A child that is cut from a store at any moment answers as one that had its slots from the start.
+
+use tidemark_requests::Inventory;
+
+use super::*;
+use crate::queries::read;
+
+impl World {
+    fn check_child(&mut self, slots: SlotRange) {
+        let disk = MemoryDisk::new(0);
+        for file in self.store.export_for(slots).unwrap() {
+            Store::install(&disk, &file.path, 0, &file.cut().unwrap(), true).unwrap();
+        }
+        let child = caught_up(disk, &self.history, slots);
+        let native = partition_of(&self.history, slots);
+        for round in 0..4 {
+            if round == 2 {
+                compact(&child);
+            }
+            let kept = |index| {
+                let recent = (self.history.floor[index].0..=self.history.newest()[index].0).map(Commit);
+                Vec::from_iter(recent.chain(self.history.held[index].iter().copied()))
+            };
+            let at = PerIndex::from_fn(kept).map(|commits| *commits.choose(&mut self.random).unwrap());
+            let view = View { at, seals: self.history.newest() };
+            let search = random_search(&mut self.random);
+            let answers = |store: &Store| {
+                let of_index = |index| {
+                    let inventory = Inventory { index, at: at[index], after: None, limit: 1000 };
+                    (
+                        store
+                            .inventory(&inventory, &|| false)
+                            .unwrap()
+                            .iter()
+                            .map(|it| it.key)
+                            .collect::<Vec<_>>(),
+                        read(store, view, index, 0..self.revisions.len() as u32),
+                    )
+                };
+                (search.run(store, view), Index::ALL.map(of_index), store.progress().documents)
+            };
+            assert_eq!(answers(&child), answers(&native), "{slots:?} at {view:?}");
+        }
+    }
+}
+
+#[test]
+fn a_child_answers_as_a_store_that_always_had_its_slots() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        let extras = [Extras::None, Extras::Blanks, Extras::Veils, Extras::Restores, Extras::Turnover];
+        let mut world = World::new(seed, extras[seed as usize % extras.len()]);
+        for child in 0..6 {
+            (0..150).for_each(|_| world.step());
+            world.check_child(SlotRange::of_partition(child % 3, 3));
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Splitting the partitions of a cluster that serves.
+
+use std::{cell::Cell, collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+use tidemark_api::{HoldRequest, SearchRequest, SearchResponse, Session};
+use tidemark_check::Gateway;
+use tidemark_core::{Index, Partition};
+use tidemark_env::Disk;
+use tidemark_map::NodeAction;
+use tidemark_sim::{Client, Cluster, Shape, block_on, filings, within};
+use tidemark_wire::{
+    Address,
+    map::{ClusterMap, NodeState, Role},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    forced_recovery::open,
+    support::{FILINGS, assert_repeats, count_held, delete, loaded, seconds, write},
+};
+
+/// These are deleted so long before a split that their tombstones are cold.
+const DELETED: u64 = 40;
+const PARENT: Partition = Partition { factor: 1, number: 0 };
+const CHILD: Partition = Partition { factor: 2, number: 1 };
+
+/// A cluster with deleted filings, and a hold whose rows have all been replaced since.
+struct Story {
+    cluster: Arc<Cluster>,
+    client: Client,
+    held: Vec<(SearchRequest, SearchResponse)>,
+    session: Cell<Session>,
+    next_filing: Cell<u64>,
+}
+
+impl Story {
+    async fn begin(shape: Shape) -> Self {
+        let (cluster, client) = loaded(Shape { retention: seconds(2), ..shape }).await;
+        for number in 0..DELETED {
+            delete(&client, number).await.unwrap();
+        }
+        sleep(seconds(1)).await;
+        let hold = HoldRequest { ttl_seconds: 3600, ..HoldRequest::default() };
+        let at = client.place_hold(hold).await.unwrap().at;
+        let mut held = Vec::new();
+        for number in 0..6 {
+            let query = SearchRequest { at: Some(at), candidates: Some(10), ..filings::query(number) };
+            held.push((query.clone(), client.search(query).await.unwrap()));
+        }
+        let mut session = Session::default();
+        for index in Index::ALL {
+            let ops = Vec::from_iter((DELETED..FILINGS.end).map(|number| filings::put(index, number, 2)));
+            session.0 = session.0.merge(client.write(index, ops.into()).await.unwrap().session.0);
+        }
+        sleep(seconds(15)).await;
+        Self { cluster, client, held, session: session.into(), next_filing: FILINGS.end.into() }
+    }
+
+    async fn begin_split(&self, partitions: u16, spare: bool) {
+        self.cluster.add_shards_for(partitions, spare).await.unwrap();
+        self.cluster.begin_split(partitions).await.unwrap();
+    }
+
+    /// Looks often, since a phase can be short.
+    async fn until_map(&self, condition: impl Fn(&ClusterMap) -> bool) -> ClusterMap {
+        let deadline = Instant::now() + seconds(120);
+        loop {
+            match self.cluster.map().await {
+                Ok(map) if condition(&map) => return map,
+                map => assert!(Instant::now() < deadline, "{map:?}"),
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn add_filing(&self) {
+        let number = self.next_filing.get();
+        for index in Index::ALL {
+            let session = write(&self.client, index, filings::put(index, number, 1)).await.unwrap();
+            self.session.set(Session(self.session.get().0.merge(session.0)));
+        }
+        self.next_filing.set(number + 1);
+    }
+
+    /// Writes and searches, none of which may fail.
+    async fn serve(&self) -> Infallible {
+        loop {
+            self.add_filing().await;
+            for client in self.cluster.clients() {
+                let asked = Instant::now();
+                let query = filings::query(self.next_filing.get());
+                let answer = client.search(query.clone()).await.unwrap();
+                assert!(asked.elapsed() < Duration::from_millis(200), "{:?}", asked.elapsed());
+                assert_repeats(&self.client, &query, &answer).await;
+                assert_repeats(&client, &self.held[0].0, &self.held[0].1).await;
+            }
+        }
+    }
+
+    /// Requires that nothing was lost or revived, that the hold has its bits, and that no shard or file is left over.
+    async fn ends_with(&self, partitions: u16) {
+        let Self { cluster, client, .. } = self;
+        assert_eq!(cluster.until_split_ends().await.unwrap(), partitions);
+        let is_whole = |map: &ClusterMap| {
+            map.serving().partitions().all(|it| map.scattered_ready(it).len() >= map.settings.replicas.into())
+        };
+        self.until_map(is_whole).await;
+        cluster.until_healthy(seconds(60)).await.unwrap();
+
+        let late = Vec::from_iter((0..DELETED).map(|number| filings::put(Index::Keyword, number, 1)));
+        client.write(Index::Keyword, late.into()).await.unwrap();
+        self.add_filing().await;
+        let end = self.next_filing.get();
+        for client in cluster.clients() {
+            assert_eq!(count_held(&client, 0..DELETED, self.session.get()).await, 0);
+            assert_eq!(count_held(&client, DELETED..end, self.session.get()).await as u64, end - DELETED);
+            for (query, answer) in &self.held {
+                assert_repeats(&client, query, answer).await;
+            }
+        }
+        let keeps_copy = |shard: &Address| {
+            cluster.bed.disk(shard).list("").unwrap().iter().any(|it| it.starts_with("kept-"))
+        };
+        let is_tidy = async || cluster.all().into_iter().find(keeps_copy).map_or(Ok(()), Err);
+        within(seconds(30), is_tidy).await.unwrap();
+    }
+
+    /// Goes on with one log node, and opens the cluster again.
+    async fn force_recovery(&self, survivor: &Address) {
+        let Self { cluster, client, .. } = self;
+        let env = cluster.bed.env("recoverer:1");
+        let survivors = std::slice::from_ref(survivor);
+        let force = async || {
+            tidemark_log::force_recovery(&env, &cluster.operator, survivors, Instant::now() + seconds(60))
+                .await
+        };
+        within(seconds(60), force).await.unwrap();
+        within(seconds(60), async || open(client).await).await.unwrap();
+    }
+}
+
+fn holders(map: &ClusterMap, partition: Partition) -> Vec<Address> {
+    map.holders(partition).map(|member| member.address.clone()).collect()
+}
+
+fn has_begun(map: &ClusterMap) -> bool {
+    map.holders(CHILD).count() >= 2
+}
+
+fn is_half_filled(map: &ClusterMap) -> bool {
+    map.members.iter().any(|it| it.state == NodeState::Ready && it.partition.is_some_and(|it| it.factor == 2))
+}
+
+fn has_switched(map: &ClusterMap) -> bool {
+    map.partitionings().retiring().is_some()
+}
+
+fn one_partition() -> Shape {
+    Shape { partitions: 1, ..Shape::default() }
+}
+
+#[test]
+fn no_request_fails_or_is_slow_while_a_cluster_is_split_twice() {
+    block_on(async {
+        let story = Story::begin(one_partition()).await;
+        for (partitions, spare) in [(3, true), (6, false)] {
+            let split = async {
+                story.begin_split(partitions, spare).await;
+                story.cluster.until_split_ends().await.unwrap();
+                sleep(seconds(2)).await;
+            };
+            tokio::select! {
+                biased;
+                () = split => {}
+                never = story.serve() => match never {},
+            }
+            story.ends_with(partitions).await;
+        }
+    });
+}
+
+/// Cuts the power of some nodes in each phase of a split, and may wipe their disks.
+fn strike_in_each_phase(victims: fn(&ClusterMap) -> Vec<Address>, wipes: bool) {
+    for phase in [has_begun, is_half_filled, has_switched] {
+        block_on(async {
+            let story = Story::begin(one_partition()).await;
+            story.begin_split(2, true).await;
+            let victims = victims(&story.until_map(phase).await);
+            for victim in &victims {
+                story.cluster.cut_power(victim);
+                if wipes {
+                    story.cluster.bed.disk(victim).restore(&Default::default());
+                }
+            }
+            sleep(seconds(8)).await;
+            victims.iter().for_each(|victim| story.cluster.boot(victim));
+            story.ends_with(2).await;
+        });
+    }
+}
+
+#[test]
+fn a_split_outlives_a_parents_disk() {
+    strike_in_each_phase(|map| holders(map, PARENT)[..1].to_vec(), true);
+}
+
+#[test]
+fn a_child_that_loses_all_its_disks_is_filled_again_until_the_parents_retire() {
+    strike_in_each_phase(|map| holders(map, CHILD), true);
+}
+
+#[test]
+fn a_split_goes_on_after_the_whole_cluster_loses_power() {
+    strike_in_each_phase(|map| map.members.iter().map(|it| it.address.clone()).collect(), false);
+}
+
+#[test]
+fn a_split_can_be_cancelled_until_it_switches() {
+    block_on(async {
+        let story = Story::begin(Shape::default()).await;
+        story.begin_split(4, true).await;
+        story.until_map(is_half_filled).await;
+        story.cluster.cancel_split(2).await.unwrap();
+        story.ends_with(2).await;
+
+        story.cluster.begin_split(4).await.unwrap();
+        story.until_map(has_switched).await;
+        let refusal = story.cluster.cancel_split(2).await.unwrap_err().to_string();
+        assert!(refusal.contains("can no longer be cancelled"), "{refusal}");
+        story.ends_with(4).await;
+    });
+}
+
+#[test]
+fn the_parents_become_third_replicas_in_the_zones_that_the_children_lack() {
+    block_on(async {
+        let story = Story::begin(Shape { replicas: 3, zones: 3, ..one_partition() }).await;
+        let zones = |map: &ClusterMap, child| {
+            BTreeSet::from_iter(map.scattered_ready(child).map(|it| &it.zone)).len()
+        };
+        let fewest_zones = |map: &ClusterMap| map.serving().partitions().map(|child| zones(map, child)).min();
+        story.begin_split(2, true).await;
+        assert_eq!(story.cluster.with_role(Role::Shard).len(), 7);
+        assert_eq!(fewest_zones(&story.until_map(has_switched).await), Some(2));
+        story.until_map(|map| fewest_zones(map) == Some(3)).await;
+        story.ends_with(2).await;
+    });
+}
+
+#[test]
+fn a_parent_and_a_child_can_be_drained_during_a_split() {
+    block_on(async {
+        let story = Story::begin(Shape { spare_shards: 2, ..one_partition() }).await;
+        story.begin_split(2, true).await;
+        let map = story.until_map(has_begun).await;
+        let leavers = [PARENT, CHILD].map(|partition| holders(&map, partition).remove(0));
+        for leaver in &leavers {
+            story.cluster.administer(leaver, NodeAction::Drain).await.unwrap();
+        }
+        story.until_map(|map| leavers.iter().all(|it| map.member(it).unwrap().partition.is_none())).await;
+        leavers.iter().for_each(|leaver| story.cluster.retire(leaver));
+        story.ends_with(2).await;
+    });
+}
+
+#[test]
+fn a_parent_that_was_away_throughout_returns_as_a_child() {
+    block_on(async {
+        let story = Story::begin(Shape { replicas: 3, ..one_partition() }).await;
+        story.begin_split(2, true).await;
+        let away = holders(&story.until_map(has_begun).await, PARENT).remove(0);
+        story.cluster.kill(&away);
+        story.cluster.until_split_ends().await.unwrap();
+        story.cluster.boot(&away);
+        story.until_map(|map| map.member(&away).unwrap().partition.is_some()).await;
+        story.ends_with(2).await;
+    });
+}
+
+#[test]
+fn a_split_goes_on_after_a_forced_recovery_in_any_phase() {
+    for phase in [has_begun, is_half_filled, has_switched] {
+        block_on(async {
+            let story = Story::begin(one_partition()).await;
+            story.begin_split(2, true).await;
+            story.until_map(phase).await;
+            let logs = story.cluster.with_role(Role::Log);
+            logs[1..].iter().for_each(|log| story.cluster.retire(log));
+            story.force_recovery(&logs[0]).await;
+            story.ends_with(2).await;
+        });
+    }
+}
