@@ -72,6 +72,22 @@ impl Layout {
         Ok(Self { version: VERSION, created: false, settings, nodes })
     }
 
+    /// Adds shards until there are this many.
+    pub fn grow_to(&mut self, shape: Shape, shards: usize) -> Result<()> {
+        let present = self.nodes.iter().filter(|node| node.role == Role::Shard).count();
+        if shards <= present {
+            return Ok(());
+        }
+        // The present nodes may be stopped, so that their addresses seem free.
+        let mut addresses = shape.free_addresses(self.nodes.len() + shards - present)?;
+        addresses.retain(|address| self.nodes.iter().all(|node| node.address != *address));
+        for (number, address) in (present + 1..=shards).zip(addresses) {
+            self.nodes.push(NodePlan { name: format!("shard-{number}"), role: Role::Shard, address });
+        }
+        self.nodes.sort_by_key(|node| node.role);
+        Ok(())
+    }
+
     pub fn load(folder: &Path) -> Result<Option<Self>> {
         #[derive(Deserialize)]
         struct Versioned {

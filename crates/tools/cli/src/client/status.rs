@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::HumanBytes;
 use tidemark_client::{
     Client, ClientOptions,
-    api::{IndexStatus, NodeRole, NodeState, NodeStatus, Status, ZoneShortfall},
+    api::{IndexStatus, NodeRole, NodeState, NodeStatus, SplitPhase, SplitStatus, Status, ZoneShortfall},
 };
 use tidemark_core::Index;
 use tidemark_env::{Clock, SystemClock};
@@ -47,7 +47,7 @@ fn describe(status: &Status) -> String {
         [
             node.address.clone(),
             format!("{}{}", node.role, if node.voter { ", voter" } else { "" }),
-            or_dash(node.partition),
+            part_in_split(node, status).unwrap_or_else(|| or_dash(node.partition)),
             or_dash(node.zone.as_ref()),
             or_dash(node.queue_wait_ms.map(|wait| format!("{wait} ms"))),
             or_dash(node.delay_ms.map(|delay| format!("{delay:.1} ms"))),
@@ -87,6 +87,7 @@ fn describe(status: &Status) -> String {
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_lost_batches(index, of)));
     parts.extend(describe_archive(status));
     parts.extend(describe_resplit(status));
+    parts.extend(status.split.as_ref().map(describe_split));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));
     parts.join("\n\n")
 }
@@ -106,6 +107,27 @@ fn describe_late_writer(index: Index, status: &IndexStatus) -> Option<String> {
     let (name, time) = (inert(&writer.name), humantime::format_duration(late));
     (late >= LATE)
         .then(|| format!("The writer {name} of the {index} index is {time} behind, and so are all searches."))
+}
+
+fn part_in_split(node: &NodeStatus, status: &Status) -> Option<String> {
+    let split = status.split.as_ref()?;
+    let shard = split.shards.iter().find(|shard| shard.address == node.address)?;
+    Some(format!("{} {}", if split.phase == SplitPhase::Filling { "new" } else { "old" }, shard.partition))
+}
+
+pub fn describe_split(SplitStatus { phase, from, to, shards }: &SplitStatus) -> String {
+    let ready = shards.iter().filter(|shard| shard.ready).count();
+    let progress = match phase {
+        SplitPhase::Filling if shards.is_empty() => "it is looking for free shards that have room".into(),
+        SplitPhase::Filling if ready < shards.len() => {
+            format!("{ready} of {} new replicas are ready", shards.len())
+        }
+        SplitPhase::Filling => format!(
+            "{ready} new replicas are ready. It switches once they keep up, and each new partition has enough copies and zones"
+        ),
+        SplitPhase::Retiring => "the new ones serve, and the old ones' shards will soon be free".into(),
+    };
+    format!("The cluster is being split from {from} to {to} partitions: {progress}.")
 }
 
 fn describe_resplit(status: &Status) -> Option<String> {

@@ -7,6 +7,7 @@ use tidemark_wire::{Address, map::NodeAction};
 use super::{
     backup::WHOLE_AUDIT_LOG,
     link::{self, CallerArgs},
+    split,
 };
 use crate::client::{lost_batches, output::print};
 
@@ -25,6 +26,8 @@ pub enum Command {
         #[command(flatten)]
         caller: CallerArgs,
     },
+    /// Split every partition while the cluster serves, on shards that have joined
+    Split(split::Args),
     /// List the batches of puts that no running log node has, or give them up so that their index can go on
     LostBatches(lost_batches::Args),
     /// Let a majority of the voters go on without the others, after one of that majority has crashed or lost power
@@ -72,6 +75,7 @@ pub async fn run(command: Command) -> Result<()> {
             tidemark_map::set_voter_count(&rpc, &caller.link.join, count, deadline).await?;
             print("Saved. `tidemark status` shows which log nodes vote.")
         }
+        Command::Split(args) => split::run(args).await,
         Command::LostBatches(args) => lost_batches::run(args).await,
         Command::TrustDisks { caller } => {
             let (_env, rpc, deadline) = caller.connect()?;

@@ -9,6 +9,7 @@ mod log_file;
 mod log_queue;
 pub mod node;
 pub mod settings;
+mod split;
 pub mod up;
 mod vitals;
 

@@ -28,6 +28,9 @@ pub struct Args {
     /// Where to serve the API, on loopback. Several addresses, joined by commas, start a gateway each
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_delimiter = ',')]
     http: Vec<String>,
+    /// Run at least this many shards from now on, as `tidemark admin split` needs [default: partitions x replicas]
+    #[arg(long, value_name = "COUNT")]
+    shards: Option<usize>,
     #[command(flatten)]
     settings: SettingsArgs,
     #[command(flatten)]
@@ -44,7 +47,13 @@ pub async fn run(args: Args) -> Result<()> {
     let lock = fs::File::open(&args.dir)?;
     lock.try_lock().ok().with_context(|| format!("another `tidemark up` is using {}", args.dir.display()))?;
 
-    let layout = layout(&args).await?;
+    ensure!(args.shards <= Some(MAX_SHARDS), "`up` starts at most {MAX_SHARDS} shards");
+    let mut layout = layout(&args).await?;
+    if let Some(shards) = args.shards {
+        layout.grow_to(SHAPE, shards)?;
+        layout.save(&args.dir)?;
+        crate::client::output::note(format_args!("Admin commands take --join {}", layout.seeds()));
+    }
     let interrupted = super::interrupted()?;
     let mut cluster = LocalCluster::new(&env::current_exe()?, &args.dir, layout, &args.http);
     let outcome = tokio::select! {

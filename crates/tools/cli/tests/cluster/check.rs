@@ -72,7 +72,7 @@ impl Gateway for Lossy {
     }
 }
 
-struct History {
+pub struct History {
     header: Header,
     entries: Vec<Entry>,
 }
@@ -84,7 +84,7 @@ impl History {
     }
 
     /// As [`Self::record`], but counts the answers only from the end of `event`, which happens under the load.
-    async fn record_after(cluster: &Cluster, alone: bool, event: impl Future<Output = ()>) -> Self {
+    pub async fn record_after(cluster: &Cluster, alone: bool, event: impl Future<Output = ()>) -> Self {
         let lossy =
             |url: String| Lossy { real: (url.clone(), Client::for_url(&url).unwrap()), writes: Cell::new(0) };
         let gateways: Vec<_> = cluster.local.urls().into_iter().map(lossy).collect();

@@ -37,6 +37,7 @@ mod scores;
 mod seal_meanwhile;
 mod seal_rules;
 mod seals;
+mod splits;
 mod staleness;
 mod stored_past_seals;
 mod stored_seals;

@@ -15,6 +15,7 @@ mod refusals;
 mod replays;
 mod s3;
 mod seals;
+mod splits;
 mod token_bits;
 mod two_clusters;
 mod two_restores;
