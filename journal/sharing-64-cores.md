@@ -9,3 +9,39 @@ One 8-core shard with half of the corpus answered about 1,100 real searches a se
 3. How soon is p99 back after a shard, a gateway or a log leader is killed at that rate?
 
 The smallest cluster that answers them is eight machines of 8 cores, and two more for the load.
+
+## Method
+
+20 million real documents and 30,000 writes/s an index, with keys and TLS. One machine of 8 cores was enough for the load. Each of the other eight has 32 GB of memory, and 24 GB free on a disk that reports 252.
+Their hosts took 0-40% of the CPU, and each borrowing gave other machines. Every row is one run of rising rates, 30-50 s each, so it compares builds and does not count.
+
+## Three faults that no smaller run had shown
+
+| Build | Machines | It answers at most | p99 under 200 ms up to | CPU ms a search | CPU µs a write |
+| --- | --- | --- | --- | --- | --- |
+| afffe5e3, just after the load | Zen 4 | 2,460/s, falling to 650 as more were offered. Offered 1,500 afterwards, it answered 750 | Under 2,500/s | 16.0 | 310 |
+| 9f4e8821, just after the load | Zen 5 | 2,430/s | Under 2,500/s | 15.7 | 152 |
+| d92af2c8, after a restart | The same | 4,400/s | 3,000/s; 4,000 in two windows of three | 8.2 | 139 |
+
+**Each checkpoint sized every dead row.** With under a twentieth of a disk free, a checkpoint asks how much room the next merges need. It summed the sizes of all three indexes' dead rows, and so read and verified
+their files' offsets. These disks count as that full. Checkpoints took 104 µs a write, or 1.2 cores of each shard. A file now keeps a running sum, and they take 7-8.
+
+**Each filtered search with no hits made a full count.** Its warnings ask whether any filing passes the filter. A count looks up every document that was deleted in the last minute, which is 180,000 a partition.
+It showed as 33 µs of `read` for each write, since the report files that meter under writes. We had blamed the look-ups for rivals, and lost a round to that guess. A call graph of the soak's shard named it in a minute.
+The question now stops at the first row, and `read` is 0.2 µs.
+
+**The shards paged.** Each had 18.5 GB of files and 8.5-9.3 GB of its own, and took 200-1,300 major faults a second. Every fault made all searches verify their reads again.
+After a restart they had 7 GB and no faults, so the third row is kinder than the first two.
+
+The second row is our own mistake. The new call had the number of another, so every such search was tried again for 2 s, and replicas left the rotation. The router now stops at once on such a pair.
+
+## A fourth pair of shards
+
+d92af2c8, in turn on the same machines. Three always have the log nodes.
+
+| Shards | Gateways | p99 at 2,000; 3,000; 4,000/s | It answers at most |
+| --- | --- | --- | --- |
+| On all eight | Beside the five shards that have no log node | 81-99; 95-101; 183 or more | 4,370-4,560/s |
+| On six | On the other two, which stay half idle | 65-93; 69-102; 181-287 | 3,660-4,310/s |
+
+The fourth pair adds about 8%, where its share is 33%. Each copy takes 1.3 cores for writes, and a gateway beside a busy shard answers later.
