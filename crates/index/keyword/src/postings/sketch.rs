@@ -205,19 +205,20 @@ impl<'a> Sketch<'a> {
         self.is_full().then_some(self.quads.as_chunks().0)
     }
 
-    /// The quads from `first` on, of a sketch that is not full.
+    /// Sets `out` to the quads from `first` on, of a sketch that is not full.
     #[inline(always)]
-    pub fn stretch(&self, first: usize) -> Stretch<'a> {
+    pub fn read_stretch(&self, first: usize, out: &mut Stretch<'a>) {
         let own = &self.starts[first..];
         tidemark_segment::prefetch(own.as_ptr().wrapping_add(3 * STRETCH));
-        let mut starts = [0; STRETCH];
-        match own.first_chunk::<STRETCH>() {
-            Some(own) => starts = std::array::from_fn(|quad| own[quad].get()),
-            None => starts.iter_mut().zip(own).for_each(|(start, own)| *start = own.get()),
-        }
         // Only a damaged quad starts later.
         let last = self.quads.len().checked_sub(MOST_QUAD_BYTES).expect("the quads are padded") as u32;
-        Stretch { starts: std::array::from_fn(|quad| starts[quad].min(last)), bytes: self.quads }
+        out.bytes = self.quads;
+        if let Some(&own) = own.first_chunk::<STRETCH>() {
+            out.starts = std::array::from_fn(|quad| own[quad].get().min(last));
+        } else {
+            out.starts = [0; STRETCH];
+            out.starts.iter_mut().zip(own).for_each(|(start, own)| *start = own.get().min(last));
+        }
     }
 
     #[inline(always)]
@@ -231,9 +232,13 @@ impl<'a> Sketch<'a> {
     /// The same for a sketch that is not full.
     #[inline(always)]
     pub fn packed_strip(&self, strip: usize) -> Strip<'a> {
-        let start = self.starts[strip / QUAD].get() as usize;
-        let quad = self.quads[start..start + MOST_QUAD_BYTES].first_chunk().expect("it has that many");
-        PackedQuad(quad).strip(strip % QUAD)
+        self.packed_quad(strip / QUAD).strip(strip % QUAD)
+    }
+
+    #[inline(always)]
+    fn packed_quad(&self, quad: usize) -> PackedQuad<'a> {
+        let start = self.starts[quad].get() as usize;
+        PackedQuad(self.quads[start..start + MOST_QUAD_BYTES].first_chunk().expect("it has that many"))
     }
 
     /// Starts loading the peaks of some quads, as far as there are any.
@@ -322,10 +327,24 @@ pub(crate) fn class_in(cell: u8, quarter: u8) -> (u8, bool) {
 impl<'a> PackedQuad<'a> {
     #[inline(always)]
     pub fn strip(self, place: usize) -> Strip<'a> {
-        let heads: &[U64; QUAD] = transmute_ref!(self.0.first_chunk::<HEADS_BYTES>().expect("it has heads"));
-        let before = |at: usize| heads[at].get().count_ones() as usize * usize::from(at < place);
-        let cells = &self.0[HEADS_BYTES + before(0) + before(1) + before(2)..];
-        Strip { kept: &heads[place], cells: cells.first_chunk().expect("a strip keeps at most a line") }
+        let cells = &self.0[HEADS_BYTES + self.cells_before(place)..];
+        Strip {
+            kept: &self.heads()[place],
+            cells: cells.first_chunk().expect("a strip keeps at most a line"),
+        }
+    }
+
+    #[inline(always)]
+    fn heads(self) -> &'a [U64; QUAD] {
+        transmute_ref!(self.0.first_chunk::<HEADS_BYTES>().expect("it has heads"))
+    }
+
+    /// How many cells the strips before this place keep.
+    #[inline(always)]
+    fn cells_before(self, place: usize) -> usize {
+        let kept = |at: usize| self.heads()[at].get().count_ones() << (8 * at);
+        // Each byte of the product is the sum of the bytes below it.
+        ((kept(0) | kept(1) | kept(2)).wrapping_mul(0x0101_0100) >> (8 * place)) as u8 as usize
     }
 
     /// Starts loading the quad that a sweep comes to some time after this one.

@@ -6,7 +6,9 @@
 //!
 //! The first few sketches are *swept*: each quad goes through them all with its sums in registers, and they are
 //! read from end to end. The others are *probed* one after another, only in the strips that are still alive. How many
-//! are swept follows from how many strips stayed alive in the last window. It changes the time, never the answer.
+//! are swept is the sweep's [depth]. It changes the time, never the answer.
+
+mod depth;
 
 use super::{
     kernels::Kernels,
@@ -19,11 +21,6 @@ use super::{
 };
 use crate::postings::{QUAD, STRETCH};
 
-/// What sweeping a strip costs besides its bytes, and what probing one costs, as the bytes that are swept in that time.
-const SWEEP_COST: usize = 16;
-const PROBE_COST: usize = 320;
-/// With one sketch fewer swept, about this many times more strips stay alive.
-const ALIVE_GROWTH: usize = 4;
 /// Up to this many probes are prefetched early, though most will turn out needless, to wait for memory less often.
 const FEW_PROBES: usize = 48;
 
@@ -34,6 +31,8 @@ pub(super) struct Sweep {
     /// The segment's rows that pass the filter, if they are few.
     listed: Option<Vec<u32>>,
     alive: Survivors,
+    /// How many of the window's strips were alive after the sweep, and after each probe.
+    counts: Vec<usize>,
     /// The terms before this rank are swept.
     swept_ranks: usize,
     /// How many sketches were swept in the segment's last window, which left their next quads on their way.
@@ -163,21 +162,14 @@ impl Sweep {
         looked_at: Option<usize>,
     ) -> usize {
         let (alive, passing) = (&mut self.alive, self.masks.get());
-        let is_worth_sweeping = |place: usize, alive: usize| {
-            let cost = |strips| strips * (SWEEP_COST + plan.sketches[place].0.bytes_per_strip());
-            looked_at.is_some_and(|strips| alive * PROBE_COST > cost(strips))
-        };
-        let mut enough =
-            swept - usize::from(swept > 0 && !is_worth_sweeping(swept - 1, ALIVE_GROWTH * alive.count()));
+        self.counts.clear();
+        self.counts.push(alive.count());
         // The sketches before these places have had their starts asked for, and their strips.
         let (mut with_starts, mut with_strips, mut probes) =
             (swept + 1, swept + usize::from(looked_at.is_some()), 0);
         for (place, &(sketch, _)) in plan.sketches.iter().enumerate().skip(swept) {
             if alive.count() == 0 {
                 break;
-            }
-            if is_worth_sweeping(place, alive.count()) {
-                enough = place + 1;
             }
             let few = FEW_PROBES / alive.count();
             let end = with_starts.min(place + 1 + few).max(with_strips);
@@ -192,7 +184,9 @@ impl Sweep {
             with_starts = end;
             probes += alive.count();
             apart!(kernels, alive.probe(kernels, sketch, place, window, passing));
+            self.counts.push(alive.count());
         }
+        let enough = looked_at.map_or(swept, |strips| depth::choose(plan, swept, strips, &self.counts));
         if enough != swept {
             self.swept_ranks = enough.checked_sub(1).map_or(0, |last| plan.sketch_ranks[last] + 1);
         }

@@ -74,7 +74,9 @@ impl<'a, K: Kernels> Swept<'a, K> {
                         (kernels.adder(table), &cells.as_chunks().0[first..])
                 }
                 None => {
-                    *packed.next().expect("they were counted") = (kernels.adder(table), sketch.stretch(first))
+                    let own = packed.next().expect("they were counted");
+                    own.0 = kernels.adder(table);
+                    sketch.read_stretch(first, &mut own.1);
                 }
             }
         }
