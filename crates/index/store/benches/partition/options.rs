@@ -113,9 +113,10 @@ impl Options {
         key
     }
 
-    /// About what a gateway asks of one partition: its share, and a margin for chance.
+    /// What a gateway asks of one partition: its share, and a margin for chance.
     pub fn depth(&self) -> u32 {
         let share = f64::from(self.candidates) / f64::from(self.partitions);
-        ((share + 3.0 * share.sqrt()) as u32).min(self.candidates)
+        let deviation = (share * (1.0 - f64::from(self.partitions).recip())).sqrt();
+        ((share + 3.5 * deviation + 2.0).ceil() as u32).min(self.candidates)
     }
 }

@@ -4,7 +4,7 @@
 //! the query and the pinned commits, whatever the segments and their dead rows. Counting the matches would mean testing
 //! every candidate's positions. So the choice rests on a fixed **sample** of the documents, those whose keys fall in
 //! one part of all keys: matches are few if few of the sample's visible keyword rows match, in the whole cluster. A partition
-//! guesses that from its own count, and reports the count so that the gateway can check the guess.
+//! guesses that from its own rows, and reports its count so that the gateway can check the guess.
 //!
 //! Holds replay by this rule, so a change to it or its numbers takes a new codebook version.
 
@@ -107,11 +107,15 @@ pub(super) fn sample(
     request: &Gather,
     conditions: &mut Conditions<'_>,
 ) -> Result<SampledMatches, Stopped> {
-    let shape = &reader.store.config.shape;
+    let StoreConfig { shape, sampled_one_in, .. } = &reader.store.config;
     let many = many(request.keyword.as_ref(), shape.dense_dims);
-    let own_share = (many * usize::from(shape.slots.end - shape.slots.start)).div_ceil(SLOTS.into());
+    let own_slots = usize::from(shape.slots.end - shape.slots.start);
+    let own_share = (many * own_slots).div_ceil(SLOTS.into());
     let matches = if many > 0 { count_up_to(many, own_share, reader, conditions)?.min(many) } else { 0 };
-    Ok(SampledMatches { matches: matches as u32, many: many as u32, seem_few: matches < own_share })
+    // Its own part of the sample is too small to tell of the other partitions' parts. All its rows together tell more.
+    let likely_rows = conditions.estimate_with_words().unwrap_or_else(|| conditions.likely_candidates());
+    let elsewhere = likely_rows * (usize::from(SLOTS) - own_slots) / own_slots / (*sampled_one_in).max(1);
+    Ok(SampledMatches { matches: matches as u32, many: many as u32, seem_few: matches + elsewhere < many })
 }
 
 /// The sample's matches. It may stop at any count of `many` or more.
