@@ -248,7 +248,9 @@ impl<'a> TableReader<'a> {
     fn ask_for_heads(&self) {
         let sorted = self.probed.iter().map(|probed| &probed.cell.sorted).filter(|sorted| sorted.count() > 0);
         let Some(filter) = &self.filter else {
-            prefetch_all(sorted.clone().map(|sorted| sorted.factors().as_ptr()));
+            prefetch_all(
+                sorted.clone().filter_map(|sorted| sorted.factors().first()).map(std::ptr::from_ref),
+            );
             return sorted
                 .flat_map(|sorted| sorted.factors().iter().take(8).skip(2))
                 .for_each(|it| prefetch(it));
@@ -322,6 +324,10 @@ impl<'a> TableReader<'a> {
             return;
         }
         let Some(leading) = self.filter.as_ref().map(|filter| filter.leading) else {
+            if sorted.factors().is_empty() {
+                let part = self.add_part(sorted.sketches(0), sorted.records(0), bar);
+                return self.blocks.add_entries(part, bar, 0..sorted.count() as u32);
+            }
             return self.list_columns(sorted, bar, promises, least);
         };
         let part = self.add_part(sorted.sketches(leading), sorted.records(leading), bar);

@@ -13,6 +13,8 @@ use crate::{
 const TAGS: usize = 256;
 /// Other tags are read this many at a time.
 pub const WINDOW: usize = 32;
+/// Columns have room for 128 entries at least. A cell of fewer than this has none, since its whole sketches take fewer lines.
+const LEAST_IN_COLUMNS: usize = 64;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C, align(64))]
@@ -37,6 +39,11 @@ struct Layout {
 
 impl Layout {
     #[inline(always)]
+    fn in_columns(self) -> usize {
+        if self.count < LEAST_IN_COLUMNS { 0 } else { self.count }
+    }
+
+    #[inline(always)]
     fn fields(self) -> usize {
         4 * (self.width - size_of::<u16>())
     }
@@ -50,14 +57,14 @@ impl Layout {
 
     #[inline(always)]
     fn factors(self) -> usize {
-        self.fields() * column_bytes(self.count)
+        self.fields() * column_bytes(self.in_columns())
     }
 
     /// Where each tag's entries start in the order of that tag, and then where the last end.
     #[inline(always)]
     fn starts(self, tag: usize) -> usize {
         self.factors()
-            + self.count.div_ceil(BLOCK_ENTRIES) * size_of::<Factors>()
+            + self.in_columns().div_ceil(BLOCK_ENTRIES) * size_of::<Factors>()
             + tag * (TAGS + 1) * size_of::<u32>()
     }
 
@@ -103,7 +110,8 @@ impl Sorted {
             return Self::default();
         }
         let layout = Layout { count: all.len(), width };
-        let length = (layout.records(BY_FACTOR + 1) + WINDOW).div_ceil(size_of::<Line>());
+        let end = layout.records(BY_FACTOR) + layout.in_columns() * size_of::<Record>();
+        let length = (end + WINDOW).div_ceil(size_of::<Line>());
         let mut lines: Arc<[Line]> = std::iter::repeat_n(Line([0; 64]), length).collect();
         let bytes = Arc::get_mut(&mut lines).expect("it is new").as_mut_bytes();
         let entry = |place: u32| &all[place as usize];
@@ -128,6 +136,7 @@ impl Sorted {
             write_records(bytes, tag, &places);
         }
 
+        places.truncate(layout.in_columns());
         let factor = |place: u32| entry(place).record.factor_bits();
         for byte in 0..2 {
             places = sorted_by(&places, |place| factor(place).to_le_bytes()[byte]).0;
@@ -176,10 +185,10 @@ impl Sorted {
         &self.lines.as_bytes()[self.layout().block(block)]
     }
 
-    /// By block.
+    /// By block. A small cell has none.
     #[inline(always)]
     pub fn factors(&self) -> &[Factors] {
-        &entries(self.from(self.layout().factors()))[..self.count().div_ceil(BLOCK_ENTRIES)]
+        &entries(self.from(self.layout().factors()))[..self.layout().in_columns().div_ceil(BLOCK_ENTRIES)]
     }
 
     #[inline(always)]
