@@ -3,6 +3,10 @@
 //! Mimalloc goes through all of a page's free blocks before it reuses one that has just been freed. A node does other
 //! work meanwhile, so nearly every block that it hands out has left the processor's caches. The block that was freed
 //! last is still there. The measurements are in journal/the-rest-of-a-search.md.
+//!
+//! [`large`] blocks come straight from the kernel.
+
+mod large;
 
 use std::{
     alloc::{GlobalAlloc, Layout},
@@ -93,6 +97,9 @@ impl Drop for Stacks {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if large::is_large(layout) {
+            return large::allocate(layout.size());
+        }
         let class = Class::of(layout);
         let kept = class.and_then(|class| STACKS.try_with(|stacks| stacks.pop(class)).ok()?);
         // SAFETY: neither layout is empty.
@@ -101,6 +108,10 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if large::is_large(layout) {
+            // SAFETY: the block is a mapping of this size.
+            return unsafe { large::free(block, layout.size()) };
+        }
         let class = Class::of(layout);
         if !class.is_some_and(|class| STACKS.try_with(|stacks| stacks.push(class, block)) == Ok(true)) {
             // SAFETY: mimalloc made the block with this layout.
@@ -110,6 +121,9 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if large::is_large(layout) {
+            return large::allocate(layout.size());
+        }
         // SAFETY: the layout is not empty, and a block that was made has its size.
         unsafe {
             if Class::of(layout).is_none() {
@@ -129,8 +143,14 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
             match (Class::of(layout), Class::of(wanted)) {
-                (None, None) => MiMalloc.realloc(block, layout, size),
-                (old, new) if old == new => block,
+                #[cfg(target_os = "linux")]
+                _ if large::is_large(layout) && large::is_large(wanted) => {
+                    large::resize(block, layout.size(), size)
+                }
+                (None, None) if !large::is_large(layout) && !large::is_large(wanted) => {
+                    MiMalloc.realloc(block, layout, size)
+                }
+                (Some(old), Some(new)) if old == new => block,
                 _ => {
                     let moved = self.alloc(wanted);
                     if !moved.is_null() {
@@ -159,6 +179,25 @@ mod tests {
         let zeroed = std::hint::black_box(vec![0u8; 110]);
         assert_eq!(zeroed.as_ptr().addr(), address);
         assert!(zeroed.iter().all(|&byte| byte == 0));
+    }
+
+    #[test]
+    fn large_blocks_begin_at_a_huge_page_and_keep_their_content_as_they_grow_and_shrink() {
+        const HUGE: usize = tidemark_env::disk::HUGE_PAGE_BYTES;
+        let content = Vec::from_iter((0..5 * HUGE).map(|place| (place % 251) as u8));
+        let mut block = Vec::new();
+        for size in
+            [100, HUGE, HUGE + 1, HUGE + 2, 5 * HUGE, 2 * HUGE - 1, 3 * HUGE, HUGE - 1, 4 * HUGE + 5, 7]
+        {
+            block.truncate(size);
+            block.reserve_exact(size - block.len());
+            block.extend_from_slice(&content[block.len()..size]);
+            block.shrink_to_fit();
+            assert!(block == content[..size], "{size}");
+            assert!(size < HUGE || block.as_ptr().addr().is_multiple_of(HUGE), "{size}");
+            assert!(std::hint::black_box(vec![0u8; size]).iter().all(|&byte| byte == 0));
+        }
+        assert!(block.try_reserve_exact(isize::MAX as usize - 7).is_err());
     }
 
     #[test]
