@@ -233,7 +233,7 @@ impl Store {
         if tier == Tier::NewFiles && !with_index!(self, index, |store| store.is_in_large_merge()) {
             return Ok(false);
         }
-        if tier == Tier::Disk {
+        if tier != Tier::Memory {
             self.checked(|| self.guard.fit_to_memory(self.bytes()))?;
         }
         self.checked(|| match (index, tier) {
