@@ -5,6 +5,7 @@
 
 mod bm25;
 mod bound;
+mod burst;
 mod content;
 mod encoding;
 mod groups;

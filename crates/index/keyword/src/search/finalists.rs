@@ -5,7 +5,8 @@ use tidemark_segment::{Scored, Stopped, undecodable};
 use super::{Run, kernels::Kernels, plan::Plan, stream::Stream, window::Window};
 use crate::{
     bm25,
-    encoding::{ones, prefetch},
+    burst::Burst,
+    encoding::ones,
     postings::{CLASS_TFS, Decoded, Rows, STRIP_ROWS, class_in},
 };
 
@@ -165,6 +166,7 @@ impl Finalists {
         for (postings, row) in self.doubts.iter().map(parts) {
             postings.prefetch_row(row);
         }
+        let mut burst = Burst::new();
         let mut decoded_list = None;
         for doubt in &mut self.doubts {
             let (postings, row) = parts(doubt);
@@ -177,15 +179,35 @@ impl Finalists {
                     postings.find(row, &mut self.decoded).unwrap_or_else(|| undecodable("posting"))
                 }
             };
-            prefetch(postings.small_tfs, posting);
+            burst.add(postings.small_tfs, posting);
             doubt.posting = posting as u32;
         }
+        burst.fire();
         for doubt in &self.doubts {
             self.tfs[usize::from(doubt.list)][usize::from(doubt.finalist)] =
                 parts(doubt).0.probe_tf(doubt.posting as usize);
         }
         self.doubts.len()
     }
+}
+
+/// A bit for each score that is at least `least`.
+#[inline(always)]
+fn reaching(scores: &[f32], least: f32) -> u64 {
+    scores.iter().rfold(0, |bits, &score| bits << 1 | u64::from(score >= least))
+}
+
+/// Of the `rows` whose bits are set, the best `count` and those that tie with them. It takes all if few would be left.
+#[inline(always)]
+fn best_of(rows: u64, scores: &[f32; BATCH], count: usize) -> u64 {
+    if rows.count_ones() as usize <= count + count / 2 {
+        return rows;
+    }
+    // Scores are not negative, so they order as their bits do.
+    let own = &mut [0; BATCH][..rows.count_ones() as usize];
+    own.iter_mut().zip(ones(rows)).for_each(|(own, at)| *own = scores[at as usize].to_bits());
+    let (_, &mut least, _) = own.select_nth_unstable(own.len() - count);
+    rows & reaching(scores, f32::from_bits(least))
 }
 
 impl Run<'_> {
@@ -238,15 +260,28 @@ impl Run<'_> {
         }
         // These are bounds where a tf is in doubt, and far tighter than the sweep's.
         let mut scores = self.finalists.scores(plan, &dampings, rows.len());
-        let cut = self.threshold() * self.safety;
-        let in_reach =
-            scores[..rows.len()].iter().rfold(0, |bits, &score| bits << 1 | u64::from(score >= cut));
-        let doubts = self.finalists.settle_doubts(plan, &rows, in_reach);
-        if doubts > 0 {
-            scores = self.finalists.scores(plan, &dampings, rows.len());
+        self.spend((64 + 2 * rows.len()) * plan.lists.len())?;
+        // The best go first, since they may lift the threshold past the others, which then cost no more cache misses.
+        let mut left = u64::MAX;
+        let mut turn = self.guess.rows_to_rise().map_or(BATCH, |rows| rows.min(BATCH));
+        loop {
+            left &= reaching(&scores[..rows.len()], self.threshold() * self.safety);
+            if left == 0 {
+                break;
+            }
+            let best = best_of(left, &scores, turn);
+            left &= !best;
+            let doubts = self.finalists.settle_doubts(plan, &rows, best);
+            if doubts > 0 {
+                scores = self.finalists.scores(plan, &dampings, rows.len());
+            }
+            self.spend(16 * doubts)?;
+            self.offer(
+                plan,
+                ones(best).map(|at| Scored { row: rows[at as usize], score: scores[at as usize] }),
+            )?;
+            turn *= 2;
         }
-        self.spend((64 + 2 * rows.len()) * plan.lists.len() + 16 * doubts)?;
-        self.offer(plan, &rows, &scores)?;
         rows.clear();
         self.finalists.rows = rows;
         Ok(())
@@ -267,10 +302,10 @@ impl Run<'_> {
         Ok(with_group)
     }
 
-    fn offer(&mut self, plan: &mut Plan<'_>, rows: &[u32], scores: &[f32]) -> Result<(), Stopped> {
+    fn offer(&mut self, plan: &mut Plan<'_>, rows: impl Iterator<Item = Scored>) -> Result<(), Stopped> {
         let (threshold, mut count) = (self.threshold(), 0);
         let mut offers = [Scored { row: 0, score: 0.0 }; BATCH];
-        for (&row, &score) in rows.iter().zip(scores) {
+        for Scored { row, score } in rows {
             let is_known = || plan.offered[..plan.offered_before].binary_search(&row).is_ok();
             if score < threshold || score == 0.0 || is_known() {
                 continue;

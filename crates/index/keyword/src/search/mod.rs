@@ -112,7 +112,7 @@ pub fn search_with(
         // Each addition, in a score or in a sum of bounds, may be off by half an epsilon.
         safety: 1.0
             - (plans.iter().map(|plan| plan.lists.len()).max().unwrap_or(0) + 32) as f32 * f32::EPSILON,
-        guess: Guess::new(&plans, weights.len(), ranking.places()),
+        guess: Guess::new(&plans, weights.len(), ranking.places(), damping),
         ranking,
         window,
         sweep,
@@ -167,7 +167,7 @@ impl Run<'_> {
                 if is_first_pass {
                     self.guess.enter(&plans[place], self.ranking);
                     plans.get(place + 1).inspect(|next| next.prefetch());
-                } else if plans[place].guess > self.ranking.threshold() {
+                } else if plans[place].guess > self.ranking.threshold().max(0.0) {
                     self.guess = Guess::NONE;
                 } else {
                     continue;
@@ -191,8 +191,13 @@ impl Run<'_> {
         plan: &mut Plan<'a>,
         swept: &mut Swept<'a, K>,
     ) -> Result<bool, Stopped> {
+        // Windows have grown under an opening guess that too few rows reached.
+        if self.threshold() == 0.0 && self.guess.has_just_opened() {
+            self.window.begin_search();
+        }
         self.sweep.begin_segment(plan);
         swept.route.begin_segment(plan);
+        plan.offered.sort_unstable();
         plan.offered_before = plan.offered.len();
         let mut next_row = plan.next_wanted(0);
         let mut reaching = std::mem::take(self.reaching);

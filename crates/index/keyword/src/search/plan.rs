@@ -15,7 +15,7 @@ use crate::{
     Stop,
     groups::Groups,
     postings::{Blocks, Postings, QUAD_ROWS, Rows, Sketch},
-    segment::{Lengths, WordHash},
+    segment::{Dictionary, Lengths, WordHash},
 };
 
 /// A term that a segment has, or a part of a root. A root's parts follow one another, and have one rank.
@@ -82,6 +82,11 @@ impl<'a> Plan<'a> {
         }
     }
 
+    /// About how many rows pass the filter.
+    pub fn passing_rows(&self) -> f32 {
+        self.share * self.lengths.rows() as f32
+    }
+
     /// The first row from `row` on that is in one of [`Self::quads`], or the segment's end.
     #[inline(always)]
     pub fn next_wanted(&self, row: u32) -> u32 {
@@ -145,16 +150,7 @@ pub(super) fn plan<'a>(
 ) -> Result<Vec<Plan<'a>>, Stopped> {
     let word = |id: TermId| query.terms()[id].text.as_bytes();
     let hashes: Vec<_> = weights.iter().map(|&(id, _)| WordHash::of(word(id))).collect();
-    for Source { segment, .. } in sources {
-        for &hash in &hashes {
-            segment.dictionary.prefetch_slot(hash);
-        }
-    }
-    for Source { segment, .. } in sources {
-        for &hash in &hashes {
-            segment.dictionary.prefetch_entry(hash);
-        }
-    }
+    Dictionary::prefetch_all(sources.iter().map(|source| &source.segment.dictionary), &hashes);
     let mut plans = Vec::with_capacity(sources.len());
     for (place, &source) in sources.iter().enumerate() {
         let segment = source.segment;

@@ -17,6 +17,7 @@ use super::{
     is_mark,
 };
 use crate::{
+    burst::Burst,
     encoding::{Reader, U40, append, array, prefetch, push_varint},
     postings::{NewList, NewShort, PADDING, SKETCH_ALIGNMENT, Sketch},
     wide::wide,
@@ -177,6 +178,29 @@ impl Dictionary {
         None
     }
 
+    /// Starts loading what look-ups of these words in each of these dictionaries will read.
+    pub fn prefetch_all<'a>(dictionaries: impl Iterator<Item = &'a Self> + Clone, hashes: &[WordHash]) {
+        let mut burst = Burst::new();
+        for Self { slots, .. } in dictionaries.clone() {
+            let all: &[Slot] = array(slots.unnoted());
+            for slot in hashes.iter().filter_map(|hash| all.get(hash.first_slot(all.len()))) {
+                burst.add(slot.as_bytes(), 0);
+                slots.read_ahead(slot.as_bytes());
+            }
+        }
+        burst.fire();
+        for dictionary in dictionaries {
+            for at in hashes.iter().filter_map(|&hash| dictionary.tagged(hash, |_| (), |_| true)) {
+                let start = at.get().saturating_sub(size_of::<U40>());
+                let entry = dictionary.lists.unnoted().get(start..).unwrap_or_default();
+                burst.add(entry, 0);
+                burst.add(entry, ENTRY_HEAD_BYTES - 1);
+                dictionary.lists.read_ahead(&entry[..entry.len().min(ENTRY_HEAD_BYTES)]);
+            }
+        }
+        burst.fire();
+    }
+
     /// The first of two steps that let the cache misses of many look-ups overlap.
     pub fn prefetch_slot(&self, hash: WordHash) {
         let slot = hash.first_slot(self.slots.count::<Slot>());
@@ -214,6 +238,9 @@ impl Dictionary {
         Entries { dictionary: self, order: array(self.order.read_all()) }
     }
 }
+
+/// What a look-up reads of most entries: the length of the sketch, the word and the head of its list.
+const ENTRY_HEAD_BYTES: usize = 48;
 
 pub(crate) struct Entries<'a> {
     dictionary: &'a Dictionary,

@@ -231,6 +231,20 @@ fn segments_that_are_no_fair_sample_lose_no_row() {
     }
 }
 
+/// Words that never meet, so that no row reaches the score that their frequencies promise.
+#[test]
+fn an_opening_guess_that_is_too_high_loses_no_row() {
+    let text = |n: usize| format!("w{} {}", n % 3, "filler ".repeat(if n < 600 { 3 } else { 4 }));
+    let texts = Vec::from_iter((0..30_000).map(text));
+    let parts = [0..200, 200..600, 600..texts.len()].map(|own| Part::build(&texts, &Vec::from_iter(own)));
+    let visible = vec![true; texts.len()];
+    let searcher = Searcher::new(&parts, &visible);
+    for limit in [10, 700] {
+        let hits = searcher.best(&plain("w0 w1 w2"), limit);
+        assert_eq!(Vec::from_iter(hits.iter().map(|hit| hit.0)), Vec::from_iter(0..limit));
+    }
+}
+
 /// The newest segments are the smallest, and while another index lags, none of their rows is eligible.
 #[test]
 fn small_segments_with_no_eligible_row_are_not_offered_whole() {
