@@ -47,3 +47,38 @@ together, on a virtual machine with AMD EPYC (Zen 5) cores and a load average ov
 At the same tolerance and recall, the dense stage was 9% dearer than when each partition stopped for itself: 1,746, 1,572 and 1,540 µs against 1,593, 1,440 and 1,392, side by side on other searches.
 A partition must scan past the cluster's stop to avoid a second round, and what it finds there is thrown away. The stand-in's tight topics fare worse, since its yield falls slowly once a topic is used up:
 at 1.5 million documents a fifth of the searches took a further round, and the stage cost 1,073 µs against 815, in one run.
+
+[Bursts of prefetches](cell-table.md#a-second-look) then won back about 6%. With each build's own audit on 4 million vectors, a very busy machine could not tell the two apart:
+1,010, 1,252 and 951 µs at a recall of 0.978, against 1,097, 959 and 1,127 at 0.982.
+
+**Carrying on where the first reply ended, in place of scanning again, was not built.** A second ask has the cluster's gate from the start, and mostly doubles the cells anyway. By arithmetic it would save 3 to 6%,
+and the gateway would have to match a row's two entries across replies.
+
+## Many partitions
+
+3.5 million real documents with their texts, at rest, with the workload's whole mix and no network. Both clusters ran side by side on the same searches, three times. Each trained its own codebook.
+
+| µs a search, in all partitions | 2 partitions | 32 |
+| --- | --- | --- |
+| Dense | 943, 857, 796 | 4,401, 4,524, 4,296 |
+| Keyword | 1,416, 1,409, 1,273 | 4,382, 4,481, 4,190 |
+| Token | 118, 122, 115 | 347, 376, 341 |
+| Further rounds | 0.05 | 0.22, and 0.45 with no filter |
+
+**The stages cost about four times as much at 32, where the goal was three**, and calls come on top. Each partition visits every cell of the search, however few of its rows are there.
+It also has only four of the cluster's leaders, so it guesses from its best 24, and one of 32 such guesses often falls short.
+
+| Idea | Result at 32 |
+| --- | --- |
+| Guess whether matches are few from all of a partition's rows, and not its sample | Further rounds by courts and years fell from 1.5 to 0.8 a search, with lists that were too shallow in both runs. Kept |
+| No columns for cells of under 64 entries | 60 bytes a document less, and no time that showed through the noise. Kept |
+| Guess from the best 8 rows | Dense 12% cheaper, with half as many further rounds again |
+| Guess from the best 40, with half the caution | 11% dearer, for a fifth fewer rounds |
+| No guess: every partition scans 9 or 11 rounds | 19% and 16% cheaper, with a tenth and a quarter fewer rounds. But 13 rounds were 12% dearer, so the number depends on the data. A gateway could learn it from its recent searches, which is the next thing to try |
+| An eighth of the partitions go first, and give the rest a floor and a reach | Not built |
+| Rerank only the cluster's candidates | Not built. It would save 230 µs here, for a round of 32 calls |
+
+## Wide vectors
+
+Two million real-text vectors of 384 dimensions in two partitions cost 2,840 µs a search, at a recall of 0.978. Reading four, six or all eighths of the columns, or a margin of 1.0, each changed that by 3% or less.
+Columns took a fifth of the profile, and finding and scoring rows a quarter. Wide rows still have no cards, and 1,024 dimensions were not timed.
