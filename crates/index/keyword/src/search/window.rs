@@ -9,7 +9,6 @@ use tidemark_segment::GROUP_ROWS;
 use super::{kernels::Kernels, plan::Plan, stream::grow};
 use crate::{
     bm25::{self, Damping},
-    encoding::prefetch,
     postings::{CLASS_TFS, QUAD_ROWS, STRETCH, STRIP_ROWS},
     segment::{MAX_ZONE_ROWS, ZONES_AT_ONCE},
 };
@@ -26,9 +25,6 @@ const MAX_SCALE: f32 = 1e30;
 
 /// What a need is lowered by for the error of its own sum. Each of 1,024 steps may be off by 2^-17.
 const SPARE_UNITS: f32 = 0.02;
-
-/// A sketch's peaks are asked for this many sketches before they are read.
-const PEAKS_AHEAD: usize = 3;
 
 /// Windows may grow while they yield fewer finalists than this, and shrink at four times as many.
 const FINALISTS: usize = 16;
@@ -85,8 +81,6 @@ pub(super) struct Window {
     tables: Vec<[Table; ZONES]>,
     /// For each sketch and quad, what a row needs before this sketch and the later ones; and a last run of 255.
     needs: Vec<u8>,
-    /// The sketches from this place on could lift any row to the threshold, so the runs before it are not filled.
-    first_run: usize,
     /// The length of each run of `needs`.
     run: usize,
     /// The threshold is read before each window, so while it is rising fast, windows have to be small.
@@ -168,7 +162,7 @@ impl Window {
     /// It goes on for a stretch more.
     #[inline(always)]
     pub fn needs(&self, first: usize) -> &[u8] {
-        &self.needs[first.max(self.first_run) * self.run..][..self.run]
+        &self.needs[first * self.run..][..self.run]
     }
 
     pub fn is_growing(&self) -> bool {
@@ -212,27 +206,15 @@ impl Window {
         self.needs[sketches * run..][..run].fill(u8::MAX);
         // Needs are rounded only once, since the roundings of a paragraph's weak words would add up to a twentieth.
         let mut left = [[255.0 - SPARE_UNITS; STRETCH]; ZONES];
-        for ((_, weight), tables) in plan.sketches.iter().zip(&mut self.tables) {
-            for (zone, shares) in self.zones.iter().zip(&shares) {
-                tables[zone.place % ZONES] = kernels.table(shares, *weight);
-            }
-        }
-        self.first_run = 0;
         for (place, (sketch, weight)) in plan.sketches.iter().enumerate().rev() {
             let own = &mut self.needs[place * run..][..run];
-            let mut any = 0;
-            let coming = &plan.sketches[place.saturating_sub(PEAKS_AHEAD)].0;
+            let tables = &mut self.tables[place];
             for ((zone, shares), left) in self.zones.iter().zip(&shares).zip(&mut left) {
                 let first = zone.quads.start;
-                prefetch(coming.peaks(base + first), 0);
-                let needs = kernels.lessen(left, sketch.peaks(base + first), shares, *weight);
+                tables[zone.place % ZONES] = kernels.table(shares, *weight);
                 // A zone of fewer quads writes past them, where the next zone then writes.
-                *own[first..].first_chunk_mut().expect("it is padded") = needs;
-                any |= u128::from_le_bytes(needs) << (8 * (STRETCH - zone.quads.len()));
-            }
-            if any == 0 {
-                self.first_run = place;
-                break;
+                *own[first..].first_chunk_mut().expect("it is padded") =
+                    kernels.lessen(left, sketch.peaks(base + first), shares, *weight);
             }
         }
     }

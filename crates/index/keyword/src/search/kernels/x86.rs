@@ -181,13 +181,16 @@ impl Kernels for Avx2 {
 }
 
 impl Kernels for Avx512 {
-    /// Zeros, and then the table twice. Loads that repeat a part of it give the other forms that [`add_cells`] needs.
-    type Adder = __m512i;
+    /// The table four times over, and the same with zeros where an index lacks bit 4, and where it lacks bit 5.
+    type Adder = [__m512i; 3];
 
     #[inline(always)]
     fn adder(self, table: &Table) -> Self::Adder {
         // SAFETY: the features are present.
-        unsafe { _mm512_maskz_broadcast_i32x4(0xff00, transmute!(*table)) }
+        unsafe {
+            let all = _mm512_broadcast_i32x4(transmute!(*table));
+            [all, _mm512_maskz_mov_epi64(0b1100_1100, all), _mm512_maskz_mov_epi64(0b1111_0000, all)]
+        }
     }
 
     #[inline(always)]
@@ -198,11 +201,8 @@ impl Kernels for Avx512 {
         table: &Self::Adder,
     ) {
         // SAFETY: the features are present.
-        unsafe {
-            let forms = forms_of(table);
-            for (sums, cells) in sums.iter_mut().zip(expand_quad::<ROUTED>(quad)) {
-                sums.0 = transmute!(add_cells(transmute!(sums.0), cells, forms));
-            }
+        for (sums, cells) in sums.iter_mut().zip(unsafe { expand_quad::<ROUTED>(quad) }) {
+            self.add(sums, &transmute!(cells), table);
         }
     }
 
@@ -329,7 +329,7 @@ impl Kernels for Avx512 {
     #[inline(always)]
     fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Self::Adder) {
         // SAFETY: the features are present.
-        sums.0 = transmute!(unsafe { add_cells(transmute!(sums.0), transmute!(*cells), forms_of(table)) });
+        sums.0 = transmute!(unsafe { add_cells(transmute!(sums.0), transmute!(*cells), *table) });
     }
 
     #[inline(always)]
@@ -442,26 +442,6 @@ fn expand_quad<const ROUTED: bool>(PackedQuad(quad): PackedQuad<'_>) -> [__m512i
         );
     }
     [a, b, c, d]
-}
-
-/// The table four times over, and the same with zeros where an index lacks bit 4, and where it lacks bit 5. From
-/// intrinsics, the compiler makes shuffles of these loads.
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn forms_of(adder: &__m512i) -> [__m512i; 3] {
-    let mut forms = [*adder; 3];
-    // SAFETY: it reads only the adder, and changes only the registers that it names.
-    unsafe {
-        std::arch::asm!(
-            "vbroadcasti32x4 {all}, [{adder} + 32]",
-            "vbroadcasti64x4 {with_bit_4}, [{adder} + 16]",
-            adder = in(reg) adder,
-            all = out(zmm_reg) forms[0],
-            with_bit_4 = out(zmm_reg) forms[1],
-            options(pure, readonly, nostack, preserves_flags),
-        );
-    }
-    forms
 }
 
 /// Each of four shuffles reads a cell's class and one more of its bits, and finds 0 unless that row has the word.
