@@ -260,6 +260,15 @@ impl<'a> Sketch<'a> {
         self.prefetch_starts(first..first + BYTES_AHEAD / HEADS_BYTES);
     }
 
+    /// The bytes of some quads, as far as there are any.
+    #[inline(always)]
+    pub fn bytes_of(&self, quads: Range<usize>) -> &'a [u8] {
+        let count = self.peaks.len() - STRETCH;
+        self.quads
+            .get(self.start(quads.start.min(count))..self.start(quads.end.min(count)))
+            .unwrap_or_default()
+    }
+
     /// The first of two steps that bring in a whole quad.
     #[inline(always)]
     pub fn prefetch_quad_start(&self, quad: usize) {

@@ -1,6 +1,10 @@
 //! Adds the first sketches to a zone's quads, each with its sums in registers. This is the loop that a search spends
 //! most time in.
 
+mod lines;
+
+use lines::Lines;
+
 use super::{
     kernels::{Kernels, Sums},
     masks::Bits,
@@ -25,6 +29,7 @@ pub(super) fn quads_of(strips: u64) -> u64 {
 /// The sketches that are swept, as they are read in one zone.
 pub(super) struct Swept<'a, K: Kernels> {
     pub route: Route,
+    next_zone: Lines,
     packed: Vec<(K::Adder, Stretch<'a>)>,
     full: Vec<(K::Adder, &'a [[Cells; QUAD]])>,
 }
@@ -53,7 +58,7 @@ impl Task<'_> {
 
 impl<'a, K: Kernels> Swept<'a, K> {
     pub fn new() -> Self {
-        Self { route: Route::default(), packed: Vec::new(), full: Vec::new() }
+        Self { route: Route::default(), next_zone: Lines::default(), packed: Vec::new(), full: Vec::new() }
     }
 
     #[inline(always)]
@@ -66,6 +71,10 @@ impl<'a, K: Kernels> Swept<'a, K> {
     #[inline(always)]
     pub fn enter(&mut self, kernels: K, sketches: &[(Sketch<'a>, f32)], window: &Window, zone: &Zone) {
         let first = window.base_quad() + zone.quads.start;
+        if !self.route.is_on() {
+            let next = first + zone.quads.len();
+            self.next_zone.list(sketches, next..next + zone.quads.len());
+        }
         let (mut packed, mut full) = (self.packed.iter_mut(), self.full.iter_mut());
         for ((sketch, _), table) in sketches.iter().zip(window.tables_of(zone)) {
             match sketch.full() {
@@ -94,8 +103,11 @@ impl<'a, K: Kernels> Swept<'a, K> {
         alive: &mut Room<'_>,
     ) -> usize {
         match self.route.is_on() {
-            true => self.run_with::<true>(kernels, sketches, zone, task, alive),
-            false => self.run_with::<false>(kernels, sketches, zone, task, alive),
+            true => self.run_with::<true, false>(kernels, sketches, zone, task, alive),
+            false if self.next_zone.is_empty() => {
+                self.run_with::<false, true>(kernels, sketches, zone, task, alive)
+            }
+            false => self.run_with::<false, false>(kernels, sketches, zone, task, alive),
         }
     }
 
@@ -107,8 +119,9 @@ impl<'a, K: Kernels> Swept<'a, K> {
         }
     }
 
+    /// Later quads are asked for along the route if it is `ROUTED`, by each sketch if it `STREAMS`, and else as [`Lines`].
     #[inline(always)]
-    fn run_with<const ROUTED: bool>(
+    fn run_with<const ROUTED: bool, const STREAMS: bool>(
         &mut self,
         kernels: K,
         sketches: &[(Sketch<'a>, f32)],
@@ -124,23 +137,30 @@ impl<'a, K: Kernels> Swept<'a, K> {
         for quad in ones(quads_of(zone.strips) & !quads_of(wanted)).map(|first| first as usize / QUAD) {
             if ROUTED {
                 self.route.step(swept, probed);
-                continue;
+            } else if STREAMS {
+                packed.iter().for_each(|(_, stretch)| stretch.quad(quad).prefetch_ahead());
+                full.iter().for_each(|(_, quads)| prefetch_ahead(&quads[quad]));
             }
-            packed.iter().for_each(|(_, stretch)| stretch.quad(quad).prefetch_ahead());
-            full.iter().for_each(|(_, quads)| prefetch_ahead(&quads[quad]));
         }
         let mut reaching = 0;
+        let is_listed = !ROUTED && !STREAMS;
+        let mut prefetches = self.next_zone.prefetches();
         for quad in ones(quads_of(wanted)).map(|first| first as usize / QUAD % STRETCH) {
             if ROUTED {
                 self.route.step(swept, probed);
             }
             let mut sums = scattered[quad];
             for (table, stretch) in packed {
-                kernels.add_quad::<ROUTED>(&mut sums, stretch.quad(quad), table);
+                if is_listed {
+                    prefetches.next();
+                }
+                kernels.add_quad::<STREAMS>(&mut sums, stretch.quad(quad), table);
             }
             for (table, quads) in full {
-                if !ROUTED {
+                if STREAMS {
                     prefetch_ahead(&quads[quad]);
+                } else if is_listed {
+                    prefetches.next();
                 }
                 for (sums, cells) in sums.iter_mut().zip(&quads[quad]) {
                     kernels.add(sums, cells, table);
@@ -158,6 +178,9 @@ impl<'a, K: Kernels> Swept<'a, K> {
                     );
                 }
             }
+        }
+        if is_listed {
+            prefetches.for_each(drop);
         }
         reaching
     }

@@ -144,15 +144,15 @@ pub(super) trait Kernels: Copy {
         self.add(sums, &self.spread(strip), table);
     }
 
-    /// Unless the sweep is `ROUTED`, it also prefetches as [`PackedQuad::prefetch_ahead`] does.
+    /// If the sweep `STREAMS`, it also prefetches as [`PackedQuad::prefetch_ahead`] does.
     #[inline(always)]
-    fn add_quad<const ROUTED: bool>(
+    fn add_quad<const STREAMS: bool>(
         self,
         sums: &mut [Sums; QUAD],
         quad: PackedQuad<'_>,
         table: &Self::Adder,
     ) {
-        if !ROUTED {
+        if STREAMS {
             quad.prefetch_ahead();
         }
         for (place, sums) in sums.iter_mut().enumerate() {

@@ -194,14 +194,14 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn add_quad<const ROUTED: bool>(
+    fn add_quad<const STREAMS: bool>(
         self,
         sums: &mut [Sums; QUAD],
         quad: PackedQuad<'_>,
         table: &Self::Adder,
     ) {
         // SAFETY: the features are present.
-        for (sums, cells) in sums.iter_mut().zip(unsafe { expand_quad::<ROUTED>(quad) }) {
+        for (sums, cells) in sums.iter_mut().zip(unsafe { expand_quad::<STREAMS>(quad) }) {
             self.add(sums, &transmute!(cells), table);
         }
     }
@@ -400,7 +400,7 @@ fn expand(Strip { kept, cells }: Strip<'_>) -> __m512i {
 /// The same for four strips. A sweep is bound by its number of instructions, and the compiler takes ten more.
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-fn expand_quad<const ROUTED: bool>(PackedQuad(quad): PackedQuad<'_>) -> [__m512i; QUAD] {
+fn expand_quad<const STREAMS: bool>(PackedQuad(quad): PackedQuad<'_>) -> [__m512i; QUAD] {
     let (a, b, c, d);
     // SAFETY: three heads have at most 192 bits, so it reads only the quad. It changes only the registers that it names.
     unsafe {
@@ -436,7 +436,7 @@ fn expand_quad<const ROUTED: bool>(PackedQuad(quad): PackedQuad<'_>) -> [__m512i
             b = out(zmm_reg) b,
             c = out(zmm_reg) c,
             d = out(zmm_reg) d,
-            streams = const !ROUTED as u8,
+            streams = const STREAMS as u8,
             ahead = const BYTES_AHEAD,
             options(pure, readonly, nostack),
         );
