@@ -106,6 +106,18 @@ A codebook's move was under way in the first two, and perhaps in the third, so t
 The gateway and the log nodes were profiled and not changed. At 15,000 writes/s on one machine they took 14 and 20 µs a write. A fifth to a third of that is threads being
 woken, which follows the batches and not the writes, and a fifth of the gateway's is choosing dense cells.
 
+## A third look, with no gain
+
+One partition of 700,000 real documents was profiled under 15,000 writes/s. The leader's check for [rivals](rivals-at-the-leader.md) was under 0.1% of the samples, and a shard's `read` was 0.0 µs a write.
+Applying is flat: its largest line, the count of stems, is 6% of it. Two small changes were tried, and are kept as [a patch](cost-of-a-write.patch).
+
+| Change | Its line in the profile | Result |
+| --- | --- | --- |
+| One binary search for a document's version at a commit, in place of three | 7 to 9% of applying, with its callers | 7.2% against 6.9% in the one pair of profiles that could be compared. The cost is probably the cache misses, which stay |
+| The runner-up bounds the choice of a second cell, and the remaining centroids are prefetched | A quarter of encoding a dense put. Two thirds of that waits for a centroid's row | Not measured, and its test has not been run |
+
+The machine's load was 150 to 440 during all seven paired runs, so their µs a write say nothing. By their lines, both changes together could save 3% of a write at most.
+
 ## What failed, or was left
 
 | Idea | Result |

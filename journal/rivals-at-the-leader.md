@@ -113,6 +113,14 @@ When 600 held-up batches met a new leader, 156 got 429 in one run, and a new put
 | Each suspect fetched content at once | They take turns with other reads of content, eight at a partition |
 | Each cleared suspect became a submission of its own, ahead of the new batches | They have their own queue, and are joined again. Only a batch that is turned away three times goes alone |
 
+Optimised builds from before and after these four fixes then ran side by side, once, at a load of 50 to 90.
+
+| | afffe5e3 | After |
+| --- | --- | --- |
+| Corrections sent at once after their draft, half through another gateway: 503s | 0 of 5,934 | 0 of 5,698 |
+| Four writers that keep putting other content at one revision: 503s | 4 of 2,390 | 6 of 2,367 |
+| The slowest new put during the rush | 0.3 s | 0.1 s |
+
 ## Limits
 **A correction through a gateway that stalls.** Take two runs. In both, gateway B does not run from time 0 to 3, and then reads a batch U with neither stamp nor session. Gateway A saves other content, S, from time 1 to 2.
 
