@@ -10,6 +10,10 @@ pub fn of(corpus: &Corpus) -> &'static [(&'static str, u64)] {
     const REAL: &[(&str, u64)] = &[
         ("words", 1),
         ("paragraph", 8),
+        ("connectors", 2),
+        ("phrases", 2),
+        ("citation", 4),
+        ("passage", 8),
         ("unfiltered", 4),
         ("court", 4),
         ("years", 4),
@@ -43,9 +47,19 @@ pub fn of(corpus: &Corpus) -> &'static [(&'static str, u64)] {
     if corpus.shape().opinions.is_some() { REAL } else { STAND_IN }
 }
 
+fn with_condition(kind: &str) -> Option<QueryKind> {
+    match kind {
+        "connectors" => Some(QueryKind::Connectors),
+        "phrases" => Some(QueryKind::Phrases),
+        "citation" => Some(QueryKind::Citation),
+        "passage" => Some(QueryKind::Passage),
+        _ => None,
+    }
+}
+
 pub fn search(corpus: &Corpus, kind: &str, number: u64) -> (Query, Filter) {
     let is_real = corpus.shape().opinions.is_some();
-    let syntax = if is_real { Syntax::Plain } else { Syntax::Legal };
+    let syntax = if is_real && with_condition(kind).is_none() { Syntax::Plain } else { Syntax::Legal };
     let query = Query::parse(&text(corpus, kind, number), syntax).expect("it parses");
     (query, restriction(corpus, kind, number).map(|restriction| restriction.filter()).unwrap_or_default())
 }
@@ -72,6 +86,9 @@ fn restriction(corpus: &Corpus, kind: &str, number: u64) -> Option<Restriction> 
             })
         }
         "standard" | "words" | "paragraph" => drawn(number),
+        _ if with_condition(kind).is_some() => {
+            corpus.query(&QueryShape { only: with_condition(kind), ..shape }, number).restriction
+        }
         _ => percent.and_then(|_| drawn(number)),
     }
 }
@@ -83,7 +100,8 @@ fn text(corpus: &Corpus, kind: &str, number: u64) -> String {
         Vec::from_iter(texts.flat_map(|text| tidemark_text::words(&text)).take(words)).join(" ")
     };
     let random = &mut StdRng::seed_from_u64(number);
-    let mut shape = QueryShape { only: Some(QueryKind::Words), ..QueryShape::default() };
+    let mut shape =
+        QueryShape { only: with_condition(kind).or(Some(QueryKind::Words)), ..QueryShape::default() };
     match kind {
         "paragraph" => shape.only = Some(QueryKind::Paragraph),
         "2-8" => shape.query_words = Some(random.random_range(2..=8)),
