@@ -181,13 +181,46 @@ fn printed_text(random: &mut StdRng) -> String {
     text + &run(random, length)
 }
 
+/// The same with further marks at random places, so that they stand beside and inside one another.
+fn littered_text(random: &mut StdRng) -> String {
+    let litter = [
+        " *9 ",
+        "-\n",
+        "-\n*9 ",
+        ". The ",
+        ".\n\nThe ",
+        "[o]",
+        "\n\u{c}Page 5 of 700\n",
+        "-\n\u{c}Page 5 of 700\n",
+    ];
+    let mut text = printed_text(random);
+    for _ in 0..random.random_range(1..8) {
+        let place = text.floor_char_boundary(random.random_range(0..text.len().min(300)));
+        let end_of_word = text[place..].find([' ', '\n']).map_or(place, |further| place + further);
+        text.insert_str(end_of_word, litter.choose(random).unwrap());
+    }
+    text
+}
+
 #[test]
 fn phrases_and_chains_match_printed_pages_as_their_texts_do() {
-    let random = &mut StdRng::seed_from_u64(4);
-    let texts = Vec::from_iter((0..1500).map(|_| printed_text(random)));
+    compare_with_texts(4, printed_text);
+}
+
+#[test]
+fn phrases_and_chains_match_littered_pages_as_their_texts_do() {
+    compare_with_texts(5, littered_text);
+}
+
+fn compare_with_texts(seed: u64, text: fn(&mut StdRng) -> String) {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let texts = Vec::from_iter((0..1500).map(|_| text(random)));
     let visible = vec![true; texts.len()];
     let layout = random_layout(random, &texts, &visible);
     let searcher = Searcher::new(&layout, &visible);
+    // Only a segment with many candidates gets a glance.
+    let whole = one_segment(&texts);
+    let whole = Searcher::new(&whole, &visible);
     for mark in [Mark::Aside, Mark::Rejoined, Mark::Resumed, Mark::Parted] {
         let has_it = |text: &&String| {
             let mut words = Words::new(text);
@@ -220,6 +253,7 @@ fn phrases_and_chains_match_printed_pages_as_their_texts_do() {
         let source = Vec::from_iter(shape.split(' ').map(fill)).join(" ");
         let query = Query::parse(&source, Syntax::Legal).unwrap();
         let found = searcher.every_match(&query);
+        assert_eq!(whole.every_match(&query), found, "{source}");
         for (number, text) in texts.iter().enumerate() {
             assert_eq!(found.binary_search(&number).is_ok(), query.matches(text), "{source} on {text:?}");
         }
