@@ -177,6 +177,16 @@ pub(super) fn count(bits: &[Block]) -> usize {
 /// The rows of a set that has `count`.
 #[inline(always)]
 pub(super) fn list(bits: &[Block], count: usize) -> Vec<u32> {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512vbmi2") && is_x86_feature_detected!("avx512bw") {
+        // SAFETY: the features are present.
+        return unsafe { x86::list(bits, count) };
+    }
+    list_plainly(bits, count)
+}
+
+#[inline(always)]
+fn list_plainly(bits: &[Block], count: usize) -> Vec<u32> {
     /// Rows that are written for a word whether it has them or not.
     const USUAL: usize = 2;
     let (mut rows, mut length) = (vec![0; count + USUAL], 0);
@@ -215,4 +225,84 @@ pub(super) fn retain<T: Copy>(rows: &mut Vec<T>, mut keeps: impl FnMut(usize, T)
         kept += usize::from(keeps(place, row));
     }
     rows.truncate(kept);
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::{arch::x86_64::*, array};
+
+    use zerocopy::transmute;
+
+    use super::Block;
+
+    /// The words that have rows are picked from this many before any is listed, so that a loop seldom ends.
+    const RUN: usize = 512;
+
+    #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
+    pub fn list(bits: &[Block], count: usize) -> Vec<u32> {
+        let bit_numbers: __m512i = transmute!(array::from_fn::<u8, 64, _>(|bit| bit as u8));
+        let lanes: __m512i = transmute!(array::from_fn::<u32, 16, _>(|lane| lane as u32));
+        let store = |to: &mut [u32], values: __m512i| {
+            *to.first_chunk_mut::<16>().expect("there is a register to spare") = transmute!(values);
+        };
+        let mut rows = vec![0; count + 16];
+        let mut length = 0;
+        let mut used = [0_u32; RUN + 16];
+        for (first, run) in (0..).step_by(RUN).zip(bits.chunks(RUN)) {
+            let (groups, rest) = run.as_chunks::<16>();
+            let mut end = 0;
+            for (first, &group) in (first..).step_by(16).zip(groups) {
+                let [low, high]: [__m512i; 2] = transmute!(group);
+                let have_rows = u16::from_le_bytes([
+                    _mm512_test_epi64_mask(low, low),
+                    _mm512_test_epi64_mask(high, high),
+                ]);
+                let places = _mm512_add_epi32(lanes, _mm512_set1_epi32(first as i32));
+                store(&mut used[end..], _mm512_mask_compress_epi32(places, have_rows, places));
+                end += have_rows.count_ones() as usize;
+            }
+            for place in run.len() - rest.len()..run.len() {
+                used[end] = (first + place) as u32;
+                end += 1;
+            }
+            for &place in &used[..end] {
+                let word = bits[place as usize];
+                let mut own = _mm512_mask_compress_epi8(bit_numbers, word as u64, bit_numbers);
+                let mut next = length;
+                length += word.count_ones() as usize;
+                loop {
+                    let some = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(own));
+                    store(&mut rows[next..], _mm512_add_epi32(some, _mm512_set1_epi32((64 * place) as i32)));
+                    next += 16;
+                    if next >= length {
+                        break;
+                    }
+                    own = _mm512_alignr_epi32::<4>(own, own);
+                }
+            }
+        }
+        rows.truncate(count);
+        rows
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn every_way_lists_the_rows_that_were_set() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for words in [0, 1, 15, 16, 17, 512, 1100] {
+            for share in [0.0, 0.002, 0.25, 0.8, 1.0] {
+                let rows = Vec::from_iter((0..64 * words).filter(|_| random.random_bool(share)));
+                let mut bits = vec![0; words as usize];
+                rows.iter().for_each(|&row| insert(&mut bits, row));
+                assert_eq!(list(&bits, rows.len()), rows);
+                assert_eq!(list_plainly(&bits, rows.len()), rows);
+            }
+        }
+    }
 }
