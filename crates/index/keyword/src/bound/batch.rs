@@ -37,7 +37,7 @@ pub(super) fn slots(mut rows: Mask) -> impl Iterator<Item = usize> {
 }
 
 /// Reads are noted up to a multiple of this, so that rows whose positions lie close together share a note.
-const NOTED_BYTES: usize = 1024;
+pub(super) const NOTED_BYTES: usize = 1024;
 
 /// A part's place, and one of its rows.
 pub(super) type Row = (u32, u32);

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Source,
     encoding::prefetch,
-    postings::{BLOCK, Bitmap, Blocks},
+    postings::{BLOCK, Bitmap, Blocks, Postings, Rows},
 };
 
 /// Stands for a term's strays among the lists that are found. Their postings are places in [`Lists::strays`].
@@ -127,6 +127,31 @@ impl Joiner {
             self.found.end_list(STRAYS);
         }
         seeks.run(rows, &mut self.found);
+    }
+
+    /// Leaves in [`Self::found`] what a word or a mark has of the rows, and returns its list. It sets no bits.
+    #[inline(always)]
+    pub fn join_word<'l>(
+        &mut self,
+        lists: &'l Lists<'l>,
+        term: TermId,
+        rows: &[u32],
+    ) -> Option<&'l Postings<'l>> {
+        let own = &lists.terms[term];
+        let place = (own.dense.start..own.sparse.end).next()?;
+        self.found.clear();
+        match &lists.all[place].rows {
+            Rows::Dense(bitmap) => {
+                prefetch_probe(bitmap, rows);
+                self.join_dense(place, bitmap, rows);
+            }
+            Rows::Sparse(blocks) => {
+                let mut seeks = Seeks::default();
+                seeks.add(place as u32, blocks, rows, 0);
+                seeks.run(rows, &mut self.found);
+            }
+        }
+        Some(&lists.all[place])
     }
 
     /// Adds the postings whose rows are marked.

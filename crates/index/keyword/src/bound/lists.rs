@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fixedbitset::Block;
 use tidemark_segment::Stopped;
-use tidemark_text::TermId;
+use tidemark_text::{Mark, TermId};
 
 use super::{bits, scope::Scope};
 use crate::{
@@ -179,6 +179,10 @@ impl<'a> Lists<'a> {
     /// How many of the roots' lists must be searched for a row's positions.
     pub fn searched(&self) -> usize {
         self.terms.iter().filter(|term| term.hits == HitsOf::Strays).map(|term| term.sparse.len()).sum()
+    }
+
+    pub fn term_of(&self, mark: Mark) -> TermId {
+        self.terms.len() - Mark::ALL.len() + mark as usize
     }
 
     pub fn all_bitmaps(&self, terms: &[TermId]) -> Vec<&Bitmap<'a>> {

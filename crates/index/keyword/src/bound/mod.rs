@@ -7,8 +7,8 @@
 //! 2. If a sample shows matches to be so few that the stages would ask about most candidates, all are tested at once.
 //! 3. Each that is left gets its exact score, one term at a time. If they are very many and the query has no root, the
 //!    [plain search](crate::search) takes them as its filter instead.
-//! 4. Otherwise positions are read only for the candidates that a stage would keep: first for a [sieve], and then for
-//!    a [proof] or the exact test.
+//! 4. Otherwise positions are read only for the candidates that a stage would keep: first for a [glance] and a [sieve],
+//!    and then for a [proof] or the exact test.
 //!
 //! A query with a root is scored before the second step, and one with very short roots in a [sweep].
 
@@ -16,6 +16,7 @@ mod batch;
 mod bits;
 mod columns;
 mod every;
+mod glance;
 mod hits;
 mod join;
 mod lists;

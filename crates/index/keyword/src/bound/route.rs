@@ -10,6 +10,7 @@ use tidemark_text::{Connector, MAX_PHRASE_STEP, Mark, Reach, TermId, Unit};
 
 use super::{
     batch::{Batch, Mask, ROWS, slots},
+    glance::Pair,
     part::Part,
     partners::{FAR, LANES, Layout, Sought},
     sieve::Sifted,
@@ -121,6 +122,17 @@ impl Route {
             Shape::Chain(connectors) => from_both_ends(connectors, &sizes, looseness),
         };
         looseness(&self.steps[0])
+    }
+
+    /// The first step that measures words between two single terms, neither of them a root.
+    pub fn pair(&self, is_word: &impl Fn(TermId) -> bool) -> Option<Pair> {
+        self.steps.iter().find_map(|step| {
+            let Sought { reach: Reach::Words(most), least, before, after } = step.sought else { return None };
+            let (&[own], &[partner]) = (&self.sides[step.kept][..], &self.sides[step.partners][..]) else {
+                return None;
+            };
+            (is_word(own) && is_word(partner)).then_some(Pair { own, partner, least, most, before, after })
+        })
     }
 
     /// Every row that has the phrase or chain passes. Sure are those where no mark had a say.

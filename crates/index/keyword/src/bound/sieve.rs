@@ -5,6 +5,7 @@ use tidemark_text::{Condition, Connector, Mark, Pattern, Slot, TermId};
 
 use super::{
     batch::{Batch, Mask},
+    glance::Pair,
     part::Part,
     route::Route,
 };
@@ -143,6 +144,15 @@ impl Sieve {
             }
             Self::All(parts) => strictest_first(parts, |part| part.plan(postings)),
             Self::Any(parts) => parts.iter_mut().map(|part| part.plan(postings)).sum(),
+        }
+    }
+
+    /// Two words that are close in every row that passes. A citation names none, as most rows with its numbers have it.
+    pub fn pair(&self, is_word: &impl Fn(TermId) -> bool) -> Option<Pair> {
+        match self {
+            Self::Route(route) => route.pair(is_word),
+            Self::All(parts) => parts.iter().find_map(|part| part.pair(is_word)),
+            Self::Necessary(_) | Self::Any(_) | Self::Not(_) | Self::Term(_) | Self::Marked(_) => None,
         }
     }
 

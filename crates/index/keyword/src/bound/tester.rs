@@ -6,6 +6,7 @@ use tidemark_text::{Condition, Mark, Pattern, Query, Reach, Slot, TermId};
 
 use super::{
     batch::{Batch, Loaded, Mask, ROWS, Row, slots},
+    glance::Glance,
     part::Part,
     proof::Proof,
     sieve::{Sieve, add_terms, strictest_first},
@@ -23,6 +24,7 @@ pub(super) struct Tester<'a> {
     open: Vec<Open<'a>>,
     /// The terms and marks that those read.
     pub columns: Vec<usize>,
+    glance: Option<Glance>,
     batch: Batch,
     verdicts: HashMap<Row, bool>,
 }
@@ -115,12 +117,14 @@ impl<'a> Tester<'a> {
                 sure: 0,
             })
             .collect();
-        Some(Self { query, open, columns, batch, verdicts: HashMap::default() })
+        Some(Self { query, open, columns, glance: None, batch, verdicts: HashMap::default() })
     }
 
     /// Orders the tests by how many postings the terms have.
     pub fn plan(&mut self, postings: &impl Fn(TermId) -> usize) {
         strictest_first(&mut self.open, |open| open.sieve.plan(postings));
+        let is_word = |term: TermId| !self.query.terms()[term].root;
+        self.glance = self.open.iter().find_map(|open| open.sieve.pair(&is_word)).map(Glance::new);
     }
 
     pub fn reads(&self, mark: Mark) -> bool {
@@ -141,6 +145,23 @@ impl<'a> Tester<'a> {
 
     /// Passes on each of some ascending candidates with its verdict, and remembers none.
     pub fn decide(
+        &mut self,
+        parts: &[Part<'_>],
+        rows: &[Row],
+        stop: Stop<'_>,
+        mut take: impl FnMut(Row, bool),
+    ) -> Result<(), Stopped> {
+        let Some(glance) = &mut self.glance else { return self.decide_in_batches(parts, rows, stop, take) };
+        stop()?;
+        let near = glance.thin(parts, rows);
+        let mut matching = Vec::new();
+        self.decide_in_batches(parts, &near, stop, |row, verdict| matching.extend(verdict.then_some(row)))?;
+        let mut matching = matching.iter().peekable();
+        rows.iter().for_each(|row| take(*row, matching.next_if_eq(&row).is_some()));
+        Ok(())
+    }
+
+    fn decide_in_batches(
         &mut self,
         parts: &[Part<'_>],
         mut rows: &[Row],
