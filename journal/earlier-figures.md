@@ -242,3 +242,16 @@ The first release, `a838651`, and the later `1bc7174` were timed in the same way
 **The median search takes 3 ms longer than the release's, and two of three bursts miss the aim of 20%,** which the release
 met in all three. In the worst, the other indexes' write p99 rose from 40 and 34 ms to 106 and 92. Neither cause is known.
 Every burst drained at once, no search was missed, and no checked answer broke a promise.
+
+## Imports of 0.2.0
+
+These came one release after the figures above. A release build ran against `tidemark up --replicas 1` with its data in memory, on a shared 32-core AMD EPYC.
+Each figure is the range of three runs of the whole command. Later imports end with a wait of about 2 s more.
+
+| Command | Input | Time | Peak memory |
+| --- | --- | --- | --- |
+| `import` | 100 filings of 60 words, with vectors | 0.06-0.19 s | 36 MB |
+| `import` | 50,000 of those, 72 MB | 0.8-1.6 s | 161 MB |
+| `import` | 500,000 of those, 723 MB | 9.5-12.7 s | 238 MB |
+| `import --blank-vectors` | 2,000 opinions, 30 MB of text | 0.8-1.6 s | 127 MB |
+| `search qualified immunity` | 502,000 filings | 0.01-0.02 s | 20 MB |

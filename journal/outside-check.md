@@ -112,7 +112,7 @@ In the long run, half the answers were not checked for scores, order or counts, 
 ## The last record
 
 A record of d32b918, with 36 runs and about 900 faults, found three bugs: [a slow gateway's clock](bugs/slow-clock-hides-lost-seal.md), [a proxy's copy](bugs/proxy-copy-undoes-import.md) and [a restore's last wait](bugs/restore-killed-in-last-step.md).
-[promises.md](../docs/promises.md#measured-under-faults) has the runs after the last fixes. For eight minutes of those on c051459, other work took the machine's load to about 900. On e73baff, one run of the runbooks had 8 flags that the checker labelled as known issues. These were all the flags on c051459:
+[The next section](#the-runs-of-030) has the runs after the last fixes. For eight minutes of those on c051459, other work took the machine's load to about 900. On e73baff, one run of the runbooks had 8 flags that the checker labelled as known issues. These were all the flags on c051459:
 
 | Flag | Verdict |
 | --- | --- |
@@ -121,3 +121,30 @@ A record of d32b918, with 36 runs and about 900 faults, found three bugs: [a slo
 | A drain had not ended after 107 s | Probably the overload. The same fault passed in the second run |
 | 210 receipts withheld an edited hit after a loss | The checker lacked [the new rule](bugs/loss-misjudges-inherited-receipt.md) for inherited receipts. That is the fix's cost, and the checker's only loosening |
 | 15 public revisions were sealed or withheld in the runbooks | Two of the README's known issues. Seven were not read, and have only the checker's label |
+
+## The runs of 0.3.0
+
+An independent test recorded clients under load on one machine, and judged the record by an exact model of its own, which caught all 10 kinds of planted lie.
+Each cluster had 3 log nodes, 2 partitions of 2 or 3 replicas, and 2 gateways. Its programs are not in this repository; the [outside check](../tests/outside/README.md) makes a run of the same kind.
+
+| Build | Faults | Load, s | Documents | Acknowledged batches | Searches answered | Erasures | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| e73baff | 20 kills, pauses, cuts, and old and empty disks | 200 | 3,676 | 9,902 | 3,959 | 3 | 0 |
+| | 14, with full, swapped and rolled-back disks | 300 | 4,240 | 12,534 | 4,650 | 2 | 0 |
+| c051459 | 26 kills, pauses, cuts, and old and empty disks | 240 | 3,825 | 10,354 | 4,539 | 2 | 0 |
+| | 19, with full disks, drains and changes of voters | 300 | 4,262 | 11,527 | 4,486 | 2 | 0 |
+| | 8 power cuts, refills, and slow and failing disks | 180 | 3,582 | 6,362 | 3,006 | 1 | 0 |
+| | 10, behind a proxy that drops and stalls requests | 120 | 47,064 | 3,347 | 1,751 | 0 | 0 |
+| | 4, with wrong clocks | 120 | 3,215 | 8,254 | 3,339 | 2 | 0 |
+
+The two builds differ only in which seals of an audit log a cluster takes again. Further runs on c051459 covered the Python client and the commands, real opinions, models, forced recoveries, and, on both builds, the runbooks with an upgrade from 0.2.0.
+None lost an acknowledged write or showed a sealed filing. Two things did show:
+
+- Four of six runs of the runbooks met known issues of the time: a history that is delivered again under a rule, or a backup's revision that was replaced before a seal, was sealed, and receipts withheld public hits.
+- In a run with wrong clocks on a badly overloaded machine, `/readyz` succeeded for 14 s while searches got 503, and a drain was late. [The last record](#the-last-record) has every flag.
+
+These runs did not check:
+
+- throughput, the console, S3, HTTPS or HTTP/2 from clients, or import's formats;
+- vectors and words in files after an erasure, or the data of 0.1.0, which the [project's tests](../docs/testing.md) do;
+- scores and order at commits whose contents the model could not know, which under wrong clocks was a third of the answers.
