@@ -53,12 +53,12 @@ impl GuardedFile {
     fn restore(&self, number: usize) {
         let (window, blocks) = (self.window_bytes(number), self.blocks_of_window(number));
         let uncached = self.uncached.as_ref().filter(|_| window.len() == WINDOW_BYTES);
-        if uncached.is_some() {
-            self.dismiss(number);
-            // A page that was read wrongly must be found before it goes, so only those that were verified do.
-            self.verified_cached_parts(blocks.clone()).into_iter().for_each(|part| self.evict(part));
-        }
         self.guard.disk.read_in(window, &|| {
+            if uncached.is_some() {
+                self.dismiss(number);
+                // A page that was read wrongly must be found before it goes, so only those that were verified do.
+                self.verified_cached_parts(blocks.clone()).into_iter().for_each(|part| self.evict(part));
+            }
             uncached.inspect(|file| file.read_huge_page(number * WINDOW_BYTES));
             self.guard.disk.read_ahead(window);
             self.verify_in_place(blocks.clone());
