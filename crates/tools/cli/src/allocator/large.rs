@@ -3,6 +3,7 @@
 //! In mimalloc's arenas, the buffers of merges and the arrays that outlive them lie among small blocks. What is freed
 //! there is given back late or never, and giving it back splits the huge pages of its neighbours. A mapping is in huge
 //! pages up to its last whole one, takes memory only where it is written, and gives all of it back at once.
+//! See journal/large-blocks.md.
 
 use std::{alloc::Layout, ptr};
 
