@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning, WarningCode};
 use tidemark_core::{
     Condition, Filter,
@@ -104,8 +104,14 @@ pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, Api
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Listed<'a> {
-    Current(&'a Query),
+    Current(#[serde(serialize_with = "released_parts")] &'a Query),
     Earlier(&'a EarlierQuery),
+}
+
+/// A query as version 0.4.0 first serialized it, with two unset flags for snippets. These bytes must stay, or an upgrade
+/// would end every cursor. A new option that changes the list goes into [`Cursors::within`].
+fn released_parts<S: Serializer>(query: &Query, out: S) -> Result<S::Ok, S::Error> {
+    (query.terms(), query.condition(), query.binds(), query.groups(), false, false).serialize(out)
 }
 
 fn earlier_reading() -> Warning {
@@ -237,6 +243,7 @@ impl Plan {
                 ),
             };
             let cursors = if is_legal { cursors.within("legal") } else { cursors };
+            let cursors = if plurals { cursors.within("plurals") } else { cursors };
             let cursors =
                 since.iter().fold(cursors, |cursors, since| cursors.within(&format!("since {since}")));
             let cursors =
@@ -390,6 +397,18 @@ mod tests {
         .map(|request| {
             Plan::new(serde_json::from_str(&request.to_string()).unwrap(), &settings, cluster, None).is_ok()
         })
+    }
+
+    #[test]
+    fn a_cursor_of_0_4_0_outlasts_new_options() {
+        const CLUSTER: u128 = 0xc018_b0d1_4431_e864_acd0_5abe_4782_6a26;
+        for (text, ranked) in [
+            ("miranda", "AQwLDAwLDAJaeZcCLPpZOynAr7c"),
+            ("\"third party\" /s damag!", "AQwLDAwLDALWiiEhevPkslMBmaw"),
+        ] {
+            assert_eq!(resumes(CLUSTER, text, ranked, ranked), [true, false], "{text}");
+            assert_eq!(resumes(CLUSTER, "impunity", ranked, ranked), [false; 2], "{text}");
+        }
     }
 
     #[test]
