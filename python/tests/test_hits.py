@@ -1,7 +1,9 @@
 """`collapse`, `plurals` and `passages`, across pages, seals and receipts."""
 
 import random
+import re
 import subprocess
+from base64 import urlsafe_b64decode
 
 import numpy as np
 import pytest
@@ -73,6 +75,24 @@ def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
         assert [hit for page in pages for hit in page.hits] == expected[8:]
         unsealed = client.search(word, limit=100, at=whole.at, **order).hits
         assert client.search(word, limit=100, **query).hits == firsts(unsealed, groups) != expected[8:]
+
+
+def decoded(cursor):
+    """A cursor wraps another in base64, at any offset."""
+    inner = max(re.findall(rb"[\w-]+", urlsafe_b64decode(cursor + "==")), key=len)
+    return b"".join(urlsafe_b64decode(inner[skip:].ljust(1000, b"A")) for skip in range(4))
+
+
+def test_a_collapsed_pages_cursor_quotes_no_filing_that_was_sealed_after_the_first_page(url):
+    names = ["Abel", "Baker", "Clark", "Doe, a minor", "Evans", "Frank"]
+    load(url, [{"id": it, "text": "adoption", "fields": {"docket": it, "party": it}} for it in names])
+    with Client(url) as client:
+        pages = client.pages("adoption", limit=2, collapse="docket", sort={"party": "asc"})
+        next(pages)
+        seal(url, "Doe, a minor")
+        second, third = pages
+    assert [it for it in names if it.encode() in decoded(second.cursor)] == ["Evans"]
+    assert [[hit.id for hit in page.hits] for page in (second, third)] == [["Clark", "Evans"], ["Frank"]]
 
 
 def test_plurals_bind_the_dense_stage_and_a_receipt_keeps_the_passages(url):

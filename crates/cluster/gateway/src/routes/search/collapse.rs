@@ -5,8 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_core::{Filter, Scalar, View, limits::MAX_HITS};
-use tidemark_wire::shard::{Collapse, Count, Fetch, GapsWanted, Group, PageWanted, Selection, SortPlace};
+use tidemark_core::{DocKey, Filter, Scalar, View, limits::MAX_HITS};
+use tidemark_wire::shard::{
+    Collapse, Count, Fetch, Fetched, GapsWanted, Group, PageWanted, Selection, SortPlace,
+};
 
 use super::attempt::Attempt;
 use crate::{ranking::Ranked, view::Failure};
@@ -19,22 +21,19 @@ impl Attempt<'_> {
         ranking: &[Ranked],
         field: &str,
     ) -> Result<Vec<usize>, Failure> {
-        let mut groups = Vec::with_capacity(ranking.len());
-        for lot in ranking.chunks(MAX_HITS) {
-            let _room = self.pin.content.for_page(lot.len(), self.plan.wanted.deadline).await?;
-            let keys = Vec::from_iter(lot.iter().map(|ranked| ranked.key));
-            let fetched =
-                self.pin.ask_by_key(keys.into_iter(), |keys| Fetch { view, keys, snippets: None }).await?;
-            groups.extend(fetched.into_iter().map(|fetched| group_of(&fetched?.fields, field)));
-        }
+        let keys = Vec::from_iter(ranking.iter().map(|ranked| ranked.key));
+        let groups = self.read_each(view, &keys, |fetched| group_of(&fetched?.fields, field)).await?;
         let mut seen = BTreeSet::new();
         Ok((0..groups.len()).filter(|&place| groups[place].is_none_or(|group| seen.insert(group))).collect())
     }
 
     /// A sorted page of the documents that come first in their groups. It may have more than the page's limit.
+    ///
+    /// `selection` has the first page's view. Those that are sealed in `view` are left out, since a cursor quotes its page's last place.
     pub(super) async fn first_of_groups(
         &self,
         selection: &Selection,
+        view: View,
         mut page: PageWanted,
         field: &str,
     ) -> Result<Vec<SortPlace>, Failure> {
@@ -58,12 +57,36 @@ impl Attempt<'_> {
                 }
             }
             next.retain(|((_, key), group)| firsts.get(group).is_none_or(|first| first == key));
+            if view != selection.view {
+                let keys = Vec::from_iter(next.iter().map(|&((_, key), _)| key));
+                let mut unsealed =
+                    self.read_each(view, &keys, |fetched| fetched.is_some()).await?.into_iter();
+                next.retain(|_| unsealed.next() == Some(true));
+            }
             kept.extend(next.into_iter().map(|(place, _)| place));
             if is_last || kept.len() >= wanted {
                 return Ok(kept);
             }
             page.limit = (4 * page.limit).min(MAX_HITS as u32);
         }
+    }
+
+    /// Fetches the documents, and keeps only what `read` makes of each. It gets `None` for one that is sealed in `view`.
+    async fn read_each<T>(
+        &self,
+        view: View,
+        keys: &[DocKey],
+        read: impl Fn(Option<Fetched>) -> T,
+    ) -> Result<Vec<T>, Failure> {
+        let mut all = Vec::with_capacity(keys.len());
+        for lot in keys.chunks(MAX_HITS) {
+            let _room = self.pin.content.for_page(lot.len(), self.plan.wanted.deadline).await?;
+            let lot = lot.to_vec();
+            let fetched =
+                self.pin.ask_by_key(lot.into_iter(), |keys| Fetch { view, keys, snippets: None }).await?;
+            all.extend(fetched.into_iter().map(&read));
+        }
+        Ok(all)
     }
 
     async fn firsts_of_partitions(

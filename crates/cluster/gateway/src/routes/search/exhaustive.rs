@@ -72,7 +72,7 @@ impl Attempt<'_> {
         {
             listed_in = plan.resume.map_or(view, |first| first.view);
             let selection = Selection { view: listed_in, ..count.selection.clone() };
-            places = Box::pin(self.first_of_groups(&selection, page, field)).await?;
+            places = Box::pin(self.first_of_groups(&selection, view, page, field)).await?;
         }
         let mut replies = pin.ask_all(&count).await?;
         places.extend(replies.iter_mut().flat_map(|reply| std::mem::take(&mut reply.page)));
