@@ -8,12 +8,17 @@ The models that tested 0.4.0's changes saw or reasoned out the following, and ha
 - After a restored cluster opens, a writer that starts late and replays a veiled draft does not close it again, as it would under an ended seal. docs/seals.md counts that draft as a correction.
 - A shard that rejoins with commit numbers above a recovery's may pass over the writes since that recovery, and the next forced recovery may not tell the admin to go back that far.
 - Screening compares a put's unlifted stamp with a partition's lifted ones. After two lost recoveries, a delayed put that matches a rule may be taken for a late copy, and leave no veil.
+- A retired parent's disk that returns after a forced recovery hands nothing over.
+- Westlaw's `jur**` allows two more letters. Here it is read as `jur!`, with no warning. docs/coming-from.md says so.
+- While one index holds next to nothing, a stage's count of documents left out can differ with the number of partitions. Hits and scores do not.
 - A veil that an earlier release exported lists no recoveries, and is judged by its stamp alone.
 
 Follow these soon. Of sixteen earlier leads of this kind, fifteen were real. The other was that pages after a seal keep the first page's ranking, which the promise on cursors requires.
 
 ## Outages and messages
 
+- In story seed 72930, one of 2,000, an erasure waited over 240 s for the log after both replicas of a partition had moved to new addresses. `needed_to_trim` may count the dead addresses' zones for a day.
+- A gateway that stalls for a second may refuse unstamped corrections for the next one.
 - While one keyword writer is behind the last import or restore, any writer's new filing in a docket with an ended seal closes the cluster, and again after each `tidemark open`. A backfill could lock analysts out for days.
 - Over a thin link, a shard asks further voters for records that are already on their way. For 510 kB of deletes it was sent 869 to 1,219 kB, so `thin_links::a_restarted_shard_gets_the_deletes_that_it_missed` is near its limit.
   Holding that back while any voter's reply is arriving did not help.
@@ -27,13 +32,12 @@ Follow these soon. Of sixteen earlier leads of this kind, fifteen were real. The
 
 ## Speed
 
-- eabe39d1 ran three times on a quiet machine, with 10 million real documents on one 8-core shard, 15,000 writes/s and 0.3.0's load generator. At 600 searches/s, a search took 6.5, 6.6 and 7.3 ms of CPU:
-  keyword 3.8 to 4.1, and dense 1.5 to 1.8. p99 was 119, 123 and 258 ms. Straight after the load it answered 930 to 1,200 a second, and held 1,000 in one run.
-  34e5082 was overloaded in all three of its runs, after a rest of 180 s. Its best took 13.6 ms, and its keyword stage 4.4 to 4.8.
-- In those runs a write took 80 to 85 µs, against 66 to 75, and 29 of that was a new `read` on the shard. That generator sends no stamps, so look-ups for rivals are the suspect.
-  The load took 158 s against 69 to 80, and memory that can't be paged out was 800 bytes a document against 520.
+- [The runs on 64 cores](sharing-64-cores.md) say where a search's CPU goes. A write is no cheaper than it was; its largest lines are the cell table's upkeep and splitting dying texts again.
+- One dense rule for the cluster costs 9% on real text and 32% on the stand-in, at two partitions. Gathering costs four times as much at 32 partitions as at 2, against a goal of three. Floors are not built.
+- A shard allocates about 590 bytes a document, and holds more; the aim is 450. `MIMALLOC_PURGE_DELAY=-1` keeps 97% of its heap in huge pages, not 55-64%.
+- In a store of 5 million short texts, connectors' p99 was up to twice as high under writes as at rest.
+- Cards don't exist above 64 dimensions. 384 took 2.8 ms on 2 million vectors, and 1,024 are untimed.
 - A gateway that needs more than one thread takes about a tenth more CPU than it did. The final thresholds for switching were not timed on a quiet machine.
-- The table of cells has not been timed above 64 dimensions, and cards don't exist there.
 - A merge of tiled keyword rows goes to and fro in its inputs' texts, which may hurt when memory is short.
 - After a restart, a field's first search builds its index of words and can't be stopped. That took 30 ms for 64,068 titles.
 - The legal ranking takes 62% more CPU than a plain search, against a goal of 15%.

@@ -22,7 +22,7 @@ pub const LOCAL: Settings = Settings {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Fixed when the cluster is created")]
 pub struct SettingsArgs {
-    /// How many parts the documents are split into; aim at 2-5 million in each [default for up: 2]
+    /// How many parts the documents are split into; aim at 2-5 million in each. Only `admin split` changes it [default for up: 2]
     #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(SLOTS)))]
     pub partitions: Option<u16>,
     /// Copies of each partition [default: 3; for up: 2]
