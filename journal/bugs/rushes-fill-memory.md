@@ -30,6 +30,14 @@ An independent test of the limits sent 600 searches at once for a receipt of 12 
 taken only after the receipt was made, which is slower. Answers in between are now bounded at 128 MiB, past which they get 429. Holding the page's turn for the whole search was rejected: four
 searches that wait for a session would have stopped every receipt. The test is `a_rush_for_large_receipts_does_not_fill_the_gateway`.
 
+## Long pages and a shard's threads
+
+In `a_rush_for_long_pages…`, at most ten pages of 8 MB are fetched at once, yet the shard's peak came near 800 MB. Most of it is memory that the allocator keeps for threads, in huge pages:
+about 5 MB for each of 76 busy threads in one sampled run. With huge pages off, a run peaked at 302 MB, against 550 beside it.
+
+A gateway now fetches 32 hits, and then about 1 MiB at a time. A page of over 32 small hits so takes one more round. On a very busy machine of 28 cores, with the gateway and shard unoptimised, eight runs of each
+peaked at 632-742 MB before and 465-690 after. **That is no bound.** Each parked search has a thread, and up to 256 may be parked.
+
 ## Extreme content
 
 The same test took a shard to 2.5 GB with one legal batch of 61 MiB that had 6 million field names, and to 1.8 GB with as many distinct words. A commit was built whole, at 30-40 bytes

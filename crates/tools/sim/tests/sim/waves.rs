@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_api::SearchRequest;
+use tidemark_api::{Op, SearchRequest, Wait, WriteRequest};
 use tidemark_check::Gateway;
+use tidemark_core::{Index, Revision};
 use tidemark_sim::{Shape, block_on, filings};
 use tidemark_wire::{Call, shard::Fetch};
 use tokio::time::sleep;
@@ -39,6 +40,34 @@ fn few_pages_need_a_fetch_and_each_is_what_a_lone_search_gets() {
             assert!(fetched <= 8, "{fetched} of 40 pairs fetched from {partitions} partitions");
         });
     }
+}
+
+#[test]
+fn a_long_page_is_fetched_in_pieces_that_suit_its_fields() {
+    block_on(async {
+        let shape = Shape { voters: 1, gateways: 1, partitions: 1, replicas: 1, ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        let fetches =
+            || cluster.traffic(&client.address).methods.get(&Fetch::METHOD).map_or(0, |it| it.calls_made);
+        let query = SearchRequest { text: Some("motion".into()), limit: Some(100), ..Default::default() };
+        let mut pages = Vec::new();
+        // After the first 32 hits, a piece has room for 26 of the large ones.
+        for (revision, field_bytes, pieces) in [(2, 10, 2), (3, 40_000, 4)] {
+            let fields = format!(r#"{{"summary":"{}"}}"#, "a".repeat(field_bytes));
+            let put = |number| {
+                let fields = Some(serde_json::from_str(&fields).unwrap());
+                Op::put_text(filings::id(number), Revision(revision), "motion".to_owned(), fields)
+            };
+            let puts =
+                WriteRequest { wait: Some(Wait::Searchable), ..Vec::from_iter(FILINGS.map(put)).into() };
+            let session = Some(client.write(Index::Keyword, puts).await.unwrap().session);
+            let before = fetches();
+            let answer = client.search(SearchRequest { session, ..query.clone() }).await.unwrap();
+            assert_eq!((answer.hits.len(), fetches() - before), (100, pieces));
+            pages.push(Vec::from_iter(answer.hits.into_iter().map(|hit| hit.id)));
+        }
+        assert_eq!(pages[0], pages[1]);
+    });
 }
 
 #[test]

@@ -25,6 +25,11 @@ use crate::{
 
 /// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
 const MAX_FETCH_KEYS: usize = 1000;
+/// A long page is fetched in pieces of about this size. Each of a shard's threads keeps the memory of its last replies
+/// for a while, so whole pages would take a few times their size for every thread.
+const PIECE_BYTES: usize = 1 << 20;
+/// The hits of the first piece, whose sizes are not yet known. They have 2 MiB of fields at most.
+const FIRST_PIECE_HITS: usize = 32;
 
 /// Partitions send hits with their candidates only for a page of up to this many.
 const LIMIT_FOR_HITS: usize = 16;
@@ -220,15 +225,21 @@ impl Attempt<'_> {
         let _room = self.pin.content.for_page(most, self.plan.wanted.deadline).await?;
         let mut hits = Vec::with_capacity(most);
         let mut count = limit;
+        let mut piece = FIRST_PIECE_HITS;
+        let mut largest = 0;
         while hits.len() < limit && offset < ranking.len() {
-            let wanted = &ranking[offset..ranking.len().min(offset + count)];
+            let known = hits.len();
+            let wanted = &ranking[offset..ranking.len().min(offset + count.min(piece))];
             for (ranked, fetched) in wanted.iter().zip(self.fetch(view, wanted, &mut at_hand).await?) {
+                largest = largest.max(fetched.as_ref().map_or(0, |it| it.id.len() + it.fields.len()));
                 if hits.len() < limit {
                     hits.extend(fetched.map(|fetched| hit(ranked, fetched, self.plan.shows_snippets)));
                     offset += 1;
                 }
             }
-            count = (2 * count).min(MAX_FETCH_KEYS);
+            let were_all_eligible = hits.len() - known == wanted.len();
+            count = if were_all_eligible { limit - hits.len() } else { (2 * count).min(MAX_FETCH_KEYS) };
+            piece = PIECE_BYTES.checked_div(largest).unwrap_or(2 * piece).clamp(1, MAX_FETCH_KEYS);
         }
         Ok((hits, offset))
     }
