@@ -201,13 +201,14 @@ Two more models that wrote none of these changes read them.
 
 | Test | Change | Second reader |
 |-|-|-|
-| `seeds::a_correction_is_shown_after_drafts…` | This expected failure depended on a seed's draw. The scripted `a_late_copy_of_a_veiled_put_deletes_nothing…` replaces it, and fails without the fix | None yet |
-| `paused_gateway::of_batches_that_waited…` | 40 fresh puts must each land within 150 simulated ms, where one had 1 s | None yet |
-| The store's model, and `an_erasure_removes_a_veiled_filing…` | A keyword read of a veiled filing with no row must say `is_veiled`. They required the opposite | None yet |
-| The model of `base/seals/tests/stories` | Like the product, it no longer widens restored veils | None yet |
-| `the_limits_by_which_holds_replay_stay_as_they_are` | Codebook 6's limits doubled before its release, since they now count the cluster's matches | None yet |
-| The gateway's two tests of `may_hold_more`, and the vector crate's model partition | They drive `Inquiry`, and the model answers as a whole cluster. `partitionings.rs` has real partitions | None yet |
-| `log_nodes_are_not_all_ready…`, which is new | Its draft gave two copies of 13 MB a minute over 2 Mbit/s, which no design could meet. The links have 10, and it fails without the fix | None yet |
+| `seeds::a_correction_is_shown_after_drafts…` | This expected failure depended on a seed's draw. The scripted `a_late_copy_of_a_veiled_put_deletes_nothing…` replaces it, and fails without the fix | Stricter: it required the bug. Its replacement is narrower, since it drives the seals crate's model cluster and no gateway or log |
+| `paused_gateway::of_batches_that_waited…` | 40 fresh puts must each land within 150 simulated ms, where one had 1 s | Stricter. The other assertions are unchanged |
+| The store's model, and `an_erasure_removes_a_veiled_filing…` | A keyword read of a veiled filing with no row must say `is_veiled`. They required the opposite | As strict: both still demand an exact value, and no content |
+| The model of `base/seals/tests/stories` | Like the product, it no longer widens restored veils | As strict: no story's ending changed. It changed with the product, so the two new tests in `backup/veils.rs` are the independent check |
+| `the_limits_by_which_holds_replay_stay_as_they_are` | Codebook 6's limits doubled before its release, since they now count the cluster's matches | As strict: the same seven cases, exact. No released hold has codebook 6 |
+| The gateway's two tests of `may_hold_more`, and the vector crate's model partition | They drive `Inquiry`, and the model answers as a whole cluster. `partitionings.rs` has real partitions | As strict: the same oracle, and the tie still allows no second call. The property no longer bounds the rounds at two |
+| `log_nodes_are_not_all_ready…`, which is new | Its draft gave two copies of 13 MB a minute over 2 Mbit/s, which no design could meet. The links have 10, and it fails without the fix | Justified: two copies take 104 s at 2 Mbit/s. Its neighbours only gained an argument of 0 |
+| Tests that name a partition | Splits gave partitions a new type | As strict: no expected value or limit changed |
 
 ## In 0.3.0
 

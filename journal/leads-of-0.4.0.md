@@ -18,6 +18,8 @@ Follow these soon. Of sixteen earlier leads of this kind, fifteen were real. The
 ## Outages and messages
 
 - In story seed 72930, one of 2,000, an erasure waited over 240 s for the log after both replicas of a partition had moved to new addresses. `needed_to_trim` may count the dead addresses' zones for a day.
+- After a split, `tidemark up --partitions` takes only the first number of partitions, and `status` shows a warning for each shard that was reassigned.
+- An unreadable last copy of a parked file may keep its host from ever being `ready`.
 - A gateway that stalls for a second may refuse unstamped corrections for the next one.
 - While one keyword writer is behind the last import or restore, any writer's new filing in a docket with an ended seal closes the cluster, and again after each `tidemark open`. A backfill could lock analysts out for days.
 - Over a thin link, a shard asks further voters for records that are already on their way. For 510 kB of deletes it was sent 869 to 1,219 kB, so `thin_links::a_restarted_shard_gets_the_deletes_that_it_missed` is near its limit.
@@ -46,8 +48,9 @@ Follow these soon. Of sixteen earlier leads of this kind, fifteen were real. The
 ## Gaps in the tests
 
 - Comparing answers with an earlier release's, on real opinions littered with page headers and footnotes, found a wrong answer that no property test had. That comparison is not in the suite.
-  `bound/partners.rs`, where the fault was, has had no second reader.
 - Packed versions in segments, the one gate for reads and the allocator's cache have had no tester. Nor has a partition of over 400,000 rows.
+- Splits have had no tester with zones, full disks, forced recoveries or real text, and no real one has had a hold under a trained codebook. The simulated chain of `since` searches has run with one seed.
+- Python's tests of `collapse` page with no hold and a timeout of 2 s. They failed in 4 of 12 runs at a load of 500.
 - The stories' ending delivers all vectors again after an erasure, so it can't see vectors that were wrongly lost.
 - The simulated stories [miss four of twelve](simulated-stories.md) fixes that were taken out, and draw no restore.
 - Nothing tests a leader's death while an erasure has filings reserved, or an erasure or a forced recovery during a resplit.
