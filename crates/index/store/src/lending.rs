@@ -33,6 +33,11 @@ impl Exported {
         self.cutter = Some(Arc::new(cutter));
     }
 
+    /// Whether [`Self::bytes`] has other slots' documents too.
+    pub fn needs_cut(&self) -> bool {
+        self.cutter.is_some()
+    }
+
     /// The file with only the slots that it was exported for. It takes as long as a merge, and is made in memory.
     pub fn cut(&self) -> Result<Bytes, StoreError> {
         self.cutter.as_ref().map_or_else(|| Ok(self.bytes.clone()), |cut| cut())

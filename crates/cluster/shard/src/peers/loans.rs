@@ -108,9 +108,14 @@ impl Loans {
         let mut loans = self.open.lock();
         let loan = loans.get_mut(&request.loan).ok_or_else(ended)?;
         loan.used = Instant::now();
+        let file = loan.file(&request.name)?;
         let bytes = match &loan.cut {
             Some((name, part)) if *name == request.name => part,
-            _ => &loan.file(&request.name)?.bytes,
+            // By an old map, a child can take its parent for a peer. It must not get its siblings' documents.
+            _ if file.needs_cut() && request.length > 0 => {
+                return Err(Refusal::NotReady("the file has not been cut".into()));
+            }
+            _ => &file.bytes,
         };
         let start = bytes.len().min(request.offset as usize);
         Ok(bytes.slice(start..bytes.len().min(start + request.length as usize)))
@@ -142,7 +147,39 @@ fn describe(name: &str, bytes: &[u8]) -> LentFile {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tidemark_core::{
+        Commit, CommitStamp, DocKey, Index, Revision, SlotRange,
+        record::{Changes, Delete, Record},
+    };
+    use tidemark_env::MemoryDisk;
+    use tidemark_store::{Store, StoreConfig};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_child_reads_only_what_has_been_cut() {
+        let store =
+            Store::open(Arc::new(MemoryDisk::default()), StoreConfig::new(SlotRange::ALL, 4, 4)).unwrap();
+        let deletes = (0..100).map(|id| Delete { key: DocKey::of(&id.to_string()), revision: Revision(1) });
+        let stamp = CommitStamp { commit: Commit(1), ..CommitStamp::default() };
+        store.apply(
+            Index::Token,
+            &[(Record { stamp, deletes: deletes.collect(), ..Record::default() }, Changes::default())],
+        );
+        store.checkpoint(Index::Token).unwrap();
+        let loans = Loans::default();
+        loans.reserve(1, Commits::default()).unwrap();
+        let segment =
+            loans.lend(1, store.export_for(SlotRange::of_partition(0, 2)).unwrap()).unwrap().remove(0);
+
+        let read = ReadLentFile { loan: 1, name: segment.name.clone(), offset: 0, length: u32::MAX };
+        assert!(loans.read(&read).is_err());
+        let bytes = loans.cut(&CutLentFile { loan: 1, name: segment.name }).unwrap();
+        assert!(bytes < segment.bytes);
+        assert_eq!(loans.read(&read).unwrap().len() as u64, bytes);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_source_is_paced_and_has_one_borrower_only_while_it_has_searches() {

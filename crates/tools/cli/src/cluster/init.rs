@@ -18,7 +18,7 @@ use crate::client::{fields::RoleArgs, output::print};
 pub struct Args {
     #[command(flatten)]
     caller: CallerArgs,
-    /// Succeed if the cluster already exists with the same settings
+    /// Succeed if the cluster already exists with the same settings, or has only been split since
     #[arg(long)]
     if_needed: bool,
     #[command(flatten)]
@@ -39,7 +39,7 @@ pub async fn run(args: Args) -> Result<()> {
     print(format_args!("Waiting for the log nodes {}...", seeds.join(", ")))?;
     let outcome = match tidemark_map::init(&env, &rpc, seeds, settings.clone(), deadline).await {
         Ok(_) => format!("Created a cluster with {}.", settings::describe(&settings)),
-        Err(AdminError::AlreadyExists(found)) if args.if_needed && found == settings => {
+        Err(AdminError::AlreadyExists(found)) if args.if_needed && may_have_begun_with(&found, &settings) => {
             "The cluster already exists.".into()
         }
         Err(error) => return Err(error.into()),
@@ -51,4 +51,10 @@ pub async fn run(args: Args) -> Result<()> {
         saved.context("the cluster exists, but its fields may lack their roles; run `tidemark fields`")?;
     }
     print(outcome)
+}
+
+/// Splits multiply the partitions, and change no other setting.
+fn may_have_begun_with(found: &Settings, first: &Settings) -> bool {
+    found.partitions.is_multiple_of(first.partitions)
+        && *first == Settings { partitions: first.partitions, ..found.clone() }
 }

@@ -291,3 +291,29 @@ fn a_split_goes_on_after_a_forced_recovery_in_any_phase() {
         });
     }
 }
+
+#[test]
+fn a_map_that_is_set_back_to_before_a_split_finds_the_children_on_their_disks() {
+    for restarts_shards in [false, true] {
+        block_on(async {
+            let story = Story::begin(Shape { gateways: 1, ..one_partition() }).await;
+            let cluster = &story.cluster;
+            let logs = cluster.with_role(Role::Log);
+            let parents = cluster.with_role(Role::Shard);
+            let old_disk = cluster.bed.disk(&logs[0]).snapshot();
+            story.begin_split(2, true).await;
+            story.ends_with(2).await;
+            parents.iter().for_each(|parent| cluster.retire(parent));
+            sleep(seconds(10)).await;
+
+            logs[1..].iter().for_each(|log| cluster.retire(log));
+            let restarted = if restarts_shards { cluster.all() } else { logs[..1].to_vec() };
+            restarted.iter().for_each(|node| cluster.kill(node));
+            cluster.bed.disk(&logs[0]).restore(&old_disk);
+            restarted.iter().for_each(|node| cluster.boot(node));
+            story.force_recovery(&logs[0]).await;
+            story.until_map(has_switched).await;
+            story.ends_with(2).await;
+        });
+    }
+}
