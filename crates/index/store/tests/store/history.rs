@@ -241,6 +241,15 @@ pub fn copy_of(store: &Store) -> MemoryDisk {
     disk
 }
 
+/// A disk with the files that a split's child would get.
+pub fn child_of(store: &Store, slots: SlotRange) -> MemoryDisk {
+    let disk = MemoryDisk::new(0);
+    for file in store.export_for(slots).unwrap() {
+        Store::install(&disk, &file.path, 0, &file.cut().unwrap(), true).unwrap();
+    }
+    disk
+}
+
 pub fn restart(store: Store, disk: &MemoryDisk) -> Store {
     drop(store);
     disk.crash();

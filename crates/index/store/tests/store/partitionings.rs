@@ -10,7 +10,7 @@ use tidemark_store::{Store, StoreConfig, Tier};
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
-    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, eager_config, key},
+    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, child_of, compact, eager_config, key},
     queries::Search,
 };
 
@@ -30,6 +30,10 @@ struct Answer {
 
 impl Cluster {
     fn new(partitions: u16, scarce_documents: usize) -> Self {
+        Self::on_disks(partitions, scarce_documents, |_| MemoryDisk::new(0))
+    }
+
+    fn on_disks(partitions: u16, scarce_documents: usize, disk: impl Fn(SlotRange) -> MemoryDisk) -> Self {
         let open = |partition| {
             let slots = SlotRange::of_partition(partition, partitions);
             let config = StoreConfig {
@@ -40,7 +44,7 @@ impl Cluster {
                 scarce_documents,
                 ..eager_config()
             };
-            (slots, Store::open(Arc::new(MemoryDisk::new(0)), config).unwrap())
+            (slots, Store::open(Arc::new(disk(slots)), config).unwrap())
         };
         Self((0..partitions).map(open).collect())
     }
@@ -288,4 +292,39 @@ fn partitions_that_a_forced_recovery_left_with_different_codebooks_give_full_and
         wanted += best.len();
     }
     assert!(100 * found >= 95 * wanted, "{found} of {wanted}");
+}
+
+#[test]
+fn a_hold_keeps_its_approximate_answers_in_children_that_were_cut_during_a_move() {
+    let random = &mut StdRng::seed_from_u64(12);
+    let parent = Cluster::new(1, 3);
+    let whole = &parent.0[0].1;
+    let mut history = History::new();
+    history.commit_to_all(Vec::from_iter((0..DOCUMENTS).map(|document| put(document, 1, random))));
+    let mut cited = Vec::new();
+    for step in 0..STEPS / 2 + 3 {
+        history.directives = directives(whole, step, random).iter().map(|it| it.encode()).collect();
+        history.commit_to_all(Vec::from_iter(
+            (step as u32..DOCUMENTS).step_by(100).map(|document| put(document, 2, random)),
+        ));
+        history.expire();
+        parent.follow(&history, random);
+        if step % 7 == 1 {
+            history.hold(history.newest());
+            for _ in 0..10 {
+                let request = any_search(whole, history.view(), random);
+                cited.push((parent.search(&request).0, request));
+            }
+        }
+    }
+    compact(whole);
+
+    let children = Cluster::on_disks(4, 3, |slots| child_of(whole, slots));
+    let mut approximate = 0;
+    for (answer, mut request) in cited {
+        assert_eq!(children.search(&request).0, answer);
+        request.dense.as_mut().unwrap().exact = true;
+        approximate += usize::from(children.search(&request).0 != answer);
+    }
+    assert!(approximate > 0, "every answer was exact");
 }

@@ -3,15 +3,11 @@
 use tidemark_requests::Inventory;
 
 use super::*;
-use crate::queries::read;
+use crate::{history::child_of, queries::read};
 
 impl World {
     fn check_child(&mut self, slots: SlotRange) {
-        let disk = MemoryDisk::new(0);
-        for file in self.store.export_for(slots).unwrap() {
-            Store::install(&disk, &file.path, 0, &file.cut().unwrap(), true).unwrap();
-        }
-        let child = caught_up(disk, &self.history, slots);
+        let child = caught_up(child_of(&self.store, slots), &self.history, slots);
         let native = partition_of(&self.history, slots);
         for round in 0..4 {
             if round == 2 {

@@ -1,0 +1,37 @@
+# Live splits
+
+A cluster could never have more partitions than it began with. Growing meant restoring a backup into a second cluster, which ends holds, sessions and cursors.
+[The design](../docs/internals/splits.md) says how a split works now. This entry says why. Only the chosen options were built, so the others were rejected by argument, not by measurement.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| When do searches change over? | Whenever each gateway sees the map's entry. Both partitionings serve every commit | At a commit that a directive names. That was needed while approximate dense lists depended on the partitioning: a prototype's differed in 24% of 900 searches. With one stopping rule for the cluster it buys nothing, and keeps the parents until the floor has passed |
+| What does trimming wait for? | The serving partitioning. A child inherits its parent's point | A third phase that waits for both. A child that falls behind at the switch reads the archive or is filled again, since its parent still runs |
+| Who cuts the files? | The parent, one file at a time, in memory | The child, after copying everything. That needs no new call, but sends K times the bytes and needs a disk of the parent's size |
+| How is a partition named? | A number and a factor, stored as one integer | By its slots, which would have changed four stored formats. By its number alone, under which a child would read the basis and lifts of an unrelated old partition |
+| What does a forced recovery do? | The split goes on. The sequencer takes one basis for any slot | Cancelling, which is too late after the switch, and which giving up a batch would not trigger |
+| What does a backup do? | It looks up each slot's partition at each call | Making the split wait, since a follower never ends |
+| What about resplitting words? | Each waits for the other | Following the parent's directive. It means the parent's oldest rows, and a child does not know which of its own are among them |
+
+## Wrong guesses
+
+- The switch was first to wait until every child's checkpoint had reached its parent's trim point. That point moves on every few seconds, so 64 replicas would hardly ever be past it together.
+  The switch now needs children that keep up, and only retiring needs checkpoints.
+- A map that has forgotten a split was first repaired only after a forced recovery. The simulation showed that a lone voter's old disk sets it back without one.
+- A child told a parent from a peer by its own map. With an old map it could have copied uncut files, so the lender now refuses to send those.
+
+## Evidence
+
+All of it is from one machine of 32 cores, with debug builds, while other work kept its load at 100-500.
+
+| Test | Result |
+| --- | --- |
+| 120 children cut from random histories, against stores that always had those slots | The same searches, reads and counts |
+| 40 approximate searches under holds, in four children that were cut during a move between codebooks | The same candidates |
+| Ten simulated stories, with lost power, lost disks and forced recoveries in each phase | They pass. Without faults, no request fails and no search takes 200 ms |
+| `--load splits`, seeds 0-39 | 33 pass. Five reached the limit of 600 s of real time, and two were stopped. None reported a broken promise |
+| Processes: 60,000 filings, 2 to 8 to 32 partitions of two replicas, under `tidemark check`. Three times in each split, a parent, a child and a log node were killed and one disk was wiped | The check passed. The splits took 43 and 76 s. Of 140 searches under a hold, 123 gave the same bits and 17 timed out. The run can't tell the kills' share in those from the load's |
+
+Not measured: the time and CPU of cutting a large partition, and searches' latency meanwhile.
