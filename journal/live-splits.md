@@ -19,6 +19,8 @@ A cluster could never have more partitions than it began with. Growing meant res
 
 - The switch was first to wait until every child's checkpoint had reached its parent's trim point. That point moves on every few seconds, so 64 replicas would hardly ever be past it together.
   The switch now needs children that keep up, and only retiring needs checkpoints.
+- Retiring then made the same mistake: it waited for all of a child's replicas to reach a point that follows the two newest. With three or more it could wait for ever.
+  Seed 22 showed that. Its timeout was first blamed on the busy machine.
 - A map that has forgotten a split was first repaired only after a forced recovery. The simulation showed that a lone voter's old disk sets it back without one.
 - A child told a parent from a peer by its own map. With an old map it could have copied uncut files, so the lender now refuses to send those.
 
@@ -31,7 +33,7 @@ All of it is from one machine of 32 cores, with debug builds, while other work k
 | 120 children cut from random histories, against stores that always had those slots | The same searches, reads and counts |
 | 40 approximate searches under holds, in four children that were cut during a move between codebooks | The same candidates |
 | Ten simulated stories, with lost power, lost disks and forced recoveries in each phase | They pass. Without faults, no request fails and no search takes 200 ms |
-| `--load splits`, seeds 0-39 | 33 pass. Five reached the limit of 600 s of real time, and two were stopped. None reported a broken promise |
+| `--load splits`, seeds 0-39, before the fix for retiring | 33 pass. Five reached the limit of 600 s of real time, and two were stopped. None reported a broken promise |
 | Processes: 60,000 filings, 2 to 8 to 32 partitions of two replicas, under `tidemark check`. Three times in each split, a parent, a child and a log node were killed and one disk was wiped | The check passed. The splits took 43 and 76 s. Of 140 searches under a hold, 123 gave the same bits and 17 timed out. The run can't tell the kills' share in those from the load's |
 
 Not measured: the time and CPU of cutting a large partition, and searches' latency meanwhile.

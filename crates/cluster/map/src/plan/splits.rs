@@ -143,16 +143,18 @@ impl Judge<'_> {
         })
     }
 
-    /// Whether all the children's replicas can go on from the log alone. One that is dead is not waited for, since only
-    /// the parents' shards may be left to replace it.
+    /// Whether all the children's replicas are ready, and two of each can go on from the log alone: trimming waits for no
+    /// more. One that is dead is not waited for, since only the parents' shards may be left to replace it.
     fn can_retire(&self) -> bool {
         let stands_alone = |child| {
-            let is_settled = |replica| {
+            let is_settled = |replica: &Member| {
                 let saved = self.ready_report(replica).and_then(|report| report.checkpointed);
                 saved.zip(self.seen.allowed_point(child)).is_some_and(|(saved, point)| saved.reaches(&point))
             };
-            let mut all = self.roster.members().filter(|it| it.partition == Some(child));
-            all.any(is_settled) && self.staying(child).all(is_settled)
+            let all = self.roster.members().filter(|it| it.partition == Some(child));
+            let needed = self.staying(child).count().clamp(1, self.roster.settings.copies_needed());
+            all.filter(|it| is_settled(it)).count() >= needed
+                && self.staying(child).all(|replica| self.ready_report(replica).is_some())
         };
         self.seen.listened() >= self.seen.serving_since + RETIRE_AFTER
             && self.roster.partitionings().serving.partitions().all(stands_alone)

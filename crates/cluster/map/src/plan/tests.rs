@@ -507,3 +507,23 @@ fn a_vote_moves_out_of_a_crowded_zone_once_every_voter_is_ready() {
     cluster.checkpoint("c-new", "");
     assert_eq!(cluster.chosen_voters(), "a-log b-log c-log");
 }
+
+#[test]
+fn parents_retire_once_two_replicas_of_each_child_can_go_on_from_the_log() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.start(Role::Shard, "a1 a2 a3 a-spare1 a-spare2 a-spare3 a-spare4 a-spare5 a-spare6");
+    cluster.settle();
+    cluster.wait(30);
+    splits::begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.roster.settings.partitions, 2);
+
+    // The trim point follows the two newest checkpoints, so a third replica is nearly always short of it.
+    for child in &cluster.layout()[..2] {
+        cluster.checkpoint(child.rsplit_once(' ').unwrap().0, "9.9.9");
+    }
+    cluster.wait(5);
+    assert_eq!(cluster.layout()[2], "a1 a2 a3");
+    cluster.wait(6);
+    assert_eq!(cluster.roster.splits.other, None);
+}
