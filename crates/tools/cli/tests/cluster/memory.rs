@@ -15,7 +15,7 @@ use crate::harness::*;
 async fn a_rush_for_one_large_filing_does_not_fill_its_replicas() {
     const TEXT_BYTES: usize = 4 << 20;
     const READERS: usize = 400;
-    let cluster = Cluster::start().await;
+    let mut cluster = Cluster::start().await;
     let filing = Filing { text: " ".repeat(TEXT_BYTES), ..Filing::ranked(0) };
     let session = cluster.load(&[filing]).await;
     let path = format!("/v1/documents/{}?session={}", name(0), session.as_str().unwrap());
@@ -26,10 +26,9 @@ async fn a_rush_for_one_large_filing_does_not_fill_its_replicas() {
             Err(refused) => assert!([429, 503].contains(&refused.status), "{refused:?}"),
         }
     }
-    // An idle node keeps what it has freed, so this shows the peak.
-    let usage = cluster.get("/v1/usage").await.unwrap();
-    for node in usage["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "shard") {
-        assert!(node["anonymous_bytes"].as_u64().unwrap() < (READERS * TEXT_BYTES / 4) as u64, "{node}");
+    for shard in (1..=4).map(|number| format!("shard-{number}")) {
+        let peak = cluster.peak_bytes(&shard);
+        assert!(peak < READERS * TEXT_BYTES / 4, "{shard}: {peak}");
     }
     assert_eq!(read().await.unwrap(), TEXT_BYTES);
 }
