@@ -5,10 +5,17 @@
 
 import shutil
 import time
+from pathlib import Path
 
 import nodes
 from commands import on, until
 from known_lib import CONTROL, judge, run
+
+
+def has_saved_a_segment(shard):
+    folder = Path(shard.data) / "store/keyword"
+    written = [file.stat().st_mtime_ns for file in folder.glob("*.segment")]
+    return bool(written) and (folder / "manifest").stat().st_mtime_ns > max(written)
 
 
 def main():
@@ -18,6 +25,8 @@ def main():
     filings = [{"id": docket, "fields": {"docket": docket}} for docket in ("public", "sealed")]
     cluster.load(filings)
     time.sleep(8)
+    # Otherwise the first batch would be lost too, and given up with the second.
+    assert until(lambda: has_saved_a_segment(shard), 120)
 
     shard.kill()
     cluster.write("keyword", [cluster.put("keyword", "lost")])
