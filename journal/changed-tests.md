@@ -209,6 +209,8 @@ Two more models that wrote none of these changes read them.
 | The gateway's two tests of `may_hold_more`, and the vector crate's model partition | They drive `Inquiry`, and the model answers as a whole cluster. `partitionings.rs` has real partitions | As strict: the same oracle, and the tie still allows no second call. The property no longer bounds the rounds at two |
 | `log_nodes_are_not_all_ready…`, which is new | Its draft gave two copies of 13 MB a minute over 2 Mbit/s, which no design could meet. The links have 10, and it fails without the fix | Justified: two copies take 104 s at 2 Mbit/s. Its neighbours only gained an argument of 0 |
 | Tests that name a partition | Splits gave partitions a new type | As strict: no expected value or limit changed |
+| `memory::a_rush_for_one_large_filing…` | It read memory after the rush, which no longer shows the peak, since large blocks go back at once. It reads the kernel's high-water mark | Stricter: that also counts the program and mapped files |
+| `opened_before_rule_is_swept.py` | It failed once at a load of 700, with no hits. It gave the shard 8 s for a checkpoint, without which the first batch is lost and given up too. With no sleep it fails in the same way. It now also waits for the checkpoint | As strict: the judge is unchanged. Nobody saw the failed run's logs |
 
 ## In 0.3.0
 

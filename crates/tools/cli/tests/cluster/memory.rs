@@ -26,11 +26,11 @@ async fn a_rush_for_one_large_filing_does_not_fill_its_replicas() {
             Err(refused) => assert!([429, 503].contains(&refused.status), "{refused:?}"),
         }
     }
+    assert_eq!(read().await.unwrap(), TEXT_BYTES);
     for shard in (1..=4).map(|number| format!("shard-{number}")) {
         let peak = cluster.peak_bytes(&shard);
         assert!(peak < READERS * TEXT_BYTES / 4, "{shard}: {peak}");
     }
-    assert_eq!(read().await.unwrap(), TEXT_BYTES);
 }
 
 #[tokio::test]
