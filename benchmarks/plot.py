@@ -1,7 +1,7 @@
 """Draws latency against load, from reports that `tidemark bench run --json` saved.
 
 pip install matplotlib
-python benchmarks/plot.py docs/latency.svg REPORT...
+python benchmarks/plot.py latency.svg REPORT...
 """
 
 import argparse

@@ -255,3 +255,47 @@ Each figure is the range of three runs of the whole command. Later imports end w
 | `import` | 500,000 of those, 723 MB | 9.5-12.7 s | 238 MB |
 | `import --blank-vectors` | 2,000 opinions, 30 MB of text | 0.8-1.6 s | 127 MB |
 | `search qualified immunity` | 502,000 filings | 0.01-0.02 s | 20 MB |
+
+## 0.2.0 on 64 cores
+
+20 million documents and 30,000 writes/s into each index, with keys, TLS and HTTP/2. There are 2 x 3 shards of 8 cores, and three machines of
+5-6 cores that each run a log node and a gateway. The load comes from other machines. Each core has 4 GiB, a round trip takes 2-3 ms, and traffic
+passes through a tunnel on the same cores. Each row is one run.
+
+```sh
+export TIDEMARK_OPINIONS=FOLDER    # for real text
+tidemark bench load                # with --near-duplicates 50000 for real text
+tidemark bench run --searches 3800 --seconds 180 --warm-up 30 --checks 20
+```
+
+| Workload | Searches/s | For | p50, p99 (ms) | Shed | Writes' p99: acknowledged, searchable (ms) | Counts |
+| --- | --- | --- | --- | --- | --- | --- |
+| Real text, four runs in this order † | 3,800 | 3 min | 50, 169 | 0.18% | 158, 352 | **Yes** |
+| | 4,100 | 3 min | 43, 118 | 0.09% | 124, 272 | **Yes** |
+| | 4,100 | 3 min | 57, 272 | 0.7% | 126, 397 | No |
+| | 3,800 | 3 min | 52, missed | 1.1% | 127, 406 | No |
+| Stand-in | 6,000 | 9.5 min | 54, missed | 3.7%, nearly all after five minutes | 101, 1,130 | No |
+| Stand-in, `ada0c6d` | 6,000 | 3 min | 39, 153 | 0.35% | 112, 344 | **Yes** |
+| | 7,000; 8,000; 8,000 ‡ | 3 min each | 65-84, missed | 4%; 8%; 10% | | No |
+| | Straight after those, 7,000; 6,000 ‡ | 3 min each | 92-104, missed | 29%; 33% | | No |
+
+† That version's writes added 3,000 documents a second, so the last run had 22.5 million.
+
+‡ With the token files in memory, for want of disk. By the last of these the stores had outgrown memory.
+
+No checked answer broke a promise, and every keyword top 100 was exact. Dense recall@100 was 0.96 or more for each kind of search and filter.
+Runs of under two minutes read 15-25% too high, because large merges have not begun. No run of 30 minutes has been made.
+
+![Latency against load](latency-of-0.2.0.svg)
+
+[`benchmarks/plot.py`](../benchmarks/plot.py) draws this from steps of 30-60 s, on builds shortly before 0.2.0. A p99 is left off where over 1% were shed.
+
+| Cost under load | Real text | Stand-in |
+| --- | --- | --- |
+| CPU ms a search | 7.7-9.1 | 4.7-4.9 |
+| Of that: keyword and statistics, dense, token | 4.2, 2.4, 0.2 | 1.9, 1.7, 0.3 |
+| CPU µs a write, with three copies, gateway and log | 105-113 | 104-111 |
+| Of that, on one copy | 23-25 | 26 |
+| Disk, bytes a document a copy | 1,840 | 1,860-1,930 |
+| Memory that can't be paged out, bytes a document | 400-460 | 410-440 |
+| Loading, s | 221; 280 | 171; 196; 160 with two loaders |

@@ -45,3 +45,24 @@ d92af2c8, in turn on the same machines. Three always have the log nodes.
 | On six | On the other two, which stay half idle | 65-93; 69-102; 181-287 | 3,660-4,310/s |
 
 The fourth pair adds about 8%, where its share is 33%. Each copy takes 1.3 cores for writes, and a gateway beside a busy shard answers later.
+
+## With less memory
+
+af9acae9 added [large blocks](large-blocks.md), the guard's witnesses, and keyword and dense gains of 4-14% each on one machine. On new Zen 5 machines, straight after a load, its shards held 6.9 GB and took no faults.
+It answered at most 4,780/s, and went on doing so when offered 6,000. [The manual](../docs/performance.md#the-full-workload-on-64-cores) has the steps.
+
+**The stages' gains did not show.** Keyword took 3.83 ms against 3.77, and dense 2.37 against 2.40. The machines and the stores' ages differed, so a gain of a few percent can't be told from none.
+
+## What 6,000 a second would take
+
+Writes take 13 cores, and tunnels, the hosts and idle moments about 12. That leaves 39 at the highest rate, and about 31 while p99 holds. So a search must come from 8.2 ms to 5.2.
+
+Three lines of work each tried for an hour to halve a part of the keyword stage without adding bytes, and gained a tenth at most: [words](keyword-fixed-costs.md), [paragraphs](keyword-paragraphs.md) and [conditions](glances-and-floors.md).
+
+| Step | It might give |
+| --- | --- |
+| The packaged build's profile-guided optimisation, which these runs lacked | 0.7 ms |
+| The whole heap in huge pages, where 55-64% is now | Unknown; the dense stage mostly waits for memory |
+| Forward rows for conditions, which need a new format | 0.6 ms |
+| Splitting each text into words once, and not on every copy and again at its death | 2-3 cores |
+| Two partitions on machines of equal speed, with gateways apart | 5-10% |
