@@ -37,3 +37,12 @@ All of it is from one machine of 32 cores, with debug builds, while other work k
 | Processes: 60,000 filings, 2 to 8 to 32 partitions of two replicas, under `tidemark check`. Three times in each split, a parent, a child and a log node were killed and one disk was wiped | The check passed. The splits took 43 and 76 s. Of 140 searches under a hold, 123 gave the same bits and 17 timed out. The run can't tell the kills' share in those from the load's |
 
 Not measured: the time and CPU of cutting a large partition, and searches' latency meanwhile.
+
+## Two faults that a second reader found
+
+Both were found by reading. Their tests are in the map's `plan/tests/phases.rs`, and fail without the fixes.
+
+- **Parents retired on one good copy.** A child's replica on a full disk stays ready while its checkpoint falls behind the log. If it then stopped, only the other was waited for, and losing that disk lost writes.
+  Asking for settled children at the switch was rejected on paper: the parents move the trim point every few seconds, so dozens of children would never all be past it at once.
+  Retiring now needs as many good copies as trimming does. A dead replica counts by its last report, so one death does not stall a split that has no spare.
+- **The map switched to empty children.** Parents that stand down for a recovery look gone, and a disk lists a child before copying it. Together those looked like a forgotten split, and the children then had nobody to copy.

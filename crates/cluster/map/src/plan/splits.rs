@@ -11,7 +11,7 @@ use tidemark_wire::{
     splits::Splits,
 };
 
-use super::{Observations, REPLACE_AFTER, copies::Copies, served::served};
+use super::{Observations, REPLACE_AFTER, copies::Copies, served::served, trim::needed_to_trim};
 use crate::{
     redundancy::{Redundancy, count_zones, voters_outlive_a_zone},
     roster::Roster,
@@ -143,17 +143,22 @@ impl Judge<'_> {
         })
     }
 
-    /// Whether all the children's replicas are ready, and two of each can go on from the log alone: trimming waits for no
-    /// more. One that is dead is not waited for, since only the parents' shards may be left to replace it.
+    /// Whether all the children's replicas are ready, and enough of each can go on from the log alone: as many as trimming
+    /// waits for. A dead one counts by what it last saved, since only the parents' shards may be left to replace it.
     fn can_retire(&self) -> bool {
-        let stands_alone = |child| {
-            let is_settled = |replica: &Member| {
-                let saved = self.ready_report(replica).and_then(|report| report.checkpointed);
+        let needed = needed_to_trim(self.roster, self.seen);
+        let stands_alone = |child: Partition| {
+            let is_settled = |replica: &&Member| {
+                let report = match self.seen.is_dead(&replica.address) {
+                    true => self.seen.last_report(&replica.address).filter(|it| it.partition == Some(child)),
+                    false => self.ready_report(replica),
+                };
+                let saved = report.and_then(|report| report.checkpointed);
                 saved.zip(self.seen.allowed_point(child)).is_some_and(|(saved, point)| saved.reaches(&point))
             };
             let all = self.roster.members().filter(|it| it.partition == Some(child));
-            let needed = self.staying(child).count().clamp(1, self.roster.settings.copies_needed());
-            all.filter(|it| is_settled(it)).count() >= needed
+            needed[usize::from(child.number)].is_met_by(all.filter(is_settled).map(|replica| &replica.zone))
+                && self.staying(child).any(|replica| is_settled(&replica))
                 && self.staying(child).all(|replica| self.ready_report(replica).is_some())
         };
         self.seen.listened() >= self.seen.serving_since + RETIRE_AFTER
@@ -169,6 +174,11 @@ impl Judge<'_> {
             !self.copies.has_ready(parent) && !self.staying(parent).any(may_have)
         };
         if self.seen.listened() < REPLACE_AFTER || !serving.partitions().any(is_gone) {
+            return None;
+        }
+        // Parents that stand down for a recovery look gone too, and a disk lists a child before any of it is copied.
+        let mut filling = self.roster.partitionings().filling().into_iter().flat_map(|it| it.partitions());
+        if filling.any(|child| self.copies.checkpoints(child).is_empty()) {
             return None;
         }
         let on_disks = BTreeSet::from_iter(self.seen.recent().flat_map(|it| &it.report.disk.copies));

@@ -8,6 +8,7 @@ use tidemark_wire::map::{Claim, Identity, Member, Report, Settings, TrimPoint};
 use super::*;
 
 mod disks;
+mod phases;
 mod trims;
 
 /// A roster, and nodes that keep sending their last heartbeat until they are stopped.

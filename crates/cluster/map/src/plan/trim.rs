@@ -128,7 +128,7 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
 ///
 /// They must be in two zones if the voters can outlive a zone, and the partition has replicas in two that are not dead.
 /// A partition that was in three zones waits for a second even if that is dead: one lost zone would have left it two.
-fn needed_to_trim(roster: &Roster, seen: &Observations) -> Vec<Redundancy> {
+pub(super) fn needed_to_trim(roster: &Roster, seen: &Observations) -> Vec<Redundancy> {
     let mut partitions = vec![Vec::new(); roster.settings.partitions.into()];
     for (number, member) in roster.serving_members() {
         if !member.draining && seen.silence(&member.address) < AWAITED_FOR {

@@ -1,0 +1,70 @@
+//! A split does not rely on children that could not stand alone.
+
+use super::*;
+use crate::plan::splits::begin;
+
+const PARENTS: &str = "a1 b1";
+
+/// One partition, whose two children have been given two shards each. Returns those shards too.
+fn filling() -> (Cluster, String) {
+    let mut cluster = Cluster::new(1, 2);
+    cluster.start(Role::Shard, PARENTS);
+    cluster.settle();
+    cluster.start(Role::Shard, "a-spare1 a-spare2 b-spare1 b-spare2");
+    cluster.wait(40);
+    begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    cluster.wait(1);
+    let children = cluster.names(|member| member.partition.is_some_and(|it| it.factor == 2));
+    assert_eq!(children.split(' ').count(), 4);
+    (cluster, children)
+}
+
+#[test]
+fn parents_stay_while_a_childs_second_copy_cannot_follow_the_log() {
+    for (saved, may_retire) in [("1.1.1", false), ("9.9.9", true)] {
+        let (mut cluster, children) = filling();
+        cluster.checkpoint(PARENTS, "9.9.9");
+        let (stopped, others) = children.split_once(' ').unwrap();
+        cluster.checkpoint(stopped, saved);
+        cluster.checkpoint(others, "9.9.9");
+        cluster.wait(1);
+        assert_eq!(cluster.roster.settings.partitions, 2);
+
+        cluster.stop(stopped);
+        cluster.wait(60);
+        assert_eq!(cluster.roster.partitionings().retiring().is_none(), may_retire, "it had saved {saved}");
+
+        cluster.start(Role::Shard, "c-spare");
+        cluster.wait(5);
+        if !may_retire {
+            cluster.checkpoint("c-spare", "9.9.9");
+            cluster.wait(1);
+        }
+        assert!(cluster.roster.partitionings().retiring().is_none());
+    }
+}
+
+#[test]
+fn parents_stay_while_a_child_has_only_dead_replicas() {
+    let (mut cluster, children) = filling();
+    cluster.checkpoint(&children, "9.9.9");
+    cluster.wait(1);
+    children.split(' ').for_each(|name| cluster.stop(name));
+    cluster.wait(60);
+    assert!(cluster.roster.partitionings().retiring().is_some());
+}
+
+#[test]
+fn parents_that_stand_down_are_not_replaced_by_children_that_have_copied_nothing() {
+    let (mut cluster, children) = filling();
+    let partitioning = cluster.roster.partitionings().filling().unwrap();
+    for name in children.split(' ') {
+        let slots = partitioning.slots(cluster.member(name).partition.unwrap());
+        cluster.running.get_mut(name).unwrap().report.disk.copies = [slots].into();
+    }
+    for name in PARENTS.split(' ') {
+        cluster.running.get_mut(name).unwrap().report = Report::default();
+    }
+    cluster.wait(40);
+    assert_eq!(cluster.roster.settings.partitions, 1);
+}
