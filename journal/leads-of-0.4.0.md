@@ -9,7 +9,6 @@ The models that tested 0.4.0's changes saw or reasoned out the following, and ha
 - A shard that rejoins with commit numbers above a recovery's may pass over the writes since that recovery, and the next forced recovery may not tell the admin to go back that far.
 - Screening compares a put's unlifted stamp with a partition's lifted ones. After two lost recoveries, a delayed put that matches a rule may be taken for a late copy, and leave no veil.
 - A retired parent's disk that returns after a forced recovery hands nothing over.
-- Westlaw's `jur**` allows two more letters. Here it is read as `jur!`, with no warning. docs/coming-from.md says so.
 - While one index holds next to nothing, a stage's count of documents left out can differ with the number of partitions. Hits and scores do not.
 - A veil that an earlier release exported lists no recoveries, and is judged by its stamp alone.
 

@@ -87,6 +87,8 @@ fn a_malformed_query_is_refused_at_its_place_and_passes_as_plain_words() {
         ("NOT a", Problem::OnlyExcludes, 1),
         ("a OR (NOT b)", Problem::OnlyExcludes, 1),
         ("wom*n", Problem::MisplacedWildcard, 4),
+        ("jur**", Problem::MisplacedWildcard, 5),
+        ("\"grand jur***\" /s secrecy", Problem::MisplacedWildcard, 12),
         ("x a!", Problem::ShortRoot, 3),
     ] {
         let error = Query::parse(query, Syntax::Legal).unwrap_err();

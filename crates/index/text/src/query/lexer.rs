@@ -335,6 +335,10 @@ impl<'a> Lexer<'a> {
             }
             word.root = !is_broken && self.text[word.place.end..].starts_with(['!', '*']);
             if word.root {
+                // In Westlaw `jur**` allows two more letters, so a root would find far more than was meant.
+                if self.text[word.place.end..].starts_with("**") && self.terms.grammar() == Grammar::Current {
+                    return Err(self.error(word.place.end + 1, Problem::MisplacedWildcard));
+                }
                 self.terms.note_root(&word.text).map_err(|problem| self.error(word.place.start, problem))?;
             }
         }
