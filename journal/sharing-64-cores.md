@@ -53,6 +53,14 @@ It answered at most 4,780/s, and went on doing so when offered 6,000. [The manua
 
 **The stages' gains did not show.** Keyword took 3.83 ms against 3.77, and dense 2.37 against 2.40. The machines and the stores' ages differed, so a gain of a few percent can't be told from none.
 
+## Thirty minutes at 3,500 a second
+
+The same cluster went on at 3,500/s. After 15 minutes it shed 21%. Files had grown to 19-20 GB and anonymous memory to 7.7-8.2, which leaves about 3 GB for a merge's output.
+Five shards read 60-80 MB/s from disk, the three beside log nodes among them. Partition 0 had three of those five, with queues of 80-430 ms, while partition 1's shards had none and were 11-20% idle.
+One shard was down to 2.7 GB of free disk and 29 keyword files.
+
+**So memory is the next bottleneck, ahead of CPU.** Try, in order: keep a merge's output from evicting pages; keep the log's batches out of the cache; leave texts on disk by design; and shrink the table of cells.
+
 ## What 6,000 a second would take
 
 Writes take 13 cores, and tunnels, the hosts and idle moments about 12. That leaves 39 at the highest rate, and about 31 while p99 holds. So a search must come from 8.2 ms to 5.2.

@@ -68,3 +68,22 @@ fn parents_that_stand_down_are_not_replaced_by_children_that_have_copied_nothing
     cluster.wait(40);
     assert_eq!(cluster.roster.settings.partitions, 1);
 }
+
+/// A known issue: a child that is left with one replica is not given another child's third.
+#[test]
+#[should_panic(expected = "the split has not switched")]
+fn a_split_goes_on_while_its_children_have_two_shards_each_between_them() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.start(Role::Shard, "a1 a2 a3 a-spare1 a-spare2 a-spare3 a-spare4 a-spare5");
+    cluster.settle();
+    cluster.wait(40);
+    begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    cluster.wait(1);
+    let pair = cluster.layout().into_iter().find(|names| names.split(' ').count() == 2).unwrap();
+    cluster.stop(pair.split_once(' ').unwrap().0);
+    for _ in 0..3 {
+        cluster.settle();
+        cluster.wait(40);
+    }
+    assert_eq!(cluster.roster.settings.partitions, 2, "the split has not switched");
+}
