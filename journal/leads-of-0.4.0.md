@@ -18,6 +18,8 @@ Follow these soon. Of sixteen earlier leads of this kind, fifteen were real. The
 
 - In story seed 72930, one of 2,000, an erasure waited over 240 s for the log after both replicas of a partition had moved to new addresses. `needed_to_trim` may count the dead addresses' zones for a day.
 - After a split, `tidemark up --partitions` takes only the first number of partitions, and `status` shows a warning for each shard that was reassigned.
+- A restore now stays closed while a veil covers a filing's latest revision. If the writers send no watermarks, it stays so even after they have corrected that filing, until `tidemark open`.
+  The script `replay_seals_forever`, which never opens it, therefore gives no verdict.
 - An unreadable last copy of a parked file may keep its host from ever being `ready`.
 - A gateway that stalls for a second may refuse unstamped corrections for the next one.
 - While one keyword writer is behind the last import or restore, any writer's new filing in a docket with an ended seal closes the cluster, and again after each `tidemark open`. A backfill could lock analysts out for days.
