@@ -57,6 +57,8 @@ struct Contents {
     bytes: Vec<u8>,
     /// `bytes[..synced]` is durable.
     synced: usize,
+    /// How many of the first bytes have been dropped from the cache.
+    forgotten: usize,
     /// The durable contents, if an unsynced truncation has cut into them.
     before_truncation: Option<Vec<u8>>,
     /// A sync failed. As on Linux, the bytes past `synced` stay readable but no later sync writes them.
@@ -179,6 +181,12 @@ impl MemoryDisk {
     /// What has been written to the files.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
+    }
+
+    /// What has been written to the files, and not dropped by [`File::forget_cached`].
+    pub fn cached_bytes(&self) -> u64 {
+        let cached = |contents: &Contents| contents.bytes.len().saturating_sub(contents.forgotten) as u64;
+        self.0.lock().names.values().map(|inode| cached(&inode.lock())).sum()
     }
 
     pub fn snapshot(&self) -> DiskImage {
@@ -521,6 +529,7 @@ impl File for MemoryFile {
         if std::mem::take(&mut contents.sync_failed) {
             contents.bytes[contents.synced..].fill(0);
         }
+        contents.forgotten = contents.synced;
         Ok(())
     }
 }

@@ -19,6 +19,10 @@ use crate::archive::Archive;
 /// Space is freed a file at a time; this is a second or two of writes.
 const FILE_BYTES: u64 = 32 << 20;
 
+/// Only so many of the newest files stay in the system's cache, for shards that are a few seconds behind. The others
+/// are seldom read, and would push out the files of a shard on the same machine.
+const CACHED_FILES: u64 = 2;
+
 /// Batches leave this much free, or an eighth of a small disk, so that Raft can go on saving deletes and the
 /// trim points that free the rest.
 const RESERVE_BYTES: u64 = 512 << 20;
@@ -245,6 +249,10 @@ impl Appender {
         let named = created.and_then(|file| disk.sync_dir(&self.folder.name()).map(|()| file));
         let file = named.inspect_err(|_| self.discard(number))?;
         self.next_file += 1;
+        if let Some(shipped) = number.checked_sub(CACHED_FILES) {
+            // It may have been removed already.
+            let _ = self.folder.disk.open(&self.folder.path(shipped)).and_then(|file| file.forget_cached());
+        }
         Ok(OpenFile { number, file, bytes: 0 })
     }
 

@@ -70,6 +70,20 @@ async fn a_power_loss_at_any_step_keeps_every_acknowledged_batch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn older_files_leave_the_cache_and_can_still_be_read() {
+    let bed = Testbed::new(1);
+    let store = open(&bed).await;
+    // Two fill a file.
+    let put_bytes = 1_700_000;
+    for number in 0..5 {
+        store.store(batch(number, put_bytes)).await.unwrap();
+    }
+    let newest_bytes: usize = (2..5).map(|number| batch(number, put_bytes).len()).sum();
+    assert_eq!(bed.disk(NODE).cached_bytes(), newest_bytes as u64);
+    assert!(whole(&store, 0).await == Some(batch(0, put_bytes)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_that_a_start_finds_survives_a_power_loss_even_if_its_sync_failed() {
     for (seed, steps, goes_on) in
         (0..10).flat_map(|seed| (0..8).flat_map(move |steps| [false, true].map(|on| (seed, steps, on))))
