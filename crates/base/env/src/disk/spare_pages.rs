@@ -3,8 +3,10 @@
 //! Some virtual machines give memory back to their host two seconds after it is freed. Taking it again costs ten
 //! times as much as writing it, and a shard removes and writes files all the time. So on such a machine, the pages
 //! that a removal frees are at once taken again, to cache a nameless file that is all one hole. That takes no room on
-//! the disk, holds only zeros, and is evicted like any cache. It is dropped piece by piece, just before as much is
-//! written elsewhere. See journal/cost-of-a-write.md.
+//! the disk, and holds only zeros. It is dropped piece by piece, just before as much is written elsewhere. See
+//! journal/cost-of-a-write.md.
+//!
+//! The kernel would evict older pages before these, although searches want those. So holes give way before memory is full.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +20,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{cached_parts, page_ins::excused};
+use super::{cache_room, cached_parts, page_ins::excused};
 
 /// Only free memory in pieces of this size goes back to the host.
 const PAGE_BYTES: u64 = 2 << 20;
@@ -32,13 +34,16 @@ pub struct SparePages {
     folder: Option<PathBuf>,
     /// The nameless files, each with its part that is still cached.
     holes: Mutex<VecDeque<(Arc<File>, Range<u64>)>>,
+    /// [`cache_room::excess_bytes`], unless a test says otherwise.
+    excess_bytes: fn() -> u64,
 }
 
 impl SparePages {
     pub fn new(folder: &Path) -> Self {
         let is_useful =
             fs::read_to_string(REPORTING_ORDER).is_ok_and(|order| order.trim().parse::<u8>().is_ok());
-        Self { folder: is_useful.then(|| folder.into()), holes: Mutex::default() }
+        let folder = is_useful.then(|| folder.into());
+        Self { folder, holes: Mutex::default(), excess_bytes: cache_room::excess_bytes }
     }
 
     fn bytes(&self) -> u64 {
@@ -53,17 +58,23 @@ impl SparePages {
         // Freeing a removed file's blocks may read the disk. Searches verify all that they read from then until the
         // excused call ends, so nothing slow may follow within it.
         excused(|| drop((mapping, file)));
-        let bytes = freed.min(MOST_BYTES.saturating_sub(self.bytes())) / PAGE_BYTES * PAGE_BYTES;
-        if let Some(folder) = folder.filter(|_| bytes > 0)
+        let Some(folder) = folder else { return };
+        let spare = freed.saturating_sub((self.excess_bytes)());
+        let bytes = spare.min(MOST_BYTES.saturating_sub(self.bytes())) / PAGE_BYTES * PAGE_BYTES;
+        if bytes > 0
             && let Ok(hole) = cached_hole(folder, bytes)
         {
             self.holes.lock().push_back((Arc::new(hole), 0..bytes));
         }
     }
 
-    /// Frees the pages that a write of this size is about to take.
+    /// Frees the pages that a write of this size is about to take, and more if memory is nearly full.
     pub fn make_room(&self, bytes: usize) {
-        for _ in 0..bytes as u64 / PAGE_BYTES {
+        let pages = bytes as u64 / PAGE_BYTES;
+        if pages == 0 || self.bytes() == 0 {
+            return;
+        }
+        for _ in 0..pages + (self.excess_bytes)() / PAGE_BYTES {
             let mut holes = self.holes.lock();
             let Some((hole, cached)) = holes.front_mut() else { return };
             let (hole, offset) = (hole.clone(), cached.start);
@@ -97,10 +108,31 @@ fn cached_hole(_: &Path, _: u64) -> io::Result<File> {
 mod tests {
     use super::*;
 
+    fn spares_in(folder: &Path, excess_bytes: fn() -> u64) -> SparePages {
+        SparePages { folder: Some(folder.into()), holes: Mutex::default(), excess_bytes }
+    }
+
+    #[test]
+    fn holes_give_way_where_memory_is_nearly_full() {
+        let folder = tempfile::tempdir().unwrap();
+        let spares = spares_in(folder.path(), || 2 * PAGE_BYTES);
+        let mut removed = tempfile::tempfile_in(folder.path()).unwrap();
+        io::Write::write_all(&mut removed, &vec![7; 2 * PAGE_BYTES as usize]).unwrap();
+        // SAFETY: nothing writes to the file while it is mapped.
+        let mapping = unsafe { memmap2::Mmap::map(&removed) }.unwrap();
+        spares.keep(removed, mapping);
+        assert_eq!(spares.bytes(), 0);
+
+        let hole = tempfile::tempfile_in(folder.path()).unwrap();
+        spares.holes.lock().push_back((Arc::new(hole), 0..5 * PAGE_BYTES));
+        spares.make_room(PAGE_BYTES as usize);
+        assert_eq!(spares.bytes(), 2 * PAGE_BYTES);
+    }
+
     #[test]
     fn only_a_removed_files_pages_are_kept_with_none_of_its_contents_and_only_until_they_are_used() {
         let folder = tempfile::tempdir().unwrap();
-        let spares = SparePages { folder: Some(folder.path().into()), holes: Mutex::default() };
+        let spares = spares_in(folder.path(), || 0);
         let (path, contents) = (folder.path().join("segment"), vec![7; 2 * PAGE_BYTES as usize]);
         let retire = |is_removed: bool| {
             fs::write(&path, &contents).unwrap();
