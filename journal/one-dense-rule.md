@@ -28,6 +28,25 @@ The plan in [cell-table.md](cell-table.md) said that rounds follow from the quer
 `dense_answers_are_the_same_with_any_number_of_partitions` compares real stores in 1, 2, 3, 8 and 32 partitions, under filters, required words, ties, moves, holds, skewed views and mass seals.
 The lone partition applies the rule by another path, so it also serves as the reference.
 
+## The count of documents left out
+
+While an index holds at most 16,384 of a partition's documents, that partition looks for the ones left out in a pass of its own, and stops it by its own rows. So `left_out` can depend on the partitions.
+
+No promise forbids that. Promise 8, and so promise 12, repeat hits, order and scores, and a receipt does too. The count is of would-be candidates, and promise 7 lets the dense stage miss a neighbour.
+To see how far it strays, real stores with 300 token vectors for 12,000 documents were searched 960 times, in 2, 3, 8 and 32 partitions and in one.
+
+| Search | Of 7,680 counts, those that differ from the lone partition's |
+| --- | --- |
+| `exact` | None |
+| Approximate | 3, each by one: 93 against 94 twice, and 97 against 96 |
+
+| Way to make them equal | Why not |
+| --- | --- |
+| One pass always | With no eligible rows to stop it, every search scores every row, just when a fleet of writers is down or has not begun |
+| A second survey and umpire, for the rows left out | A new protocol and a further round. The partitions would also have to agree that the index is nearly empty, and old holds' counts would change |
+
+So the code stays, and api.md now says that the count is as approximate as the candidates. The tests bound the difference, also for a hold across a split, and allow none for the keyword stage or `exact`.
+
 ## Tuning
 
 The store's benchmark with `--cluster --bare --dense-only`: 16 million real-text vectors in two partitions, at rest, 2,000 searches, with recall over 750. Times are thread CPU of both partitions

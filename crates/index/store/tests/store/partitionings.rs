@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_core::{Commit, Commits, Condition, DocKey, Filter, Index, PerIndex, Scalar, SlotRange, View};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{Candidate, DenseStage, Gather, Gathered, Inquiry, best_first};
+use tidemark_requests::{Candidate, DenseStage, Gather, Gathered, Inquiry, StageList, best_first};
 use tidemark_store::{Store, StoreConfig, Tier};
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
@@ -26,6 +26,7 @@ struct Cluster(Vec<(SlotRange, Store)>);
 struct Answer {
     candidates: Vec<Candidate>,
     left_out: PerIndex<Vec<DocKey>>,
+    left_out_by_keyword_stage: PerIndex<Vec<DocKey>>,
 }
 
 impl Cluster {
@@ -82,22 +83,39 @@ impl Cluster {
 
 impl Answer {
     fn of(replies: &[Gathered], wanted: usize) -> Self {
-        let mut candidates = Vec::from_iter(replies.iter().flat_map(|reply| reply.dense.candidates.clone()));
-        candidates.sort_by(|a, b| best_first((a.score, a.key), (b.score, b.key)));
-        candidates.truncate(wanted);
-        let left_out = PerIndex::from_fn(|index| {
-            let lacking =
-                replies.iter().flat_map(|reply| &reply.dense.left_out).filter(|it| it.lacking[index]);
-            let mut all = Vec::from_iter(lacking.map(|it| ((it.score, it.key), true)));
-            all.extend(candidates.iter().map(|it| ((it.score, it.key), false)));
-            all.sort_by(|a, b| best_first(a.0, b.0));
-            all.into_iter()
-                .take(wanted)
-                .filter_map(|((_, key), is_lacking)| is_lacking.then_some(key))
-                .collect()
-        });
-        Self { candidates, left_out }
+        let (candidates, left_out) = merge(replies.iter().map(|reply| &reply.dense), wanted);
+        let left_out_by_keyword_stage = merge(replies.iter().map(|reply| &reply.keyword), wanted).1;
+        Self { candidates, left_out, left_out_by_keyword_stage }
     }
+
+    /// While an index holds next to nothing, each partition decides for itself how far to look for the neighbours that it lacks.
+    /// So an approximate search may miss other ones in other partitions. Nothing else may differ.
+    fn is_same_but_for_missed_neighbours(&self, other: &Self, request: &Gather) -> bool {
+        let most_missed = 1 + request.candidates as usize / 50;
+        let is_close =
+            |index| self.left_out[index].len().abs_diff(other.left_out[index].len()) <= most_missed;
+        self.candidates == other.candidates
+            && self.left_out_by_keyword_stage == other.left_out_by_keyword_stage
+            && Index::ALL.into_iter().all(is_close)
+    }
+}
+
+/// The cluster's candidates in one stage, and for each index the documents that would be among them if it had them.
+fn merge<'a>(
+    lists: impl Iterator<Item = &'a StageList> + Clone,
+    wanted: usize,
+) -> (Vec<Candidate>, PerIndex<Vec<DocKey>>) {
+    let mut candidates = Vec::from_iter(lists.clone().flat_map(|list| list.candidates.clone()));
+    candidates.sort_by(|a, b| best_first((a.score, a.key), (b.score, b.key)));
+    candidates.truncate(wanted);
+    let left_out = PerIndex::from_fn(|index| {
+        let lacking = lists.clone().flat_map(|list| &list.left_out).filter(|it| it.lacking[index]);
+        let mut all = Vec::from_iter(lacking.map(|it| ((it.score, it.key), true)));
+        all.extend(candidates.iter().map(|it| ((it.score, it.key), false)));
+        all.sort_by(|a, b| best_first(a.0, b.0));
+        all.into_iter().take(wanted).filter_map(|((_, key), is_lacking)| is_lacking.then_some(key)).collect()
+    });
+    (candidates, left_out)
 }
 
 fn vector(random: &mut StdRng) -> Vec<f32> {
@@ -223,6 +241,7 @@ fn compare(seed: u64, with_tokens: u32, scarce_documents: usize) -> BTreeMap<&'s
                 {
                     assert_eq!(found, expected, "{place}, rank {rank}");
                 }
+                assert!(found.is_same_but_for_missed_neighbours(&expected, &request), "{place}");
                 assert!(with_tokens < DOCUMENTS || found.left_out == expected.left_out, "{place}");
                 count("in one round", rounds == 0);
                 count("in over three rounds", rounds > 2);
@@ -327,4 +346,41 @@ fn a_hold_keeps_its_approximate_answers_in_children_that_were_cut_during_a_move(
         approximate += usize::from(children.search(&request).0 != answer);
     }
     assert!(approximate > 0, "every answer was exact");
+}
+
+/// The parent has too many token vectors to search in two passes, and its children have not.
+#[test]
+fn a_hold_counts_what_a_nearly_empty_index_left_out_before_and_after_a_split() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let parent = Cluster::new(1, 100);
+    let whole = &parent.0[0].1;
+    let mut history = History::new();
+    let puts = Vec::from_iter((0..DOCUMENTS).map(|document| put(document, 1, random)));
+    for (index, count) in Index::ALL.into_iter().zip([puts.len(), puts.len(), 300]) {
+        history.commit(index, puts[..count].to_vec());
+    }
+    for step in 0..8 {
+        history.directives = directives(whole, step, random).iter().map(Directive::encode).collect();
+        history.commit_to_all([]);
+        parent.follow(&history, random);
+    }
+    let held = history.view();
+    history.hold(held.at);
+    history.commit(Index::Token, puts[300..].to_vec());
+    history.commit_to_all([]);
+    history.expire();
+    parent.follow(&history, random);
+    compact(whole);
+
+    let children = Cluster::on_disks(8, 100, |slots| child_of(whole, slots));
+    let mut with_most_left_out = 0;
+    for _ in 0..60 {
+        let mut request = any_search(whole, held, random);
+        let before = parent.search(&request).0;
+        assert!(children.search(&request).0.is_same_but_for_missed_neighbours(&before, &request));
+        with_most_left_out += usize::from(2 * before.left_out.token.len() > request.candidates as usize);
+        request.dense.as_mut().unwrap().exact = true;
+        assert_eq!(children.search(&request).0, parent.search(&request).0);
+    }
+    assert!(with_most_left_out >= 30, "{with_most_left_out}");
 }
