@@ -63,4 +63,5 @@ The failure's message listed no copies, so the store was the first suspect. It n
 Each older load passed 200 new seeds. No run has a restore, which needs HTTP, or a put without a stamp under faults.
 
 After the fix for late copies, seeds 71000 to 72999 gave no wrong answer. In seed 72930 an erasure had not finished after 240 s, because the log nodes kept their batches.
-Both replicas of one partition had moved to new addresses, and were ready. The likely cause, not confirmed, is `needed_to_trim`: it counts the dead addresses' zones for a day, and so may wait for a copy in a second zone.
+Both replicas of one partition had moved to new addresses, and were ready. Later commits changed that seed's course, but a story with those two moves stalled in the same way:
+trimming [counted the dead addresses' zones](bugs/zone-holds-both-copies.md), and waited for a copy in a second one.

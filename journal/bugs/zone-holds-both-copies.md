@@ -25,6 +25,10 @@ Reading the other paths showed the same blindness three more times.
 Trimming has a second question, since a partition may be left in one zone by its repairs. If it had two zones and one is dead, it trims on the other alone, or the log would fill.
 If it had three, one lost zone leaves two, so it waits.
 
+That rule first counted dead addresses for a day, even after others had replaced them. A partition whose two replicas had both moved to the third zone thus seemed to be in three, and neither
+the log nor an erasure went on. It now waits only while it lacks replicas. By then the status names its shortfall, so promise 11 does not rest on the wait.
+Letting each newcomer cancel one dead zone was rejected: with three replicas, the first spare would have ended the wait.
+
 **Cost.** A put waits for the quickest distant copy. Over lossy links that is what a cluster with one log node in each zone always paid.
 
 **Test.** `zones.rs` in the simulation, and the mishap that destroys a zone under load, which passed its first 60 seeds.

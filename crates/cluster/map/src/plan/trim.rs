@@ -128,6 +128,7 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
 ///
 /// They must be in two zones if the voters can outlive a zone, and the partition has replicas in two that are not dead.
 /// A partition that was in three zones waits for a second even if that is dead: one lost zone would have left it two.
+/// That ends once it has all its replicas again, since nothing more will then come to replace the dead.
 pub(super) fn needed_to_trim(roster: &Roster, seen: &Observations) -> Vec<Redundancy> {
     let mut partitions = vec![Vec::new(); roster.settings.partitions.into()];
     for (number, member) in roster.serving_members() {
@@ -139,7 +140,8 @@ pub(super) fn needed_to_trim(roster: &Roster, seen: &Observations) -> Vec<Redund
     let lives = |member: &&Member| !seen.is_dead(&member.address) && !seen.has_lost_its_disk(&member.address);
     let needed = |replicas: &Vec<&Member>| {
         let all = || replicas.iter().copied();
-        let is_spread = count_zones(all().filter(lives)) >= 2 || count_zones(all()) >= 3;
+        let is_short = all().filter(lives).count() < roster.settings.replicas.into();
+        let is_spread = count_zones(all().filter(lives)) >= 2 || is_short && count_zones(all()) >= 3;
         Redundancy::new(roster.settings.copies_needed(), counts_zones && is_spread)
     };
     partitions.iter().map(needed).collect()

@@ -634,3 +634,19 @@ fn erasures_survive_the_faults_of_a_few_seeds() {
         assert_eq!(block_on(simulate(seed, Load::Erasure)).failures, [""; 0], "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_ends_after_both_replicas_have_moved_to_the_third_zone() {
+    let (cluster, client) = loaded(Shape { zones: 3, replicas: 2, ..small() }).await;
+    for shard in replicas(&cluster, 0).await {
+        cluster.move_shard(&shard, Some("zone2".into()));
+        sleep(seconds(5)).await;
+    }
+    file(&client, SECRET).await;
+    seal(&client, Index::Keyword, SECRET).await;
+    begin(&client).await;
+    finished(&client).await;
+    for node in cluster.all() {
+        assert_eq!(traces(&cluster, &node), [""; 0], "{node}");
+    }
+}

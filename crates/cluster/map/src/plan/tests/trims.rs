@@ -190,3 +190,21 @@ fn a_drain_waits_for_two_replicas_that_can_go_on_in_all_three_indexes() {
     trimmed.checkpoint("d1", "9.9.9");
     assert_eq!(trimmed.cluster.layout(), ["b1 c1 d1"]);
 }
+
+#[test]
+fn the_zones_of_dead_replicas_count_only_until_those_are_replaced() {
+    for (replicas, lost, successors) in [(2, "a1 b1", "c1 c2"), (3, "a1 a2 b1", "c1 c2 c3")] {
+        let mut cluster = Cluster::new(1, replicas);
+        cluster.start(Role::Shard, lost);
+        cluster.checkpoint(lost, "5.5.5");
+        lost.split(' ').for_each(|name| cluster.stop(name));
+        for name in successors.split(' ') {
+            cluster.wait(40);
+            assert_eq!(cluster.trim_point()[0], "0.0.0", "before {name}");
+            cluster.start(Role::Shard, name);
+            cluster.checkpoint(name, "9.9.9");
+        }
+        cluster.wait(1);
+        assert_eq!(cluster.trim_point()[0], "9.9.9");
+    }
+}
