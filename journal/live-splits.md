@@ -46,3 +46,13 @@ Both were found by reading. Their tests are in the map's `plan/tests/phases.rs`,
   Asking for settled children at the switch was rejected on paper: the parents move the trim point every few seconds, so dozens of children would never all be past it at once.
   Retiring now needs as many good copies as trimming does. A dead replica counts by its last report, so one death does not stall a split that has no spare.
 - **The map switched to empty children.** Parents that stand down for a recovery look gone, and a disk lists a child before copying it. Together those looked like a forgotten split, and the children then had nobody to copy.
+
+## A split that stalled
+
+In seed 108, a child lost one of its two shards while another child had three. A partition gave up a replica only if it kept `replicas`, so the split waited for a new shard although it had enough.
+A filling child or a retiring parent now goes down to two for a partition that has fewer. That covers the same stall after the switch too, where a new leader has no last report of the dead shard.
+
+| Other option | Why not |
+| --- | --- |
+| Give children only two shards, and keep the rest spare | The third replicas would be filled after the switch, when the parents no longer take searches |
+| Take a serving parent's third | Searches would lose a third of that partition's cores for a split that may yet be cancelled |

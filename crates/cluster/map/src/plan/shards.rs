@@ -94,11 +94,25 @@ impl Partition {
 
     /// Whether it has all the copies that it should, not counting `leaver`.
     pub fn is_covered(&self, settings: &Settings, leaver: Option<&Replica>) -> bool {
+        self.has_ready(settings.replicas.into(), settings, leaver)
+    }
+
+    /// Whether it serves no searches, and without `leaver` would still outlive a lost disk, and a lost zone if it does now.
+    fn can_do_without(&self, settings: &Settings, leaver: &Replica) -> bool {
+        let zones = BTreeSet::from_iter(self.staying.iter().map(|replica| &replica.zone));
+        let is_second_zone = self.counts_zones && zones.len() == 2 && self.in_zone(&leaver.zone) == 1;
+        self.duty != Duty::Serving
+            && !is_second_zone
+            && self.has_ready(settings.copies_needed(), settings, Some(leaver))
+    }
+
+    /// Whether it has so many ready replicas, of which enough are settled, not counting `leaver`.
+    fn has_ready(&self, count: usize, settings: &Settings, leaver: Option<&Replica>) -> bool {
         let stays = |replica: &&Replica| leaver.is_none_or(|leaver| leaver.address != replica.address);
         let ready = || self.staying.iter().filter(stays).filter(|replica| replica.is_ready);
         let ready_zones = BTreeSet::from_iter(ready().map(|replica| &replica.zone));
         let needed = Redundancy::new(settings.copies_needed(), self.counts_zones && ready_zones.len() > 1);
-        ready().count() >= settings.replicas.into()
+        ready().count() >= count
             && needed.is_met_by(ready().filter(|replica| replica.is_settled).map(|replica| &replica.zone))
     }
 }
@@ -225,6 +239,15 @@ impl Layout<'_> {
             && self.has_room(replica, short, replica.stored_bytes)
     }
 
+    /// Whether a replica can leave a filling child or a retiring parent that has no surplus, because `short` lacks even the
+    /// copies that a split waits for. It keeps its old copy, since `donor` then lacks a replica.
+    fn can_rescue(&self, donor: usize, replica: &Replica, short: usize) -> bool {
+        replica.can_move
+            && self.partitions[short].staying.len() < self.roster.settings.copies_needed()
+            && self.partitions[donor].can_do_without(&self.roster.settings, replica)
+            && self.has_room(replica, short, 0)
+    }
+
     /// A shard with no partition shows as drained, so it keeps its own until no copy on its disk is needed.
     fn release_drained(&mut self, seen: &Observations) {
         let serving = self.roster.partitionings().serving;
@@ -289,14 +312,16 @@ impl Layout<'_> {
         short.min_by_key(|(_, partition)| (partition.duty, partition.staying.len())).map(|(number, _)| number)
     }
 
-    /// Takes a replica from a partition that is covered without it.
+    /// Takes a replica from a partition that is covered without it, or else one that [can rescue](Self::can_rescue) `short`.
     fn take_surplus_for(&mut self, short: usize) -> Option<Replica> {
         let mut candidates = Vec::new();
         for (number, donor) in self.partitions.iter().enumerate() {
             for (place, replica) in donor.staying.iter().enumerate() {
-                if self.can_donate(number, replica, short) {
+                let is_surplus = self.can_donate(number, replica, short);
+                if is_surplus || self.can_rescue(number, replica, short) {
                     let crowding = self.partitions[short].in_zone(&replica.zone);
                     let rank = (
+                        !is_surplus,
                         !replica.disk.copies.contains(&self.slots(short)),
                         crowding,
                         donor.in_zone(&replica.zone) == 1,

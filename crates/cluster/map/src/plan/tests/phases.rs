@@ -69,9 +69,7 @@ fn parents_that_stand_down_are_not_replaced_by_children_that_have_copied_nothing
     assert_eq!(cluster.roster.settings.partitions, 1);
 }
 
-/// A known issue: a child that is left with one replica is not given another child's third.
 #[test]
-#[should_panic(expected = "the split has not switched")]
 fn a_split_goes_on_while_its_children_have_two_shards_each_between_them() {
     let mut cluster = Cluster::new(1, 3);
     cluster.start(Role::Shard, "a1 a2 a3 a-spare1 a-spare2 a-spare3 a-spare4 a-spare5");
@@ -86,4 +84,23 @@ fn a_split_goes_on_while_its_children_have_two_shards_each_between_them() {
         cluster.wait(40);
     }
     assert_eq!(cluster.roster.settings.partitions, 2, "the split has not switched");
+}
+
+#[test]
+fn a_retiring_parent_gives_its_third_shard_to_a_child_that_has_one_but_keeps_two_zones() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.start(Role::Shard, "a1 a2 b1 a-spare1 a-spare2 b-spare1 b-spare2");
+    cluster.settle();
+    cluster.wait(40);
+    begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.layout(), ["a-spare1 b-spare2", "a-spare2 b-spare1", "a1 a2 b1"]);
+
+    // A new leader does not know what the lost shard had saved.
+    cluster.stop("b-spare2");
+    cluster.seen = Observations::default();
+    cluster.wait(40);
+    assert_eq!(cluster.layout()[2], "a2 b1");
+    cluster.settle();
+    assert_eq!(cluster.roster.splits.other, None);
 }
