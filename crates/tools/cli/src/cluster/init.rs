@@ -39,7 +39,9 @@ pub async fn run(args: Args) -> Result<()> {
     print(format_args!("Waiting for the log nodes {}...", seeds.join(", ")))?;
     let outcome = match tidemark_map::init(&env, &rpc, seeds, settings.clone(), deadline).await {
         Ok(_) => format!("Created a cluster with {}.", settings::describe(&settings)),
-        Err(AdminError::AlreadyExists(found)) if args.if_needed && may_have_begun_with(&found, &settings) => {
+        Err(AdminError::AlreadyExists(found))
+            if args.if_needed && settings::may_have_begun_with(&found, &settings) =>
+        {
             "The cluster already exists.".into()
         }
         Err(error) => return Err(error.into()),
@@ -51,10 +53,4 @@ pub async fn run(args: Args) -> Result<()> {
         saved.context("the cluster exists, but its fields may lack their roles; run `tidemark fields`")?;
     }
     print(outcome)
-}
-
-/// Splits multiply the partitions, and change no other setting.
-fn may_have_begun_with(found: &Settings, first: &Settings) -> bool {
-    found.partitions.is_multiple_of(first.partitions)
-        && *first == Settings { partitions: first.partitions, ..found.clone() }
 }

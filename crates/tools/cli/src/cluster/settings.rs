@@ -70,6 +70,12 @@ impl SettingsArgs {
     }
 }
 
+/// Splits multiply the partitions, and change no other setting.
+pub fn may_have_begun_with(found: &Settings, first: &Settings) -> bool {
+    found.partitions.is_multiple_of(first.partitions)
+        && *first == Settings { partitions: first.partitions, ..found.clone() }
+}
+
 pub fn describe(settings: &Settings) -> String {
     tidemark_local::init_options(settings).join(" ")
 }

@@ -10,13 +10,15 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tidemark_client::{Client, ClientOptions, api::FieldRolesRequest};
 use tidemark_local::{Layout, LocalCluster, Shape};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::settings::{self, SettingsArgs};
 use crate::client::{fields::RoleArgs, output::print};
 
 /// Keeps a node that can't start from spinning.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
+/// Longer than an election, which a cluster may still have just after its start.
+const STATUS_PATIENCE: Duration = Duration::from_secs(60);
 const MAX_GATEWAYS: usize = 8;
 const MAX_SHARDS: usize = 512;
 
@@ -57,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     let interrupted = super::interrupted()?;
     let mut cluster = LocalCluster::new(&env::current_exe()?, &args.dir, layout, &args.http);
     let outcome = tokio::select! {
-        outcome = serve(&mut cluster, &args.dir, roles) => outcome,
+        outcome = serve(&mut cluster, &args, roles) => outcome,
         () = interrupted => Ok(()),
     };
     cluster.stop().await;
@@ -66,8 +68,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn layout(args: &Args) -> Result<Layout> {
     if let Some(layout) = Layout::load(&args.dir)? {
+        // The file does not tell of splits, so `check_partitions` has the last word on those.
+        let given = args.settings.over(&layout.settings).await?;
         ensure!(
-            args.settings.over(&layout.settings).await? == layout.settings,
+            given == layout.settings
+                || layout.created && settings::may_have_begun_with(&given, &layout.settings),
             "the cluster in {} was created with {}; leave those options out, or choose another --dir",
             args.dir.display(),
             settings::describe(&layout.settings)
@@ -82,7 +87,26 @@ async fn layout(args: &Args) -> Result<Layout> {
     Ok(layout)
 }
 
-async fn serve(cluster: &mut LocalCluster, folder: &Path, roles: Option<FieldRolesRequest>) -> Result<()> {
+/// `--partitions` may be the number from before a split, or from after it.
+async fn check_partitions(client: &Client, given: u16, folder: &Path) -> Result<()> {
+    let deadline = Instant::now() + STATUS_PATIENCE;
+    let status = loop {
+        match client.status().await {
+            Err(error) if error.is_transient() && Instant::now() < deadline => sleep(RESTART_PAUSE).await,
+            outcome => break outcome?,
+        }
+    };
+    let partitions = status.split.map_or(status.partitions, |split| split.to);
+    ensure!(
+        partitions.is_multiple_of(given),
+        "the cluster in {} has --partitions {partitions}; leave that option out, and use `tidemark admin split` for more",
+        folder.display()
+    );
+    Ok(())
+}
+
+async fn serve(cluster: &mut LocalCluster, args: &Args, roles: Option<FieldRolesRequest>) -> Result<()> {
+    let folder = &args.dir;
     cluster.start()?;
     if !cluster.layout.created {
         cluster.init().await?;
@@ -90,8 +114,12 @@ async fn serve(cluster: &mut LocalCluster, folder: &Path, roles: Option<FieldRol
         cluster.layout.save(folder)?;
     }
     cluster.wait_until_ready().await?;
+    let client = Client::new(&ClientOptions::new(cluster.urls()))?;
+    if let Some(given) = args.settings.partitions.filter(|&it| it != cluster.layout.settings.partitions) {
+        check_partitions(&client, given, folder).await?;
+    }
     if let Some(roles) = roles {
-        Client::new(&ClientOptions::new(cluster.urls()))?.change_field_roles(&roles).await?;
+        client.change_field_roles(&roles).await?;
     }
     print(format_args!(
         "Tidemark is ready at {}, with {} nodes. Data and logs are in {}. Ctrl-C stops it.",

@@ -23,7 +23,7 @@ async fn the_demo_runs_to_its_end() {
     }
 }
 
-async fn up(arguments: &[&str]) -> Child {
+pub async fn up(arguments: &[&str]) -> Child {
     let mut command = Command::new(PROGRAM);
     // An operator's shell may name a real cluster's keys.
     command.env("TIDEMARK_CLUSTER_KEY", "other.pem").env("TIDEMARK_API_KEYS", "other.json");

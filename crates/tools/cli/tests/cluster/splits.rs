@@ -5,7 +5,11 @@ use tidemark_local::Layout;
 use tidemark_wire::map::Settings;
 use tokio::{process::Command, time::timeout};
 
-use crate::{check::History, harness::*};
+use crate::{
+    check::History,
+    commands::{tidemark, up},
+    harness::*,
+};
 
 /// One partition, and enough shards to split it in two.
 pub async fn with_free_shards() -> Cluster {
@@ -58,4 +62,21 @@ async fn a_split_keeps_the_promises_and_a_holds_bits() {
     assert_eq!(cluster.search_through_faults(json!({"at": at})).await.unwrap()["hits"], cited["hits"]);
     let next_page = cluster.search_through_faults(json!({"cursor": cited["cursor"]})).await.unwrap();
     assert_eq!(ids(&next_page), names(10..20));
+}
+
+#[tokio::test]
+async fn up_takes_the_number_of_partitions_that_a_split_has_left() {
+    let mut cluster = with_free_shards().await;
+    split_in_two(&cluster).await;
+    cluster.kill_all().await;
+    cluster.local.layout.created = true;
+    let folder = cluster.local.nodes[0].log_file.parent().unwrap();
+    cluster.local.layout.save(folder).unwrap();
+
+    let http = shape().free_addresses(1).unwrap().remove(0);
+    let with =
+        |partitions| ["up", "--dir", folder.to_str().unwrap(), "--http", &http, "--partitions", partitions];
+    let refusal = tidemark(&with("4")).await.unwrap_err();
+    assert!(refusal.contains("has --partitions 2"), "{refusal}");
+    up(&with("2")).await;
 }
