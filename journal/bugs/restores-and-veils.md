@@ -36,7 +36,25 @@ The same happened with no erasure: a restore leaves out a row that a later seal 
 A restored removal also ends an older row that a writer put during the restore. It never ends a row of its own version, as an erasure's does: with stamp 0, that could be a writer's new put.
 Followers copy no removals, since a later one concerns a row that the backup has, or one that is newer than the backup.
 
-One case is left. If a writer puts vectors with `only_if_newer` during the restore, before their removal arrives, the removal is dropped. A late stamped copy of that same revision can then replace them, as it can any such put.
+## Vectors with `only_if_newer` lost to a late copy
+
+A removal lets in vectors of its own revision with stamp 0, and keeps out stamped ones up to its own stamp. So beside a removal, a lower version can beat a higher. Three places had missed that.
+
+| Case | What happened | Now |
+| --- | --- | --- |
+| A writer puts such vectors during a restore, before their removal arrives | A noted removal ends any earlier row, so the store dropped it. A late copy then replaced the vectors | The removal is noted under the commit of their birth, as if it had come first |
+| They share a commit with a late copy. This needs no restore | Only the commit's highest put was tried. It lost to the removal, and the acknowledged vectors were not stored | A put with stamp 0 is tried after the highest. So is such a row's move to a new codebook |
+| A batch has two puts of one revision, and a copy of it comes after the erasure | The first had stamp 0, so the fix above would have stored it | The gateway drops it from the batch |
+
+`stamps.rs` in the store's tests showed the first two. For the first, these were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| Let the removal end the vectors | It loses an acknowledged write |
+| Mark the removal as ending nothing | It needs a new format of segments |
+| Let no removal end a row that it would let in | A hold can keep such a row after a stamped put has replaced it. If that put is then removed and merged away, only the removal ends the held row at a restart |
+
+The earlier commit shows only in an inventory at a commit between the put and the removal. Those are commits of a restore, which can't be read or held.
 
 ## An import's correction was lost
 

@@ -39,15 +39,24 @@ pub struct Stamper {
     acknowledged: Mutex<PerIndex<VecDeque<(Commit, Instant)>>>,
 }
 
-/// Gives a batch's stamp to each document's last put of its highest revision. The puts that those replace keep stamp 0.
-pub fn apply_stamp(puts: &mut [Put], stamp: PutStamp) {
+/// Gives a batch's stamp to each document's last put of its highest revision. Its puts of lower revisions keep stamp 0.
+///
+/// A put that the batch replaces under the same revision is dropped. With stamp 0 it would pass for `only_if_newer`, and a late
+/// copy of the batch would store it once an erasure had removed its successor.
+pub fn apply_stamp(puts: &mut Vec<Put>, stamp: PutStamp) {
     let rank = |(place, put): (usize, &Put)| (u128::from_le_bytes(put.key.0), put.revision, place);
     let mut ranks = Vec::from_iter(puts.iter().enumerate().map(rank));
     ranks.sort_unstable();
+    let mut is_kept = vec![true; puts.len()];
     for document in ranks.chunk_by(|one, other| one.0 == other.0) {
         let (.., winner) = document[document.len() - 1];
         puts[winner].stamp = stamp;
+        for pair in document.windows(2).filter(|pair| pair[0].1 == pair[1].1) {
+            is_kept[pair[0].2] = false;
+        }
     }
+    let mut is_kept = is_kept.into_iter();
+    puts.retain(|_| is_kept.next() == Some(true));
 }
 
 impl Stamper {
@@ -157,15 +166,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_put_that_its_own_batch_replaces_has_stamp_0() {
-        let mut puts = [("a", 1), ("b", 2), ("a", 1), ("b", 1)].map(|(id, revision)| Put {
+    fn a_put_that_its_own_batch_replaces_has_stamp_0_or_is_dropped_if_the_revision_is_the_same() {
+        let put = |(id, revision, content): (&str, u64, &'static str)| Put {
             key: DocKey::of(id),
             id: id.into(),
             revision: Revision(revision),
             stamp: PutStamp::ZERO,
-            content: Default::default(),
-        });
+            content: content.into(),
+        };
+        let mut puts =
+            Vec::from([("a", 1, "draft"), ("b", 2, "new"), ("a", 1, "final"), ("b", 1, "old")].map(put));
         apply_stamp(&mut puts, PutStamp(9));
-        assert_eq!(puts.map(|put| put.stamp.0), [0, 9, 9, 0]);
+        let stamped = Vec::from_iter(puts.iter().map(|put| (&put.content[..], put.stamp.0)));
+        assert_eq!(stamped, [(&b"new"[..], 9), (b"final", 9), (b"old", 0)]);
     }
 }

@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use tidemark_core::{
-    Commit, Index,
+    Commit, Index, PutStamp,
     record::{Delete, Put, Record},
 };
 
@@ -146,7 +146,10 @@ impl<F: IndexFormat> IndexStore<F> {
         best.sort_unstable_by_key(|&(place, put)| {
             (u128::from_be_bytes(put.key.0), Reverse((put.version(), place < moved.len(), place)))
         });
-        best.dedup_by_key(|(_, put)| put.key);
+        // A removal can keep out the best put and yet let in one with stamp 0, so that one gets its turn too.
+        best.dedup_by(|(_, put), (_, better)| {
+            put.key == better.key && (put.stamp != PutStamp::ZERO || better.stamp == PutStamp::ZERO)
+        });
 
         let key = |(_, put): &(usize, &Put)| put.key;
         let oldest = *self.documents.oldest_saved.lock();

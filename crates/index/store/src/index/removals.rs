@@ -19,43 +19,53 @@ impl<F: IndexFormat> IndexStore<F> {
         for Removals { rows, are_restored } in step.directives.iter().filter_map(|it| Removals::decode(it)) {
             for removal in rows.into_iter().filter(|it| self.config.shape.slots.contains(it.key)) {
                 let noted = NotedRemoval { index: F::INDEX, commit, version: removal.version };
-                if self
-                    .documents
-                    .look_up(removal.key, |document, _| is_needed(document, &noted, are_restored))
-                {
-                    self.remove(removal.key, noted, outcome);
-                    outcome.seals.removals.push((commit, removal));
+                let judge = |document: &Document, _| effect(document, &noted, are_restored);
+                if let Some(effect) = self.documents.look_up(removal.key, judge) {
+                    self.remove(removal, commit, effect, outcome);
                 }
             }
         }
     }
 
-    fn remove(&self, key: DocKey, removal: NotedRemoval, outcome: &mut Outcome) {
-        let commit = removal.commit;
-        let remove = |_: &DocKey, ordinal| {
-            let mut document = self.documents.table.lock(ordinal);
-            if document.held(F::INDEX, commit).is_none() {
-                return document.add_removal(removal);
+    fn remove(&self, removal: Removal, commit: Commit, effect: Effect, outcome: &mut Outcome) {
+        let noted = |commit| NotedRemoval { index: F::INDEX, commit, version: removal.version };
+        let remove = |_: &Removal, ordinal| match effect {
+            Effect::EndsRow => {
+                outcome.end(ordinal, self.documents.remove(ordinal, noted(commit)), commit);
+                outcome.superseded.push((commit, ordinal));
+                outcome.seals.removals.push((commit, removal));
             }
-            drop(document);
-            outcome.end(ordinal, self.documents.remove(ordinal, removal), commit);
-            outcome.superseded.push((commit, ordinal));
+            Effect::KeepsOut { from } => {
+                self.documents.table.lock(ordinal).add_removal(noted(from));
+                outcome.seals.removals.push((from, removal));
+            }
         };
-        self.documents.with_entries(&[key], |&key| key, remove);
+        self.documents.with_entries(&[removal], |removal| removal.key, remove);
     }
 }
 
-/// A row that has been replaced or deleted meanwhile needs no removal. A restored removal also ends a row that it would have
-/// kept out, since writers may work during a restore.
-fn is_needed(document: &Document, removal: &NotedRemoval, is_restored: bool) -> bool {
+#[derive(Clone, Copy)]
+enum Effect {
+    EndsRow,
+    /// The removal ends no row. It is noted under this commit, to keep out the puts that had lost to its own.
+    KeepsOut {
+        from: Commit,
+    },
+}
+
+/// A row that has been replaced or deleted meanwhile needs no removal.
+///
+/// Writers may work during a restore, so a restored removal must leave what it would have left had it come first. It ends a row
+/// that it would have kept out. Beside vectors that it would have let in, it counts from their birth, and so does not end them.
+fn effect(document: &Document, removal: &NotedRemoval, is_restored: bool) -> Option<Effect> {
     let &NotedRemoval { index, commit, version } = removal;
-    match document.held(index, commit).map(Version::put_version) {
-        held if !is_restored => held == Some(version),
-        Some(held) => held < version && removal.keeps_out(held),
-        None => {
-            version.revision > document.deleted(index, commit)
-                && Some(version) > document.highest_removed(index, commit)
-        }
+    let is_new = version.revision > document.deleted(index, commit)
+        && Some(version) > document.highest_removed(index, commit);
+    match document.held(index, commit) {
+        held if !is_restored => (held.map(Version::put_version) == Some(version)).then_some(Effect::EndsRow),
+        Some(held) if held.put_version() >= version => None,
+        Some(held) if removal.keeps_out(held.put_version()) => Some(Effect::EndsRow),
+        held => is_new.then(|| Effect::KeepsOut { from: held.map_or(commit, Version::born) }),
     }
 }
 

@@ -44,6 +44,8 @@ impl Listed for Carried {
 }
 
 /// In postcard, one item after another with its commit, in commit order. A segment that has none lacks the section.
+///
+/// A restored removal may have an earlier commit than the one that brought it, so no merge drops removals by their commits.
 #[derive(Clone)]
 pub struct CommitList<T>(Option<Paged>, PhantomData<T>);
 

@@ -199,7 +199,7 @@ impl Document {
     }
 
     /// Applies a put, unless it is deleted or its version is no higher than a held or removed one. The commit's deletes must have been
-    /// noted, and a commit may bring only one put.
+    /// noted, and its puts must come highest first, so that only one wins.
     pub fn put(
         &mut self,
         index: Index,

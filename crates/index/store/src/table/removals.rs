@@ -13,6 +13,7 @@ use super::{Document, Version};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NotedRemoval {
     pub index: Index,
+    /// For a restored removal that came after vectors which it lets in, this is their birth.
     pub commit: Commit,
     /// What the index held until that commit, or had held in the cluster that it is restored from.
     pub version: PutVersion,

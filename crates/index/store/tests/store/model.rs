@@ -95,9 +95,7 @@ impl Model {
                     held.version() < removal.version && !fills_a_lack(index, held.version(), &removal)
                 };
                 state.held.retain(|&document, held| key(document) != removal.key || !had_lost(held));
-                if state.held.keys().all(|&document| key(document) != removal.key) {
-                    state.removed.push(removal);
-                }
+                state.removed.push(removal);
             }
         }
         let before = state.held.clone();
@@ -232,7 +230,13 @@ impl Model {
                     && Some(&version.revision.0) > state.deleted.get(&document)
             });
             let key = key(document);
-            assert_eq!(inventory.iter().find(|it| it.key == key).and_then(|it| it.removed), expected);
+            let listed = inventory.iter().find(|it| it.key == key).and_then(|it| it.removed);
+            // A restored removal counts from the birth of vectors that it lets in. No cluster reads the commits in between.
+            let came_later = listed.map(|version| Removal { key, version }).is_some_and(|removal| {
+                state.held.get(&document).is_some_and(|held| fills_a_lack(index, held.version(), &removal))
+                    && self.states[index].last().unwrap().removed[state.removed.len()..].contains(&removal)
+            });
+            assert!(listed == expected || listed > expected && came_later, "{listed:?} is not {expected:?}");
         }
     }
 

@@ -1,7 +1,7 @@
 //! Of two puts with one revision, an index holds the one with the higher stamp.
 
-use tidemark_core::{Commit, Index, PutStamp};
-use tidemark_requests::ExportPuts;
+use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision};
+use tidemark_requests::{ExportPuts, Removal};
 use tidemark_store::Store;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
@@ -13,6 +13,18 @@ use crate::{
 
 fn sent_at(commit: u64, content: u64) -> Op {
     Op::Stamped(0, 1, PutStamp::at(Commit(commit)), Filing::from_seed(content))
+}
+
+fn removal_of(sent_at: u64) -> Removal {
+    Removal {
+        key: key(0),
+        version: PutVersion { revision: Revision(2), stamp: PutStamp::at(Commit(sent_at)) },
+    }
+}
+
+/// With 0, it is a put with `only_if_newer`.
+fn edit_sent_at(commit: u64) -> Op {
+    Op::Stamped(0, 2, PutStamp::at(Commit(commit)), Filing::from_seed(commit))
 }
 
 fn exported_stamp(store: &Store, history: &History, index: Index) -> PutStamp {
@@ -58,4 +70,38 @@ fn a_vector_that_moves_to_a_new_codebook_keeps_its_stamp() {
     history.commit(Index::Dense, [sent_at(11, 3)]);
     history.feed(&store);
     assert_eq!(exported_stamp(&store, &history, Index::Dense), PutStamp::at(Commit(11)));
+}
+
+#[test]
+fn vectors_that_come_before_their_restored_removal_stay_and_late_copies_lose_to_them() {
+    for index in [Index::Dense, Index::Token] {
+        let (mut history, disk, mut store) = loaded(2);
+        history.commit(index, [edit_sent_at(0)]);
+        history.commit(index, [Op::RestoreRemoval(removal_of(20))]);
+        for _ in 0..2 {
+            history.commit(index, [edit_sent_at(10)]);
+            history.commit(index, [edit_sent_at(20)]);
+            history.expire();
+            history.feed(&store);
+            assert_eq!(exported_stamp(&store, &history, index), PutStamp::ZERO);
+            compact(&store);
+            store = restart(store, &disk);
+        }
+
+        history.commit(index, [edit_sent_at(21)]);
+        history.feed(&store);
+        assert_eq!(exported_stamp(&store, &history, index), PutStamp::at(Commit(21)));
+    }
+}
+
+#[test]
+fn a_late_copy_of_removed_vectors_does_not_push_aside_the_new_ones_in_its_commit() {
+    for index in [Index::Dense, Index::Token] {
+        let (mut history, _, store) = loaded(2);
+        history.commit(index, [edit_sent_at(20)]);
+        history.commit(index, [Op::Remove(removal_of(20))]);
+        history.commit(index, [edit_sent_at(0), edit_sent_at(20)]);
+        history.feed(&store);
+        assert_eq!(exported_stamp(&store, &history, index), PutStamp::ZERO);
+    }
 }
