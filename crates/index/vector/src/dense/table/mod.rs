@@ -12,6 +12,7 @@
 //!
 //! A [`TableWriter`] changes the table in numbered **steps**, and a clone of the table is unaffected by later ones.
 
+mod pool;
 mod reader;
 mod sorted;
 mod tail;
@@ -19,6 +20,7 @@ mod writer;
 
 use std::sync::Arc;
 
+use pool::{Pool, Pooled};
 pub(super) use reader::TableReader;
 pub use reader::{RowLocator, TableView, TagFilter};
 use sorted::Sorted;

@@ -1,10 +1,10 @@
 //! The entries of a cell's last rewriting, in three orders. They never change.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{Entry, Record};
+use super::{Entry, Pool, Pooled, Record};
 use crate::{
     entries,
     kernel::{BLOCK_ENTRIES, BLOCK_GROUPS, GROUP_ENTRIES, Kernel, column_bytes, write_columns},
@@ -25,7 +25,7 @@ pub type Factors = [[[u8; 2]; BLOCK_GROUPS]; 2];
 
 #[derive(Clone, Default)]
 pub struct Sorted {
-    lines: Arc<[Line]>,
+    lines: Pooled<Line>,
     count: u32,
     width: u32,
 }
@@ -105,15 +105,18 @@ fn sorted_by(places: &[u32], byte: impl Fn(u32) -> u8) -> (Vec<u32>, [u32; TAGS 
 }
 
 impl Sorted {
-    pub fn new(all: &[Entry<'_>], width: usize) -> Self {
+    pub fn new(pool: &Pool, all: &[Entry<'_>], width: usize) -> Self {
         if all.is_empty() {
             return Self::default();
         }
         let layout = Layout { count: all.len(), width };
         let end = layout.records(BY_FACTOR) + layout.in_columns() * size_of::<Record>();
         let length = (end + WINDOW).div_ceil(size_of::<Line>());
-        let mut lines: Arc<[Line]> = std::iter::repeat_n(Line([0; 64]), length).collect();
-        let bytes = Arc::get_mut(&mut lines).expect("it is new").as_mut_bytes();
+        let lines = Pooled::new(pool, length, |lines| Self::write(all, layout, lines.as_mut_bytes()));
+        Self { lines, count: all.len() as u32, width: width as u32 }
+    }
+
+    fn write(all: &[Entry<'_>], layout: Layout, bytes: &mut [u8]) {
         let entry = |place: u32| &all[place as usize];
         let write_records = |bytes: &mut [u8], order: usize, places: &[u32]| {
             let records = bytes[layout.records(order)..].as_chunks_mut::<{ size_of::<Record>() }>().0;
@@ -131,7 +134,7 @@ impl Sorted {
             bytes[layout.starts(tag)..][..size_of_val(&starts)].copy_from_slice(starts.as_bytes());
             let others = bytes[layout.others(tag)..].iter_mut();
             others.zip(&places).for_each(|(out, &place)| *out = entry(place).tags[1 - tag]);
-            let sketches = bytes[layout.sketches(tag)..].chunks_exact_mut(width);
+            let sketches = bytes[layout.sketches(tag)..].chunks_exact_mut(layout.width);
             sketches.zip(&places).for_each(|(out, &place)| copy_sketch(entry(place).sketch, out));
             write_records(bytes, tag, &places);
         }
@@ -160,7 +163,6 @@ impl Sorted {
                 },
             );
         }
-        Self { lines, count: all.len() as u32, width: width as u32 }
     }
 
     #[inline(always)]

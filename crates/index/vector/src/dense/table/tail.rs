@@ -1,18 +1,15 @@
 //! Entries in no order, to which one writer adds while searches read the earlier ones.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use zerocopy::{IntoBytes, transmute};
+use zerocopy::{FromZeros, IntoBytes, transmute};
 
-use super::{Entry, Record, Tags};
+use super::{Entry, Pool, Pooled, Record, Tags};
 
 /// A line has the first tags of this many entries, and then their second.
 pub const LINE_ENTRIES: usize = 32;
 
-#[derive(Default)]
+#[derive(FromZeros)]
 #[repr(align(64))]
 struct Line([AtomicU64; 8]);
 
@@ -22,22 +19,18 @@ struct Line([AtomicU64; 8]);
 /// read whole while others of its entries are added, so that is done by atomic words.
 #[derive(Clone, Default)]
 pub struct Tail {
-    lines: Arc<[Line]>,
+    lines: Pooled<Line>,
     room: u32,
     width: u32,
 }
 
 impl Tail {
     /// Has these entries, and room for so many more.
-    pub fn new(entries: &[Entry<'_>], more: usize, width: usize) -> Self {
+    pub fn new(pool: &Pool, entries: &[Entry<'_>], more: usize, width: usize) -> Self {
         let room = entries.len() + more;
         let lines =
             room.div_ceil(LINE_ENTRIES) + (room * (width + size_of::<Record>())).div_ceil(size_of::<Line>());
-        let tail = Self {
-            lines: (0..lines).map(|_| Line::default()).collect(),
-            room: room as u32,
-            width: width as u32,
-        };
+        let tail = Self { lines: Pooled::new(pool, lines, |_| {}), room: room as u32, width: width as u32 };
         // SAFETY: nobody else has it yet.
         entries.iter().enumerate().for_each(|(place, entry)| unsafe { tail.put(place, entry) });
         tail

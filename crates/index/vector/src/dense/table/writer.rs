@@ -6,7 +6,8 @@ use std::{
 };
 
 use super::{
-    ANY_TAG, Cell, CellTable, Entry, PAGE_CELLS, Page, Record, Retired, RowId, Shelf, Sorted, Tags, Tail,
+    ANY_TAG, Cell, CellTable, Entry, PAGE_CELLS, Page, Pool, Record, Retired, RowId, Shelf, Sorted, Tags,
+    Tail,
 };
 use crate::{
     Codebook, Crew, DenseSegment, Generation,
@@ -24,6 +25,7 @@ const PIECE_PAGES: usize = 4;
 
 pub struct TableWriter {
     table: CellTable,
+    pool: Pool,
     step: u64,
     /// What the next step adds: each entry's place, and its sketch's start in `sketches`.
     staged: Vec<(Place, usize, Record, Tags)>,
@@ -37,12 +39,12 @@ pub struct TableWriter {
 }
 
 /// Entries that any filter passes stay in the tail, so that it is the only part to be read whatever the tags.
-fn new_cell(entries: &mut Vec<Entry<'_>>, width: usize, eighths_of_room: usize) -> (Cell, u32) {
+fn new_cell(pool: &Pool, entries: &mut Vec<Entry<'_>>, width: usize, eighths_of_room: usize) -> (Cell, u32) {
     let unsorted = Vec::from_iter(entries.extract_if(.., |entry| entry.tags.contains(&ANY_TAG)));
     let room = ((entries.len() + unsorted.len()) / TAIL_ONE_IN).max(LEAST_TAIL) * eighths_of_room / 8;
     let cell = Cell {
-        sorted: Sorted::new(entries, width),
-        tail: Tail::new(&unsorted, room, width),
+        sorted: Sorted::new(pool, entries, width),
+        tail: Tail::new(pool, &unsorted, room, width),
         ..Cell::default()
     };
     (cell, unsorted.len() as u32)
@@ -58,6 +60,7 @@ impl TableWriter {
         describe: impl Fn(usize, u32) -> Option<(RowId, Tags)> + Sync,
     ) -> Self {
         let width = screened_bytes(dims);
+        let pool = Pool::default();
         let build_cell = |generation: Generation, cell: usize| {
             let mut entries = Vec::new();
             let is_wanted =
@@ -74,7 +77,7 @@ impl TableWriter {
                 }
             }
             // Tails of one length would all fill at about the same time.
-            new_cell(&mut entries, width, 1 + cell % 8)
+            new_cell(&pool, &mut entries, width, 1 + cell % 8)
         };
         let cells = codebooks.iter().map(|codebook| (codebook.generation().trained(), codebook.cells()));
         let shelves = cells.chain([(Place::STRAY.generation(), PAGE_CELLS)]).map(|(generation, cells)| {
@@ -95,6 +98,7 @@ impl TableWriter {
         });
         Self {
             table: CellTable { width, shelves: shelves.collect() },
+            pool,
             step: 0,
             staged: Vec::new(),
             sketches: Vec::new(),
@@ -188,7 +192,9 @@ impl TableWriter {
         added: impl Iterator<Item = Entry<'e>>,
         is_current: impl Fn(RowId, Tags) -> bool,
     ) {
-        let (step, width) = (self.step, self.table.width);
+        let step = self.step;
+        let width = self.table.width;
+        let pool = self.pool.clone();
         let shelf = self.shelf_for(place);
         let old = shelf.cell(place.cell()).expect("room was made").clone();
         let length = &mut shelf.tail_lengths[usize::from(place.cell())];
@@ -202,11 +208,14 @@ impl TableWriter {
         let left_out = Vec::from_iter(entries.extract_if(.., |_| current.next() == Some(false)));
 
         let mut cell;
-        (cell, *length) = new_cell(&mut entries, width, 8);
+        (cell, *length) = new_cell(&pool, &mut entries, width, 8);
         (cell.retired, cell.retired_at) = (old.retired.clone(), old.retired_at);
         if !left_out.is_empty() {
-            let batch =
-                Retired { step, entries: Tail::new(&left_out, 0, width), count: left_out.len() as u32 };
+            let batch = Retired {
+                step,
+                entries: Tail::new(&pool, &left_out, 0, width),
+                count: left_out.len() as u32,
+            };
             Arc::make_mut(cell.retired.get_or_insert_default()).push(batch);
             cell.retired_at = step;
         }
