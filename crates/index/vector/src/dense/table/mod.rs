@@ -14,6 +14,7 @@
 
 mod pool;
 mod reader;
+mod records;
 mod sorted;
 mod tail;
 mod writer;
@@ -23,10 +24,10 @@ use std::sync::Arc;
 use pool::{Pool, Pooled};
 pub(super) use reader::TableReader;
 pub use reader::{RowLocator, TableView, TagFilter};
+use records::{Packing, Records};
 use sorted::Sorted;
 use tail::Tail;
 pub use writer::TableWriter;
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::Generation;
 
@@ -49,37 +50,6 @@ impl RowId {
     pub const BIRTHS: u64 = 1 << 48;
 }
 
-/// An entry's row, and its sketch's factor.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct Record {
-    document: [u8; 4],
-    /// The factor has the top 16 bits.
-    born: [u8; 8],
-}
-
-impl Record {
-    fn new(id: RowId, sketch: &[u8]) -> Self {
-        assert!(id.born < RowId::BIRTHS);
-        let factor = u16::from_le_bytes(*sketch.last_chunk().expect("a sketch ends with its factor"));
-        Self { document: id.document.to_le_bytes(), born: (u64::from(factor) << 48 | id.born).to_le_bytes() }
-    }
-
-    #[inline(always)]
-    fn id(self) -> RowId {
-        RowId {
-            document: u32::from_le_bytes(self.document),
-            born: u64::from_le_bytes(self.born) % RowId::BIRTHS,
-        }
-    }
-
-    /// Factors are not negative, so these bits sort as they do.
-    #[inline(always)]
-    fn factor_bits(self) -> u16 {
-        (u64::from_le_bytes(self.born) >> 48) as u16
-    }
-}
-
 #[inline(always)]
 fn factor(bits: u16) -> f32 {
     f32::from_bits(u32::from(bits) << 16)
@@ -89,8 +59,16 @@ fn factor(bits: u16) -> f32 {
 #[derive(Clone, Copy)]
 struct Entry<'a> {
     sketch: &'a [u8],
-    record: Record,
+    id: RowId,
     tags: Tags,
+}
+
+impl Entry<'_> {
+    /// Factors are not negative, so these bits sort as they do.
+    #[inline(always)]
+    fn factor_bits(&self) -> u16 {
+        u16::from_le_bytes(*self.sketch.last_chunk().expect("a sketch ends with its factor"))
+    }
 }
 
 /// Entries that one step left out of a cell.
@@ -144,6 +122,6 @@ impl CellTable {
 
     /// About the memory that a table takes for each row of so many dimensions.
     pub fn bytes_a_row(dims: usize) -> usize {
-        7 * (super::sketch::screened_bytes(dims) + size_of::<Record>())
+        7 * (super::sketch::screened_bytes(dims) + Packing::WIDEST.id_bytes())
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use tidemark_segment::{Stopped, prefetch, prefetch_all};
 
 use super::{
-    ANY_TAG, Cell, CellTable, Record, RowId, Shelf, Sorted, Tail, factor,
+    ANY_TAG, Cell, CellTable, Records, RowId, Shelf, Sorted, Tail, factor,
     sorted::{BY_FACTOR, WINDOW},
     tail::LINE_ENTRIES,
 };
@@ -82,21 +82,16 @@ struct Probed<'a> {
 
 /// The records of the **parts** that are being read. An entry that passes has its part in the place of a segment.
 struct Parts<'a> {
-    records: Vec<&'a [Record]>,
+    records: Vec<Records<'a>>,
     ids: Vec<RowId>,
     bounds: Vec<f32>,
     locator: &'a dyn RowLocator,
 }
 
 impl Parts<'_> {
-    #[inline(always)]
-    fn record(&self, part: u32, entry: u32) -> &Record {
-        &self.records[part as usize][entry as usize]
-    }
-
     fn read_ids(&mut self, passed: &[Passed]) {
         self.ids.clear();
-        self.ids.extend(passed.iter().map(|own| self.records[own.segment as usize][own.entry as usize].id()));
+        self.ids.extend(passed.iter().map(|own| self.records[own.segment as usize].id(own.entry)));
     }
 }
 
@@ -306,12 +301,14 @@ impl<'a> TableReader<'a> {
         self.ask_for_sketches();
         self.kernel.screen(&promises.query, least, (&self.sketches, &self.blocks), &mut self.passed);
         self.blocks.clear();
-        self.passed[first..].iter().for_each(|own| prefetch(self.parts.record(own.segment, own.entry)));
+        self.passed[first..]
+            .iter()
+            .for_each(|own| self.parts.records[own.segment as usize].prefetch(own.entry));
         self.weigh_columns(promises, least, most);
     }
 
     #[inline(always)]
-    fn add_part(&mut self, sketches: &'a [u8], records: &'a [Record], bar: f32) -> u32 {
+    fn add_part(&mut self, sketches: &'a [u8], records: Records<'a>, bar: f32) -> u32 {
         self.parts.records.push(records);
         self.sketches.push(sketches);
         self.bars.push(bar);
@@ -405,12 +402,12 @@ impl<'a> TableReader<'a> {
         {
             self.weighed.clear();
             self.kernel.weigh_columns(query, blocks, &mut self.weighed);
-            let ask_for = |own: &Weighed| prefetch(self.parts.record(own.part, own.entry));
+            let ask_for = |own: &Weighed| self.parts.records[own.part as usize].prefetch(own.entry);
             self.weighed.iter().take(AHEAD).for_each(ask_for);
             for (place, &Weighed { part, entry, gains }) in self.weighed.iter().enumerate() {
                 self.weighed.get(place + AHEAD).into_iter().for_each(ask_for);
-                let estimate =
-                    (gains as i32 + offset) as f32 * factor(self.parts.record(part, entry).factor_bits());
+                let estimate = (gains as i32 + offset) as f32
+                    * factor(self.parts.records[part as usize].factor_bits(entry));
                 let lead = estimate - self.bars[part as usize];
                 if lead >= least {
                     self.passed.push(Passed { segment: part, entry, lead });

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{Entry, Pool, Pooled, Record};
+use super::{Entry, Packing, Pool, Pooled, Records, records::WORD_BYTES};
 use crate::{
     entries,
     kernel::{BLOCK_ENTRIES, BLOCK_GROUPS, GROUP_ENTRIES, Kernel, column_bytes, write_columns},
@@ -27,7 +27,8 @@ pub type Factors = [[[u8; 2]; BLOCK_GROUPS]; 2];
 pub struct Sorted {
     lines: Pooled<Line>,
     count: u32,
-    width: u32,
+    width: u16,
+    packing: Packing,
 }
 
 /// Where the parts lie. Columns are in the order of the factors, so that the entries of a group need about the same dot product.
@@ -35,6 +36,7 @@ pub struct Sorted {
 struct Layout {
     count: usize,
     width: usize,
+    packing: Packing,
 }
 
 impl Layout {
@@ -82,7 +84,13 @@ impl Layout {
     /// In the order of either tag, or of the columns.
     #[inline(always)]
     fn records(self, order: usize) -> usize {
-        self.sketches(2) + order * self.count * size_of::<Record>()
+        self.sketches(2) + order * self.count * self.packing.id_bytes()
+    }
+
+    /// Only the columns lack the factors, so only their records have them.
+    #[inline(always)]
+    fn record_bytes(self, order: usize) -> usize {
+        if order == BY_FACTOR { self.packing.bytes_with_factor() } else { self.packing.id_bytes() }
     }
 }
 
@@ -109,21 +117,26 @@ impl Sorted {
         if all.is_empty() {
             return Self::default();
         }
-        let layout = Layout { count: all.len(), width };
-        let end = layout.records(BY_FACTOR) + layout.in_columns() * size_of::<Record>();
-        let length = (end + WINDOW).div_ceil(size_of::<Line>());
+        let layout = Layout { count: all.len(), width, packing: Packing::narrowest(all) };
+        let end = layout.records(BY_FACTOR) + layout.in_columns() * layout.record_bytes(BY_FACTOR);
+        let length = (end + WINDOW.max(WORD_BYTES)).div_ceil(size_of::<Line>());
         let lines = Pooled::new(pool, length, |lines| Self::write(all, layout, lines.as_mut_bytes()));
-        Self { lines, count: all.len() as u32, width: width as u32 }
+        Self {
+            lines,
+            count: all.len() as u32,
+            width: width.try_into().expect("a sketch has fewer bytes than dimensions"),
+            packing: layout.packing,
+        }
     }
 
     fn write(all: &[Entry<'_>], layout: Layout, bytes: &mut [u8]) {
         let entry = |place: u32| &all[place as usize];
         let write_records = |bytes: &mut [u8], order: usize, places: &[u32]| {
-            let records = bytes[layout.records(order)..].as_chunks_mut::<{ size_of::<Record>() }>().0;
-            records
-                .iter_mut()
-                .zip(places)
-                .for_each(|(out, &place)| out.copy_from_slice(entry(place).record.as_bytes()));
+            // Each word runs on into the next record, which is written after it. The last runs into the padding.
+            let starts = (layout.records(order)..).step_by(layout.record_bytes(order));
+            for (start, &place) in starts.zip(places) {
+                bytes[start..][..WORD_BYTES].copy_from_slice(&layout.packing.word(entry(place)));
+            }
         };
 
         // Each order has the entries of one tag in the order of the other.
@@ -140,7 +153,8 @@ impl Sorted {
         }
 
         places.truncate(layout.in_columns());
-        let factor = |place: u32| entry(place).record.factor_bits();
+        let factor_bits = Vec::from_iter(all.iter().map(Entry::factor_bits));
+        let factor = |place: u32| factor_bits[place as usize];
         for byte in 0..2 {
             places = sorted_by(&places, |place| factor(place).to_le_bytes()[byte]).0;
         }
@@ -172,7 +186,7 @@ impl Sorted {
 
     #[inline(always)]
     fn layout(&self) -> Layout {
-        Layout { count: self.count(), width: self.width as usize }
+        Layout { count: self.count(), width: self.width as usize, packing: self.packing }
     }
 
     #[inline(always)]
@@ -210,20 +224,24 @@ impl Sorted {
     }
 
     #[inline(always)]
-    pub fn records(&self, order: usize) -> &[Record] {
-        entries(&self.from(self.layout().records(order))[..self.count() * size_of::<Record>()])
+    pub fn records(&self, order: usize) -> Records<'_> {
+        Records::new(self.from(self.layout().records(order)), self.packing, self.layout().record_bytes(order))
     }
 
     pub fn add_entries<'a>(&'a self, all: &mut Vec<Entry<'a>>) {
         if self.count == 0 {
             return;
         }
-        let mut rest =
-            self.sketches(0).chunks_exact(self.width as usize).zip(self.records(0)).zip(self.others(0));
+        let records = self.records(0);
+        let mut rest = self.sketches(0).chunks_exact(self.width as usize).zip(0..).zip(self.others(0));
         for (tag, ends) in (0..=u8::MAX).zip(self.starts(0).windows(2)) {
             let count = u32::from_ne_bytes(ends[1]) - u32::from_ne_bytes(ends[0]);
             let own = rest.by_ref().take(count as usize);
-            all.extend(own.map(|((sketch, &record), &other)| Entry { sketch, record, tags: [tag, other] }));
+            all.extend(own.map(|((sketch, place), &other)| Entry {
+                sketch,
+                id: records.id(place),
+                tags: [tag, other],
+            }));
         }
     }
 }

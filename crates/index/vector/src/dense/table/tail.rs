@@ -4,10 +4,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use zerocopy::{FromZeros, IntoBytes, transmute};
 
-use super::{Entry, Pool, Pooled, Record, Tags};
+use super::{Entry, Packing, Pool, Pooled, Records, Tags};
 
 /// A line has the first tags of this many entries, and then their second.
 pub const LINE_ENTRIES: usize = 32;
+/// A tail can't know what it will be given.
+const RECORD_BYTES: usize = Packing::WIDEST.id_bytes();
 
 #[derive(FromZeros)]
 #[repr(align(64))]
@@ -28,8 +30,7 @@ impl Tail {
     /// Has these entries, and room for so many more.
     pub fn new(pool: &Pool, entries: &[Entry<'_>], more: usize, width: usize) -> Self {
         let room = entries.len() + more;
-        let lines =
-            room.div_ceil(LINE_ENTRIES) + (room * (width + size_of::<Record>())).div_ceil(size_of::<Line>());
+        let lines = room.div_ceil(LINE_ENTRIES) + (room * (width + RECORD_BYTES)).div_ceil(size_of::<Line>());
         let tail = Self { lines: Pooled::new(pool, lines, |_| {}), room: room as u32, width: width as u32 };
         // SAFETY: nobody else has it yet.
         entries.iter().enumerate().for_each(|(place, entry)| unsafe { tail.put(place, entry) });
@@ -46,8 +47,8 @@ impl Tail {
     }
 
     #[inline(always)]
-    fn records_start(&self) -> *mut Record {
-        self.sketches_start().wrapping_add(self.room() * self.width as usize).cast()
+    fn records_start(&self) -> *mut u8 {
+        self.sketches_start().wrapping_add(self.room() * self.width as usize)
     }
 
     /// # Safety
@@ -65,19 +66,25 @@ impl Tail {
             self.sketches_start()
                 .add(place * entry.sketch.len())
                 .copy_from(entry.sketch.as_ptr(), entry.sketch.len());
-            self.records_start().add(place).write(entry.record);
+            self.records_start()
+                .add(place * RECORD_BYTES)
+                .copy_from(Packing::WIDEST.word(entry).as_ptr(), RECORD_BYTES);
         }
     }
 
     /// The first entries' sketches and records.
     #[inline(always)]
-    pub fn first(&self, count: usize) -> (&[u8], &[Record]) {
+    pub fn first(&self, count: usize) -> (&[u8], Records<'_>) {
         assert!(count <= self.room());
         // SAFETY: both lie within the lines, and `put` does not write below a count that has been given out.
         unsafe {
             (
                 std::slice::from_raw_parts(self.sketches_start(), count * self.width as usize),
-                std::slice::from_raw_parts(self.records_start(), count),
+                Records::new(
+                    std::slice::from_raw_parts(self.records_start(), count * RECORD_BYTES),
+                    Packing::WIDEST,
+                    RECORD_BYTES,
+                ),
             )
         }
     }
@@ -106,7 +113,7 @@ impl Tail {
             let words = &self.lines[place / LINE_ENTRIES].0;
             [0, 4].map(|half| words[half + place % LINE_ENTRIES / 8].load(Relaxed).as_bytes()[place % 8])
         };
-        let all = sketches.chunks(self.width.max(1) as usize).zip(records).enumerate();
-        all.map(move |(place, (sketch, &record))| Entry { sketch, record, tags: tags(place) })
+        let all = sketches.chunks(self.width.max(1) as usize).enumerate();
+        all.map(move |(place, sketch)| Entry { sketch, id: records.id(place as u32), tags: tags(place) })
     }
 }

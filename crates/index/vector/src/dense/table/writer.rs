@@ -6,8 +6,7 @@ use std::{
 };
 
 use super::{
-    ANY_TAG, Cell, CellTable, Entry, PAGE_CELLS, Page, Pool, Record, Retired, RowId, Shelf, Sorted, Tags,
-    Tail,
+    ANY_TAG, Cell, CellTable, Entry, PAGE_CELLS, Page, Pool, Retired, RowId, Shelf, Sorted, Tags, Tail,
 };
 use crate::{
     Codebook, Crew, DenseSegment, Generation,
@@ -28,7 +27,7 @@ pub struct TableWriter {
     pool: Pool,
     step: u64,
     /// What the next step adds: each entry's place, and its sketch's start in `sketches`.
-    staged: Vec<(Place, usize, Record, Tags)>,
+    staged: Vec<(Place, usize, RowId, Tags)>,
     sketches: Vec<u8>,
     /// For each generation and cell, the deaths since it was rewritten.
     deaths: BTreeMap<Generation, Vec<u32>>,
@@ -72,7 +71,7 @@ impl TableWriter {
                         Vec::from_iter(run.clone().map(|entry| describe(place, segment.row_of(entry))));
                     entries.extend(run.zip(rows).filter_map(|(entry, row)| {
                         let ((id, tags), sketch) = row.zip(segment.screened(entry))?;
-                        Some(Entry { sketch, record: Record::new(id, sketch), tags })
+                        Some(Entry { sketch, id, tags })
                     }));
                 }
             }
@@ -114,9 +113,10 @@ impl TableWriter {
 
     /// Has the next step add a row's entries. A row may be added again, with other tags.
     pub fn add(&mut self, segment: &DenseSegment, row: u32, id: RowId, tags: Tags) {
+        assert!(id.born < RowId::BIRTHS);
         for (place, entry) in segment.filed_entries(row) {
             if let Some(sketch) = segment.screened(entry) {
-                self.staged.push((place, self.sketches.len(), Record::new(id, sketch), tags));
+                self.staged.push((place, self.sketches.len(), id, tags));
                 self.sketches.extend_from_slice(sketch);
             }
         }
@@ -156,9 +156,9 @@ impl TableWriter {
         staged.sort_unstable_by_key(|&(place, ..)| (place.generation().0, place.cell()));
         for own in staged.chunk_by(|a, b| a.0 == b.0) {
             let place = own[0].0;
-            let entries = own.iter().map(|&(_, start, record, tags)| Entry {
+            let entries = own.iter().map(|&(_, start, id, tags)| Entry {
                 sketch: &sketches[start..][..width],
-                record,
+                id,
                 tags,
             });
             let shelf = self.shelf_for(place);
@@ -203,7 +203,7 @@ impl TableWriter {
         entries.extend(old.tail.entries(*length as usize));
         added.for_each(|entry| entries.push(entry));
         // With no branch between them, the cache misses overlap.
-        let current = Vec::from_iter(entries.iter().map(|entry| is_current(entry.record.id(), entry.tags)));
+        let current = Vec::from_iter(entries.iter().map(|entry| is_current(entry.id, entry.tags)));
         let mut current = current.into_iter();
         let left_out = Vec::from_iter(entries.extract_if(.., |_| current.next() == Some(false)));
 
