@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use foldhash::HashMap;
 use tidemark_core::Commit;
 use tidemark_fields::{FieldsSegment, NO_VALUE, Tagging};
 use tidemark_segment::prefetch;
@@ -32,8 +33,10 @@ type Dense = Snapshot<DenseSegment>;
 struct Stamped(u64);
 
 impl Stamped {
-    fn new(commit: Commit, tags: Tags) -> Self {
-        Self(commit.0 << u16::BITS | u64::from(u16::from_le_bytes(tags)))
+    const NONE: Self = Self::new(Commit::ZERO, NO_TAGS);
+
+    const fn new(commit: Commit, tags: Tags) -> Self {
+        Self(commit.0 << u16::BITS | u16::from_le_bytes(tags) as u64)
     }
 
     fn commit(self) -> Commit {
@@ -45,22 +48,6 @@ impl Stamped {
     }
 }
 
-/// A document as of the last step. A delete of its keyword row changes nothing here.
-#[derive(Clone, Copy)]
-struct Latest {
-    /// The birth of its dense row, or zero, and its tags.
-    current: Stamped,
-    /// When it got those tags, and what it had before. If they changed twice within the lows, those are any.
-    earlier: Stamped,
-}
-
-impl Default for Latest {
-    fn default() -> Self {
-        let none = Stamped::new(Commit::ZERO, NO_TAGS);
-        Self { current: none, earlier: none }
-    }
-}
-
 pub struct Feed {
     writer: TableWriter,
     taggings: Arc<[Tagging]>,
@@ -69,8 +56,11 @@ pub struct Feed {
     first_counts: TagCounts,
     built_at: Commit,
     steps: VecDeque<Step>,
-    /// By ordinal.
-    latest: Vec<Latest>,
+    /// By ordinal, as of the last step: the birth of the document's dense row, or zero, and its tags. A delete of its keyword row
+    /// changes nothing here.
+    latest: Vec<Stamped>,
+    /// The documents whose tags have replaced others since the low: when, and which. If that happened twice, those are any.
+    earlier: HashMap<u32, Stamped>,
     /// The dense rows that have died since the low, in about that order: each one's death, document and birth.
     deaths: VecDeque<(Commit, Ordinal, Commit)>,
     /// How many rows it has taken in since a search last came.
@@ -100,11 +90,10 @@ fn born_after<F>(segment: &Segment<F>, after: Commit) -> impl Iterator<Item = u3
     (0..rows).filter(move |&row| segment.born(row) > after)
 }
 
-fn entry(latest: &mut Vec<Latest>, Ordinal(ordinal): Ordinal) -> &mut Latest {
+fn entry(latest: &mut Vec<Stamped>, Ordinal(ordinal): Ordinal) -> &mut Stamped {
     let length = ordinal as usize + 1;
     if length > latest.len() {
-        latest.reserve_exact(length + length / 8 - latest.len());
-        latest.resize(latest.capacity(), Latest::default());
+        latest.resize(length, Stamped::NONE);
     }
     &mut latest[ordinal as usize]
 }
@@ -115,18 +104,18 @@ impl Feed {
         let through = Pair { keyword: keyword.applied.commit, dense: dense.applied.commit };
         let taggings: Arc<[Tagging]> =
             names.iter().map(|name| Tagging::new(name, &fields_of(keyword))).collect();
-        let mut latest = vec![Latest::default(); keyword.documents as usize];
+        let mut latest = vec![Stamped::NONE; keyword.documents as usize];
         let mut counts = [[0; 256]; 2];
         for segment in keyword.segments.iter() {
             let tags_of = tags_by_row(&taggings, segment);
             for row in segment.visible_rows(through.keyword) {
-                entry(&mut latest, segment.ordinal(row)).current = Stamped::new(Commit::ZERO, tags_of(row));
+                *entry(&mut latest, segment.ordinal(row)) = Stamped::new(Commit::ZERO, tags_of(row));
                 retag(&mut counts, NO_TAGS, tags_of(row));
             }
         }
         for segment in dense.segments.iter() {
             for row in segment.visible_rows(through.dense) {
-                let own = &mut entry(&mut latest, segment.ordinal(row)).current;
+                let own = entry(&mut latest, segment.ordinal(row));
                 *own = Stamped::new(segment.born(row), own.tags());
             }
         }
@@ -134,7 +123,7 @@ impl Feed {
         let describe = |place: usize, row: u32| {
             let segment = &dense.segments[place];
             let id = row_id(segment.ordinal(row), segment.born(row));
-            let current = latest.get(id.document as usize)?.current;
+            let current = latest.get(id.document as usize)?;
             (current.commit().0 == id.born).then_some((id, current.tags()))
         };
         let segments = Vec::from_iter(dense.segments.iter().map(|segment| &segment.format));
@@ -149,6 +138,7 @@ impl Feed {
             built_at: through.keyword,
             steps: [Step { number: 0, through, lows: through }].into(),
             latest,
+            earlier: HashMap::default(),
             deaths: VecDeque::new(),
             unsearched_rows: 0,
         }
@@ -194,15 +184,16 @@ impl Feed {
             dense: low(last.lows.dense, last.through.dense),
         };
         self.deaths.retain(|&(died, ..)| died > lows.dense);
-        let retagged = self.take_in_keyword_rows(keyword, last.through.keyword, lows.keyword);
+        self.earlier.retain(|_, earlier| earlier.commit() > lows.keyword);
+        self.earlier.shrink_to(4 * self.earlier.len());
+        let retagged = self.take_in_keyword_rows(keyword, last.through.keyword);
         self.pair_with_old_rows(dense, retagged);
-        self.take_in_dense_rows(dense, last.through.dense, lows.keyword);
+        self.take_in_dense_rows(dense, last.through.dense);
         self.take_in_deaths(dense, last.through.dense);
 
         let latest = &self.latest;
-        let number = self
-            .writer
-            .step(|id, tags| latest[id.document as usize].current == Stamped::new(Commit(id.born), tags));
+        let number =
+            self.writer.step(|id, tags| latest[id.document as usize] == Stamped::new(Commit(id.born), tags));
         self.steps.push_back(Step { number, through, lows });
         let floors = Pair { keyword: keyword.retention.floor, dense: dense.retention.floor };
         while self.steps.get(1).is_some_and(|second| floors.reaches(second.through)) {
@@ -212,12 +203,7 @@ impl Feed {
     }
 
     /// Returns the documents whose tags have changed, with each of their new ones.
-    fn take_in_keyword_rows(
-        &mut self,
-        keyword: &Keyword,
-        after: Commit,
-        low: Commit,
-    ) -> Vec<(Ordinal, Tags)> {
+    fn take_in_keyword_rows(&mut self, keyword: &Keyword, after: Commit) -> Vec<(Ordinal, Tags)> {
         let mut births = Vec::new();
         for segment in keyword.segments.iter().filter(|segment| segment.span().last > after) {
             let tags_of = tags_by_row(&self.taggings, segment);
@@ -229,11 +215,15 @@ impl Feed {
         births.iter().for_each(|&(_, ordinal, _)| prefetch(entry(&mut self.latest, ordinal)));
         births.retain(|&(born, ordinal, tags)| {
             let own = entry(&mut self.latest, ordinal);
-            let old = own.current.tags();
+            let old = own.tags();
             if tags != old {
-                let is_second_change = own.earlier.commit() > low && own.earlier.tags() != NO_TAGS;
-                own.earlier = Stamped::new(born, if is_second_change { [ANY_TAG; 2] } else { old });
-                own.current = Stamped::new(own.current.commit(), tags);
+                if old != NO_TAGS {
+                    self.earlier
+                        .entry(ordinal.0)
+                        .and_modify(|earlier| *earlier = Stamped::new(born, [ANY_TAG; 2]))
+                        .or_insert(Stamped::new(born, old));
+                }
+                *own = Stamped::new(own.commit(), tags);
                 retag(&mut self.counts, old, tags);
             }
             tags != old
@@ -247,7 +237,7 @@ impl Feed {
         retagged.dedup();
         let alive = retagged
             .iter()
-            .map(|&(ordinal, tags)| ((ordinal, self.latest[ordinal.0 as usize].current.commit()), tags));
+            .map(|&(ordinal, tags)| ((ordinal, self.latest[ordinal.0 as usize].commit()), tags));
         let dead = self.deaths.iter().take(if retagged.is_empty() { 0 } else { usize::MAX }).flat_map(
             |&(_, ordinal, born)| {
                 let own = retagged[retagged.partition_point(|&(other, _)| other < ordinal)..].iter();
@@ -273,17 +263,17 @@ impl Feed {
         }
     }
 
-    fn take_in_dense_rows(&mut self, dense: &Dense, after: Commit, keyword_low: Commit) {
+    fn take_in_dense_rows(&mut self, dense: &Dense, after: Commit) {
         for segment in dense.segments.iter() {
             born_after(segment, after)
                 .for_each(|row| prefetch(entry(&mut self.latest, segment.ordinal(row))));
             for row in born_after(segment, after) {
                 let id = row_id(segment.ordinal(row), segment.born(row));
                 let own = entry(&mut self.latest, segment.ordinal(row));
-                own.current = Stamped::new(own.current.commit().max(segment.born(row)), own.current.tags());
-                self.writer.add(&segment.format, row, id, own.current.tags());
-                if own.earlier.commit() > keyword_low && own.earlier.tags() != NO_TAGS {
-                    self.writer.add(&segment.format, row, id, own.earlier.tags());
+                *own = Stamped::new(own.commit().max(segment.born(row)), own.tags());
+                self.writer.add(&segment.format, row, id, own.tags());
+                if let Some(earlier) = self.earlier.get(&id.document) {
+                    self.writer.add(&segment.format, row, id, earlier.tags());
                 }
                 self.unsearched_rows += 1;
             }
@@ -295,7 +285,7 @@ impl Feed {
             let rows = segment.deaths_between(after, dense.applied.commit);
             DenseSegment::prefetch_entries(rows.iter().map(|&row| (&segment.format, row)));
             for row in rows {
-                let own = &mut entry(&mut self.latest, segment.ordinal(row)).current;
+                let own = entry(&mut self.latest, segment.ordinal(row));
                 if own.commit() == segment.born(row) {
                     *own = Stamped::new(Commit::ZERO, own.tags());
                 }
