@@ -48,7 +48,9 @@ pub(crate) async fn room_left(shard: &Shard, replica: &Replica) -> Option<Room> 
     let space = shard.env.run(Lane::Raft, move || disk.space()).await.ok()?;
     // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
     let unsaved_bytes = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
-    let space = Space { free_bytes: space.free_bytes.saturating_sub(unsaved_bytes), ..space };
+    // The reserve is there for large merges, so one that is using it must not have puts refused.
+    let free_bytes = (space.free_bytes + replica.store.doubled_bytes()).saturating_sub(unsaved_bytes);
+    let space = Space { free_bytes, ..space };
     Some(Needs::of(&replica.store).room(space))
 }
 

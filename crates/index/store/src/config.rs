@@ -19,6 +19,8 @@ pub struct StoreConfig {
     pub max_memory_merge_bytes: u64,
     /// A file may always grow to this size, however small the store is.
     pub min_file_cap_bytes: u64,
+    /// Token files stay within this size, or an 80th of the store, so that their merges take little room.
+    pub token_file_cap_bytes: u64,
     /// No file may grow past this share of the store. A merge needs room for its output beside its inputs, and a shard
     /// keeps an eighth of the store free.
     pub file_cap_permille: u64,
@@ -55,6 +57,7 @@ impl StoreConfig {
             shape: Shape { slots, dense_dims, token_dims },
             max_memory_merge_bytes: 16 << 20,
             min_file_cap_bytes: 16 << 20,
+            token_file_cap_bytes: 256 << 20,
             file_cap_permille: 120,
             large_merge_bytes: 256 << 20,
             max_garbage_percent: 10,

@@ -253,10 +253,10 @@ impl Store {
                 self.refresh_table();
                 self.refresh_projections(None);
                 // Without its copy of the fields, a large segment makes filtered searches several times dearer.
-                self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
+                self.dense.merge_on_disk(self.headroom()?, |merged| self.refresh_projections(Some(merged)))
             }
             (Index::Keyword, Tier::Disk | Tier::NewFiles) => {
-                let merged = self.keyword.merge_on_disk(self.bytes(), |merged| {
+                let merged = self.keyword.merge_on_disk(self.headroom()?, |merged| {
                     let segments = self.keyword.snapshot().segments.clone();
                     let in_use = Vec::from_iter(segments.iter().map(|segment| &segment.format.fields));
                     merged.format.fields.warm_like(&in_use);
@@ -267,7 +267,7 @@ impl Store {
             (Index::Token, Tier::Disk | Tier::NewFiles) => {
                 // This index has the least merging to do. On a full disk, either job may make room for the other.
                 let cooled = self.maintain_tombstones();
-                Ok(self.token.merge_on_disk(self.bytes(), |_| ())? | cooled?)
+                Ok(self.token.merge_on_disk(self.headroom()?, |_| ())? | cooled?)
             }
         })?
     }

@@ -69,7 +69,12 @@ impl Bench {
         let env = Env::real(folder).unwrap();
         let corpus = CORPUS.get_or_init(|| Corpus::open(shape, options.opinions.as_deref()).unwrap());
         let config = StoreConfig::new(options.slots(), corpus.shape().dense_dims, corpus.shape().token_dims);
-        let config = StoreConfig { most_threads: options.opening_threads, ..config };
+        let config = StoreConfig {
+            most_threads: options.opening_threads,
+            large_merge_bytes: config.large_merge_bytes / options.haste,
+            token_file_cap_bytes: config.token_file_cap_bytes / options.haste,
+            ..config
+        };
         Self {
             store: Store::open(env.disk(), config).unwrap(),
             env,

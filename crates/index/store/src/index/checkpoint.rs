@@ -98,7 +98,7 @@ impl<F: IndexFormat> IndexStore<F> {
                 // An empty manifest comes first, so that segments without one always mean damage.
                 self.save(&mut self.saved.lock()).inspect_err(thaw)?;
             }
-            let merged = self.write_file(&mut merge).inspect_err(thaw)?;
+            let merged = self.write_file(&mut merge, &|_| ()).inspect_err(thaw)?;
             self.replace(&mut merge, Arc::new(merged));
         }
 
@@ -169,14 +169,18 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 
     /// Writes a merge's result to a durable file, which no manifest names yet.
-    pub(super) fn write_file(&self, merge: &mut Merge<'_, F>) -> Result<Segment<F>, StoreError> {
+    pub(super) fn write_file(
+        &self,
+        merge: &mut Merge<'_, F>,
+        on_growth: &dyn Fn(u64),
+    ) -> Result<Segment<F>, StoreError> {
         Self::verify_inputs(merge)?;
         merge.cooled = self.documents.tombstones.cooled(F::INDEX);
         let number = self.next_file.fetch_add(1, Ordering::Relaxed);
         let path = files::segment_path(F::INDEX, number);
         let write = || {
             let file = self.disk.create(&path)?;
-            let mut out = PageWriter::new(&*file, !self.guard.is_memory_short());
+            let mut out = PageWriter::new(&*file, !self.guard.is_memory_short(), on_growth);
             merge.write(SectionWriter::with_block_checksums(&mut out))?;
             out.flush()?;
             file.sync()?;

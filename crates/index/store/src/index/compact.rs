@@ -7,15 +7,15 @@ use std::{
 
 use parking_lot::MutexGuard;
 use tidemark_core::{Commit, Index};
-use tidemark_env::Space;
 use tidemark_segment::{SectionWriter, Sections};
 
 use super::{
     IndexStore, Snapshot, files,
+    limits::Headroom,
     policy::{self, Weight},
 };
 use crate::{
-    Store, StoreConfig, StoreError,
+    Store, StoreError,
     formats::IndexFormat,
     retention::Retention,
     segment::{Blanks, Merge, Segment},
@@ -45,24 +45,33 @@ impl<F> Default for Compacting<F> {
 impl Store {
     /// How far an index's merges of files are behind. Above 1, they are not keeping up.
     pub fn merge_backlog(&self, index: Index) -> Result<f64, StoreError> {
-        self.checked(|| with_index!(self, index, |store| store.merge_backlog(self.bytes())))?
+        self.checked(|| with_index!(self, index, |store| Ok(store.merge_backlog(self.headroom()?))))?
+    }
+
+    /// The disk space that a large merge has taken, and will give back when it ends.
+    pub fn doubled_bytes(&self) -> u64 {
+        let of_index = |index| with_index!(self, index, |store| store.doubled_bytes.load(Ordering::Relaxed));
+        Index::ALL.into_iter().map(of_index).sum()
+    }
+
+    /// As it will be once a large merge that is running has ended.
+    pub(crate) fn headroom(&self) -> Result<Headroom, StoreError> {
+        let mut space = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
+        space.free_bytes += self.doubled_bytes();
+        // Where memory is short, merges keep out of the cache.
+        let cache_bytes = if self.guard.is_memory_short() { u64::MAX } else { self.disk.cache_room() };
+        Ok(Headroom { store_bytes: self.bytes(), space, cache_bytes })
     }
 }
 
 impl<F: IndexFormat> IndexStore<F> {
-    fn merge_backlog(&self, store_bytes: u64) -> Result<f64, StoreError> {
+    fn merge_backlog(&self, headroom: Headroom) -> f64 {
         let checkpointed = self.checkpointed();
         let snapshot = self.snapshot.load_full();
         let files = 0..snapshot.count_through(checkpointed);
         let weights = self.weigh(&snapshot, files, &snapshot.retention.keeping(checkpointed));
-        let space = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
-        let cap_bytes = self.cap_bytes(store_bytes, space.total_bytes);
-        Ok(policy::backlog(
-            &weights,
-            Self::file_growth(store_bytes),
-            cap_bytes,
-            self.config.max_garbage_percent,
-        ))
+        let growth = Self::file_growth(headroom.store_bytes);
+        policy::backlog(&weights, growth, self.cap_bytes(headroom), self.config.max_garbage_percent)
     }
 
     fn file_growth(store_bytes: u64) -> u64 {
@@ -70,8 +79,11 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 
     /// The size that files should not grow past.
-    fn cap_bytes(&self, store_bytes: u64, disk_bytes: u64) -> u64 {
-        self.config.file_cap_bytes(store_bytes).min(StoreConfig::rewritable_bytes(disk_bytes))
+    fn cap_bytes(&self, headroom: Headroom) -> u64 {
+        match F::INDEX {
+            Index::Token => headroom.token_cap_bytes(&self.config),
+            Index::Keyword | Index::Dense => headroom.cap_bytes(&self.config),
+        }
     }
 
     /// Makes one merge in memory, if one is due.
@@ -118,11 +130,14 @@ impl<F: IndexFormat> IndexStore<F> {
     /// `warm` sees the result before any search does. During a large merge, another call may merge newer files.
     pub fn merge_on_disk(
         &self,
-        store_bytes: u64,
+        headroom: Headroom,
         warm: impl FnOnce(&Arc<Segment<F>>),
     ) -> Result<bool, StoreError> {
         let mut state = self.compacting.lock();
         state.replaced.retain(|segment| Arc::strong_count(segment) > 1);
+        if state.taken_through.is_none() {
+            self.doubled_bytes.store(0, Ordering::Relaxed);
+        }
         self.save_if_outdated()?;
 
         // A restart begins at the last checkpoint, so the files must go on serving that commit.
@@ -139,25 +154,28 @@ impl<F: IndexFormat> IndexStore<F> {
 
         let first =
             state.taken_through.map_or(0, |last| segments.partition_point(|it| it.span().last <= last));
-        let (weights, StoreConfig { large_merge_bytes, max_garbage_percent, .. }) =
-            (&weights[first..], self.config);
-        let Space { free_bytes, total_bytes } = self.disk.space().map_err(StoreError::io(files::FOLDER))?;
-        let cap_bytes = self.cap_bytes(store_bytes, total_bytes);
-        let growth = Self::file_growth(store_bytes);
+        let weights = &weights[first..];
+        let large_merge_bytes = self.config.large_merge_bytes;
+        let max_garbage_percent = headroom.max_garbage_percent(&self.config);
+        let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
+        let cap_bytes = self.cap_bytes(headroom);
+        let growth = Self::file_growth(headroom.store_bytes);
         let turn = self.large_merge_turn.try_lock();
+        let small_bytes = cap_bytes.min(large_merge_bytes);
+        let kept_bytes =
+            |run: &Range<usize>| weights[run.clone()].iter().map(|it| it.kept_bytes).sum::<u64>();
         let run = match turn {
             Some(_) => policy::on_disk(weights, growth, cap_bytes, free_bytes, max_garbage_percent),
-            None => policy::meanwhile(
-                weights,
-                growth,
-                cap_bytes.min(large_merge_bytes),
-                free_bytes,
-                max_garbage_percent,
-            ),
+            None if first > 0 => {
+                policy::meanwhile(weights, growth, small_bytes, free_bytes, max_garbage_percent)
+            }
+            // Another index has the turn. Garbage would gather until its merge ends, so what is small goes on.
+            None => policy::on_disk(weights, growth, cap_bytes, free_bytes / 2, max_garbage_percent)
+                .filter(|run| kept_bytes(run) <= large_merge_bytes)
+                .or_else(|| policy::meanwhile(weights, growth, small_bytes, free_bytes, max_garbage_percent)),
         };
         let Some(run) = run else { return Ok(false) };
-        let kept_bytes: u64 = weights[run.clone()].iter().map(|weight| weight.kept_bytes).sum();
-        let turn = turn.filter(|_| kept_bytes > large_merge_bytes);
+        let turn = turn.filter(|_| kept_bytes(&run) > large_merge_bytes);
         let inputs = segments[first..][run].to_vec();
         drop(segments);
         self.merge_files(state, turn, (inputs, Blanks::default()), &retention, warm)
@@ -174,14 +192,16 @@ impl<F: IndexFormat> IndexStore<F> {
     ) -> Result<bool, StoreError> {
         let mut merge = Merge::new(&inputs, retention);
         merge.blanks = blanks;
-        let write = || self.write_file(&mut merge).map(Arc::new).inspect(warm);
+        let write =
+            |on_growth: &dyn Fn(u64)| self.write_file(&mut merge, on_growth).map(Arc::new).inspect(warm);
         let merged = if turn.is_some() {
             state.taken_through = inputs.last().map(|input| input.span().last);
-            let merged = MutexGuard::unlocked(&mut state, write);
+            let note_doubled = |bytes| self.doubled_bytes.store(bytes, Ordering::Relaxed);
+            let merged = MutexGuard::unlocked(&mut state, || write(&note_doubled));
             state.taken_through = None;
-            merged?
+            merged.inspect_err(|_| note_doubled(0))?
         } else {
-            write()?
+            write(&|_| ())?
         };
         let mut saved = self.saved.lock();
         self.replace(&mut merge, merged);

@@ -95,6 +95,8 @@ pub struct PageWriter<'a> {
     written: u64,
     /// Whether what is written is left in the cache.
     stays_cached: bool,
+    /// Is told the file's size as it grows.
+    on_growth: &'a dyn Fn(u64),
 }
 
 impl<'a> PageWriter<'a> {
@@ -103,8 +105,8 @@ impl<'a> PageWriter<'a> {
     /// What a file that is not to stay cached may take of the cache.
     const PASSING_BYTES: u64 = 32 << 20;
 
-    pub fn new(file: &'a dyn File, stays_cached: bool) -> Self {
-        Self { file, page: Vec::new(), written: 0, stays_cached }
+    pub fn new(file: &'a dyn File, stays_cached: bool, on_growth: &'a dyn Fn(u64)) -> Self {
+        Self { file, page: Vec::new(), written: 0, stays_cached, on_growth }
     }
 }
 
@@ -122,6 +124,7 @@ impl Write for PageWriter<'_> {
         self.file.append(&self.page)?;
         self.file.start_sync(self.written, self.page.len());
         self.written += self.page.len() as u64;
+        (self.on_growth)(self.written);
         self.page.clear();
         if !self.stays_cached && self.written.is_multiple_of(Self::PASSING_BYTES) {
             self.file.sync().and_then(|()| self.file.forget_cached())?;

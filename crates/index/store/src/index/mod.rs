@@ -21,6 +21,7 @@ mod erase;
 mod export;
 mod files;
 mod join;
+mod limits;
 mod open;
 mod policy;
 mod pruner;
@@ -149,6 +150,8 @@ pub struct IndexStore<F> {
     has_saved_old_codebook: AtomicBool,
     next_file: AtomicU64,
     held_bytes: AtomicU64,
+    /// What a large merge has written, until its inputs are let go.
+    doubled_bytes: AtomicU64,
     pub demand: Demand,
 }
 

@@ -78,6 +78,7 @@ impl<F: IndexFormat> IndexStore<F> {
             has_saved_old_codebook: has_saved_old_codebook.into(),
             next_file: AtomicU64::new(manifest.segments.iter().max().map_or(1, |last| last + 1)),
             held_bytes: AtomicU64::new(0),
+            doubled_bytes: AtomicU64::new(0),
             demand: Default::default(),
             saved: Mutex::new(Saved::new(manifest, paths)),
             disk,

@@ -66,14 +66,14 @@ pub fn in_memory(weights: &[Weight], most_growth: u64, cap_bytes: u64) -> Option
     longest_run(weights, most_growth, cap_bytes, |output, largest, growth| output >= growth * largest)
 }
 
-/// The files that are due to be merged for their sizes, into one of at most `limit` bytes.
-fn by_size(weights: &[Weight], most_growth: u64, cap_bytes: u64, limit: u64) -> Option<Range<usize>> {
+/// The files that are due to be merged for their sizes, into one of at most `cap_bytes`.
+fn by_size(weights: &[Weight], most_growth: u64, cap_bytes: u64) -> Option<Range<usize>> {
     // A file that ends up near the cap is not merged again, so a third of the growth, from 1.5 to 3, will do for that step.
     let grows = |output: f64, largest: f64, growth: f64| {
         let is_last = output > cap_bytes as f64 / 2.0;
         output >= largest * if is_last { (growth / 3.0).clamp(1.5, 3.0).min(growth) } else { growth }
     };
-    longest_run(weights, most_growth, limit, grows)
+    longest_run(weights, most_growth, cap_bytes, grows)
 }
 
 /// `cap_bytes` is the size that files should not grow past.
@@ -86,7 +86,7 @@ pub fn on_disk(
 ) -> Option<Range<usize>> {
     // Room is left for checkpoints and the other indexes; but little of it by a merge that frees space.
     let (limit, free_bytes) = (cap_bytes.min(free_bytes / 2), free_bytes / 8 * 7);
-    let by_size = by_size(weights, most_growth, cap_bytes, limit);
+    let by_size = by_size(weights, most_growth, limit);
     let by_garbage =
         most_wasteful(weights, free_bytes, max_garbage_percent).map(|place| widen(weights, place, limit));
     // The cheaper goes first, so that small files don't pile up while garbage is collected, nor the reverse.
@@ -103,7 +103,7 @@ pub fn on_disk(
 /// merges that are due would do away with it. For example, with a limit of 10%, garbage of 20% is a backlog of 2.
 pub fn backlog(weights: &[Weight], most_growth: u64, cap_bytes: u64, max_garbage_percent: u64) -> f64 {
     let mut merged = weights.to_vec();
-    while let Some(run) = by_size(&merged, most_growth, cap_bytes, cap_bytes) {
+    while let Some(run) = by_size(&merged, most_growth, cap_bytes) {
         let kept_bytes = merged[run.clone()].iter().map(|weight| weight.kept_bytes).sum();
         merged.splice(run.clone(), [Weight { kept_bytes, ..merged[run.start] }]);
     }
@@ -260,6 +260,11 @@ mod tests {
         let with_garbage = |percent| backlog(&[weight(100 - percent, percent)], 7, 1000, 10);
         assert_eq!([10, 15, 20].map(with_garbage), [0.0, 1.0, 2.0]);
         assert_eq!(backlog(&[], 7, 1000, 0), 0.0);
+    }
+
+    #[test]
+    fn files_do_not_pile_up_below_a_cap_that_the_disk_has_no_room_for() {
+        assert_eq!(on_disk(&[weight(10, 0); 20], 7, 200, 80, 15), Some(0..4));
     }
 
     #[test]

@@ -127,6 +127,32 @@ fn disk_use_levels_off_under_steady_rewriting() {
 }
 
 #[test]
+fn a_tight_disk_is_rid_of_garbage_that_an_ample_one_keeps() {
+    let mut history = History::new();
+    let disk = MemoryDisk::new(1);
+    let config = StoreConfig { min_file_cap_bytes: 1, max_garbage_percent: 10, ..eager_config() };
+    let store = Store::open(Arc::new(disk.clone()), config).unwrap();
+    for first in (0..6000).step_by(200) {
+        history.commit_to_all((first..first + 200).map(|document| put(document, 1)));
+        history.feed(&store);
+        compact(&store);
+    }
+    rewrite(&mut history, &store, 600, 2);
+    assert_eq!(store.layout(Index::Token).rows, 6600);
+
+    disk.set_capacity(disk.used_bytes() * 114 / 100);
+    let frees_rows = |_| {
+        store.maintain(Index::Token, Tier::Disk).unwrap();
+        store.layout(Index::Token).rows < 6600
+    };
+    assert!((0..10).any(frees_rows));
+    // The merge's inputs keep their room until the next call.
+    assert!(store.doubled_bytes() > 0);
+    compact(&store);
+    assert_eq!(store.doubled_bytes(), 0);
+}
+
+#[test]
 fn a_disk_that_a_hold_has_nearly_filled_empties_when_the_hold_ends() {
     let (mut history, disk) = (History::new(), MemoryDisk::new(1));
     let store =
