@@ -37,6 +37,7 @@ pub use runtimes::Runtimes;
 pub use scheduler::{
     batch::{Batch, Unserved},
     queue::Kind,
+    threads::release_memory_by,
 };
 pub use slow::warn_if_slow;
 pub use speed::Speed;

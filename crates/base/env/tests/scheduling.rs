@@ -1,6 +1,7 @@
 //! Searches taking turns on real threads, and in a simulation.
 
 use std::{
+    cell::Cell,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -150,4 +151,30 @@ async fn in_a_simulation_the_seed_decides_the_order_and_deadlines_hold() {
     assert!(
         [Ok(()), Err(Unserved::DeadlinePassed)].iter().all(|kind| results.iter().any(|(_, it)| it == kind))
     );
+}
+
+#[tokio::test]
+async fn parked_threads_give_up_their_free_memory_only_when_they_are_many() {
+    thread_local!(static HAS_RELEASED: Cell<bool> = const { Cell::new(false) });
+    tidemark_env::release_memory_by(|| HAS_RELEASED.set(true));
+    for (jobs, is_expected) in [(8, false), (48, true)] {
+        let env = with_cores(1);
+        let started = Arc::new(AtomicUsize::new(0));
+        let reports = Arc::new(Mutex::new(Vec::new()));
+        let job = |number| {
+            let started = started.clone();
+            let reports = reports.clone();
+            (number, move |stop: Stop<'_>| {
+                started.fetch_add(1, SeqCst);
+                let is_due = || started.load(SeqCst) == jobs && (HAS_RELEASED.get() || !is_expected);
+                while !is_due() && !stop() {}
+                reports.lock().push(HAS_RELEASED.get());
+                endless(stop);
+            })
+        };
+        let batch = Batch::default();
+        env.schedule_all(&batch, Kind::Search, far_off(), (0..jobs as u16).map(job));
+        until(|| reports.lock().len() == jobs).await;
+        assert_eq!(*reports.lock(), vec![is_expected; jobs]);
+    }
 }

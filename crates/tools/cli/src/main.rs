@@ -93,7 +93,7 @@ fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
 }
 
 fn main() -> ExitCode {
-    allocator::keep_little_free_memory_if_small();
+    allocator::configure();
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
     // A shard whose files do not fit in memory gains by locking parts of them.
     for resource in [Resource::Nofile, Resource::Memlock] {

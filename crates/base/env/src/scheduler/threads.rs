@@ -6,7 +6,7 @@
 use std::{
     cell::Cell,
     sync::{
-        Arc,
+        Arc, OnceLock,
         mpsc::{self, Receiver, Sender},
     },
     thread,
@@ -28,11 +28,21 @@ const MAX_PARKED: usize = 256;
 const PARKED_POLL: Duration = Duration::from_millis(50);
 /// A thread that has had no job for this long ends, which frees the megabytes that the allocator keeps for it.
 const IDLE_LIMIT: Duration = Duration::from_secs(2);
+/// The allocator keeps megabytes for each thread. A thread gives them up before it sleeps, if this many others sleep already.
+/// So a rush costs that memory only for the threads that run. It is more than sleep under a load that a node keeps up with.
+const MOST_SLEEPERS_WITH_MEMORY: usize = 32;
 /// A search that waits this long for its turn shows that the cores are short. A batch that arrives at once waits
 /// less, and gateways shed searches only from several times as long.
 const CROWDED_WAIT: Duration = Duration::from_millis(15);
 /// The cores count as short for this long afterwards, since a queue that has just emptied will soon fill again.
 const CROWDED_FOR: Duration = Duration::from_secs(1);
+
+static RELEASE_MEMORY: OnceLock<fn()> = OnceLock::new();
+
+/// Says how a thread gives up the free memory that the program's allocator keeps for it. Only the first call counts.
+pub fn release_memory_by(release: fn()) {
+    RELEASE_MEMORY.get_or_init(|| release);
+}
 
 /// It must not panic.
 pub(crate) type Job = Box<dyn FnOnce(&Core<'_>) + Send>;
@@ -105,8 +115,9 @@ impl Scheduler {
         self.state.lock().queue.has_idle_core()
     }
 
-    /// Gives out free cores: one if any job waits, and more while they are worth waking a thread for.
-    fn dispatch(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+    /// Gives out free cores: one if any job waits, and more while they are worth waking a thread for. Returns whether
+    /// the calling thread got one.
+    fn dispatch(self: &Arc<Self>, mut state: MutexGuard<'_, State>) -> bool {
         let (now, this) = (Instant::now(), Thread::current());
         let mut grants = Vec::new();
         while (grants.is_empty() || state.queue.wants_a_thread())
@@ -123,6 +134,7 @@ impl Scheduler {
             grants.push((sleeper, (turn, self.cores.place(Lane::Search, near), job)));
         }
         drop(state);
+        let goes_on = grants.iter().flat_map(|(sleeper, _)| sleeper).any(|sleeper| sleeper.thread.is(this));
         for (sleeper, mut grant) in grants {
             if let Some(other) = sleeper.as_ref().filter(|sleeper| !sleeper.thread.is(this)) {
                 grant.1.bind(other.thread);
@@ -130,6 +142,7 @@ impl Scheduler {
             let inbox = sleeper.map_or_else(|| self.start_thread(), |sleeper| sleeper.inbox);
             assert!(inbox.send(grant).is_ok(), "a thread ends only after taking itself off the list");
         }
+        goes_on
     }
 
     fn start_thread(self: &Arc<Self>) -> Sender<Grant> {
@@ -161,7 +174,7 @@ impl Worker {
                 let mut state = self.scheduler.state.lock();
                 state.queue.end(core.turn.get(), None, Instant::now());
                 state.idle.push(self.as_sleeper());
-                self.scheduler.dispatch(state);
+                self.hand_over(state);
                 continue;
             }
             let idle = &mut self.scheduler.state.lock().idle;
@@ -169,6 +182,15 @@ impl Worker {
                 idle.remove(place);
                 return;
             }
+        }
+    }
+
+    /// Gives out the core of this thread, which is now listed as idle or parked.
+    fn hand_over(&self, state: MutexGuard<'_, State>) {
+        let is_among_many = state.idle.len() + state.queue.parked() > MOST_SLEEPERS_WITH_MEMORY;
+        let goes_on = self.scheduler.dispatch(state);
+        if let Some(release) = RELEASE_MEMORY.get().filter(|_| is_among_many && !goes_on) {
+            release();
         }
     }
 
@@ -202,7 +224,7 @@ impl Core<'_> {
         }
         self.place.set(None);
         state.queue.end(last, Some(self.worker.as_sleeper()), Instant::now());
-        scheduler.dispatch(state);
+        self.worker.hand_over(state);
         let (turn, place) = loop {
             if let Ok((turn, place, _)) = grants.recv_timeout(PARKED_POLL) {
                 break (turn, place);

@@ -4,7 +4,7 @@
 //! work meanwhile, so nearly every block that it hands out has left the processor's caches. The block that was freed
 //! last is still there. The measurements are in journal/the-rest-of-a-search.md.
 //!
-//! [`large`] blocks come straight from the kernel.
+//! Blocks of [middling](MIDDLING_BYTES) size come in only three sizes, and [`large`] blocks come straight from the kernel.
 
 mod large;
 
@@ -22,12 +22,28 @@ const CLASSES: usize = 32;
 /// A thread keeps at most this many blocks of each size, which is 270 kB in all.
 const DEPTH: usize = 32;
 
+/// Mimalloc has twelve sizes of block above the first of these and up to the last, and gives each thread a page of 512 KiB
+/// for every size that it uses. Rounding up to the next of these takes a thread's 6 MiB down to 1.5.
+const MIDDLING_BYTES: [usize; 4] = [10 << 10, 20 << 10, 40 << 10, 80 << 10];
+
 pub struct Allocator;
+
+pub fn configure() {
+    keep_little_free_memory_if_small();
+    tidemark_env::release_memory_by(share_this_threads_pages);
+}
+
+/// Lets any thread use the free parts of this thread's pages. Its blocks stay where they are.
+fn share_this_threads_pages() {
+    let _ = STACKS.try_with(Stacks::clear);
+    // SAFETY: the pages are the calling thread's own.
+    unsafe { mimalloc::sys::mi_theap_quiescent_abandon(mimalloc::sys::mi_theap_get_default()) }
+}
 
 /// The allocator gives memory back only in whole huge pages, and so keeps a few hundred megabytes that are free. On a
 /// small machine that is half of what a shard cannot page out, so there it gives back small pieces too. That splits
 /// some huge pages, which a large shard would feel: see journal/memory.md.
-pub fn keep_little_free_memory_if_small() {
+fn keep_little_free_memory_if_small() {
     const MOST_CORES: usize = 4;
     const PIECE_KIB: std::ffi::c_long = 64;
     if std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= MOST_CORES) {
@@ -48,6 +64,16 @@ impl Class {
     fn layout(self) -> Layout {
         Layout::from_size_align((self.0 + 1) * GRAIN, GRAIN).expect("the size is small")
     }
+}
+
+/// What mimalloc is asked for.
+#[inline]
+fn rounded(layout: Layout) -> Layout {
+    if layout.size() <= MIDDLING_BYTES[0] {
+        return Class::of(layout).map_or(layout, Class::layout);
+    }
+    let size = MIDDLING_BYTES.into_iter().find(|&size| size >= layout.size());
+    size.and_then(|size| Layout::from_size_align(size, layout.align()).ok()).unwrap_or(layout)
 }
 
 /// One thread's free blocks: in each class, the first `heights[class]` of `blocks[class]`.
@@ -78,10 +104,8 @@ impl Stacks {
         self.heights[class.0].set(height + 1);
         true
     }
-}
 
-impl Drop for Stacks {
-    fn drop(&mut self) {
+    fn clear(&self) {
         for class in (0..CLASSES).map(Class) {
             while let Some(block) = self.pop(class) {
                 // SAFETY: mimalloc made the block with this layout, and only the stack had it.
@@ -91,9 +115,14 @@ impl Drop for Stacks {
     }
 }
 
-// SAFETY: every block comes from mimalloc, with its class's layout if it has a class and with its own otherwise. It goes
-// back with the same. A block on a stack is on no other and in nobody's use. Once a thread's stacks are gone, as the
-// thread ends, it uses mimalloc alone.
+impl Drop for Stacks {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
+// SAFETY: every block that is not large comes from mimalloc with its rounded layout, and goes back with the same. A block
+// on a stack is on no other and in nobody's use. Once a thread's stacks are gone, as the thread ends, it uses mimalloc alone.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -103,7 +132,7 @@ unsafe impl GlobalAlloc for Allocator {
         let class = Class::of(layout);
         let kept = class.and_then(|class| STACKS.try_with(|stacks| stacks.pop(class)).ok()?);
         // SAFETY: neither layout is empty.
-        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(rounded(layout)) })
     }
 
     #[inline]
@@ -115,7 +144,7 @@ unsafe impl GlobalAlloc for Allocator {
         let class = Class::of(layout);
         if !class.is_some_and(|class| STACKS.try_with(|stacks| stacks.push(class, block)) == Ok(true)) {
             // SAFETY: mimalloc made the block with this layout.
-            unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) }
+            unsafe { MiMalloc.dealloc(block, rounded(layout)) }
         }
     }
 
@@ -126,7 +155,7 @@ unsafe impl GlobalAlloc for Allocator {
         }
         // SAFETY: the layout is not empty, and a block that was made has its size.
         unsafe {
-            if Class::of(layout).is_none() {
+            if Class::of(layout).is_none() && rounded(layout) == layout {
                 return MiMalloc.alloc_zeroed(layout);
             }
             let block = self.alloc(layout);
@@ -147,10 +176,10 @@ unsafe impl GlobalAlloc for Allocator {
                 _ if large::is_large(layout) && large::is_large(wanted) => {
                     large::resize(block, layout.size(), size)
                 }
+                _ if rounded(layout) == rounded(wanted) => block,
                 (None, None) if !large::is_large(layout) && !large::is_large(wanted) => {
-                    MiMalloc.realloc(block, layout, size)
+                    MiMalloc.realloc(block, rounded(layout), rounded(wanted).size())
                 }
-                (Some(old), Some(new)) if old == new => block,
                 _ => {
                     let moved = self.alloc(wanted);
                     if !moved.is_null() {
@@ -198,6 +227,24 @@ mod tests {
             assert!(std::hint::black_box(vec![0u8; size]).iter().all(|&byte| byte == 0));
         }
         assert!(block.try_reserve_exact(isize::MAX as usize - 7).is_err());
+    }
+
+    #[test]
+    fn middling_blocks_come_in_three_sizes_and_outlast_the_sharing_of_their_pages() {
+        let sizes = (MIDDLING_BYTES[0] + 1..=MIDDLING_BYTES[3]).step_by(997);
+        let mut blocks = Vec::from_iter(sizes.clone().map(|size| vec![size as u8; size]));
+        // SAFETY: mimalloc made each block.
+        let usable = blocks.iter().map(|block| unsafe { mimalloc::usable_size(block.as_ptr()) });
+        assert_eq!(std::collections::BTreeSet::from_iter(usable).len(), 3);
+        for round in 1..20 {
+            share_this_threads_pages();
+            for (block, size) in blocks.iter_mut().zip(sizes.clone()) {
+                assert!(block.iter().all(|&byte| byte == size as u8));
+                block.resize(size * round * 7 % 100_000, size as u8);
+                block.shrink_to_fit();
+                assert!(std::hint::black_box(vec![0u8; size]).iter().all(|&byte| byte == 0));
+            }
+        }
     }
 
     #[test]
