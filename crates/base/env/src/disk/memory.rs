@@ -59,6 +59,8 @@ struct Contents {
     synced: usize,
     /// How many of the first bytes have been dropped from the cache.
     forgotten: usize,
+    /// How many of the first bytes are to be evicted last.
+    kept: u64,
     /// The durable contents, if an unsynced truncation has cut into them.
     before_truncation: Option<Vec<u8>>,
     /// A sync failed. As on Linux, the bytes past `synced` stay readable but no later sync writes them.
@@ -187,6 +189,13 @@ impl MemoryDisk {
     pub fn cached_bytes(&self) -> u64 {
         let cached = |contents: &Contents| contents.bytes.len().saturating_sub(contents.forgotten) as u64;
         self.0.lock().names.values().map(|inode| cached(&inode.lock())).sum()
+    }
+
+    /// Whether [`File::keep_cached`] has covered all of a file.
+    pub fn is_kept_cached(&self, path: &str) -> io::Result<bool> {
+        let inode = self.0.lock().find(path)?;
+        let contents = inode.lock();
+        Ok(contents.kept == contents.size())
     }
 
     pub fn snapshot(&self) -> DiskImage {
@@ -521,6 +530,13 @@ impl File for MemoryFile {
         }
         self.inode.lock().allocated += more;
         Ok(())
+    }
+
+    fn keep_cached(&self, offset: u64, length: usize) {
+        let contents = &mut *self.inode.lock();
+        if offset <= contents.kept {
+            contents.kept = contents.kept.max(offset + length as u64);
+        }
     }
 
     fn forget_cached(&self) -> io::Result<()> {

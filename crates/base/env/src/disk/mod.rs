@@ -10,6 +10,7 @@
 mod cache_room;
 mod memory;
 mod page_ins;
+mod ranking;
 mod real;
 mod resident;
 mod spare_pages;
@@ -146,6 +147,9 @@ pub trait File: Send + Sync {
 
     /// Grows the file to `size` with zeros that take room on the disk, without writing them if it can.
     fn allocate(&self, size: u64) -> io::Result<()>;
+
+    /// Asks the system to evict other files before this part, which has just been read or written.
+    fn keep_cached(&self, offset: u64, length: usize);
 
     /// Drops the system's cached copy of what is synced and not mapped, so that reads show what the device holds.
     fn forget_cached(&self) -> io::Result<()>;

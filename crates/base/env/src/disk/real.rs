@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::{
     Disk, File, Space, Uncached, Watch, check_path, folder_of,
     page_ins::{self, excused},
+    ranking,
     spare_pages::SparePages,
     watch::Watcher,
 };
@@ -255,6 +256,10 @@ impl File for RealFile {
             }
             outcome => outcome.map_err(|error| naming(&self.path)(error.into())),
         }
+    }
+
+    fn keep_cached(&self, offset: u64, length: usize) {
+        let _ = excused(|| ranking::evict_last(&self.file, offset..offset + length as u64));
     }
 
     fn forget_cached(&self) -> io::Result<()> {

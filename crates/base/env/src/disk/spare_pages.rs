@@ -6,7 +6,7 @@
 //! the disk, and holds only zeros. It is dropped piece by piece, just before as much is written elsewhere. See
 //! journal/cost-of-a-write.md.
 //!
-//! The kernel would evict older pages before these, although searches want those. So holes give way before memory is full.
+//! Holes must never push out a mapped file. So the kernel is told to evict them first, and they shrink with the room.
 
 use std::{
     collections::VecDeque,
@@ -34,8 +34,8 @@ pub struct SparePages {
     folder: Option<PathBuf>,
     /// The nameless files, each with its part that is still cached.
     holes: Mutex<VecDeque<(Arc<File>, Range<u64>)>>,
-    /// [`cache_room::excess_bytes`], unless a test says otherwise.
-    excess_bytes: fn() -> u64,
+    /// [`cache_room::unneeded_bytes`], unless a test says otherwise.
+    room_bytes: fn() -> u64,
 }
 
 impl SparePages {
@@ -43,7 +43,7 @@ impl SparePages {
         let is_useful =
             fs::read_to_string(REPORTING_ORDER).is_ok_and(|order| order.trim().parse::<u8>().is_ok());
         let folder = is_useful.then(|| folder.into());
-        Self { folder, holes: Mutex::default(), excess_bytes: cache_room::excess_bytes }
+        Self { folder, holes: Mutex::default(), room_bytes: cache_room::unneeded_bytes }
     }
 
     fn bytes(&self) -> u64 {
@@ -59,8 +59,8 @@ impl SparePages {
         // excused call ends, so nothing slow may follow within it.
         excused(|| drop((mapping, file)));
         let Some(folder) = folder else { return };
-        let spare = freed.saturating_sub((self.excess_bytes)());
-        let bytes = spare.min(MOST_BYTES.saturating_sub(self.bytes())) / PAGE_BYTES * PAGE_BYTES;
+        let most_bytes = MOST_BYTES.min((self.room_bytes)());
+        let bytes = freed.min(most_bytes.saturating_sub(self.bytes())) / PAGE_BYTES * PAGE_BYTES;
         if bytes > 0
             && let Ok(hole) = cached_hole(folder, bytes)
         {
@@ -68,13 +68,14 @@ impl SparePages {
         }
     }
 
-    /// Frees the pages that a write of this size is about to take, and more if memory is nearly full.
+    /// Frees the pages that a write of this size is about to take, and more if the room has shrunk.
     pub fn make_room(&self, bytes: usize) {
         let pages = bytes as u64 / PAGE_BYTES;
         if pages == 0 || self.bytes() == 0 {
             return;
         }
-        for _ in 0..pages + (self.excess_bytes)() / PAGE_BYTES {
+        let excess_bytes = self.bytes().saturating_sub((self.room_bytes)());
+        for _ in 0..pages.max(excess_bytes / PAGE_BYTES) {
             let mut holes = self.holes.lock();
             let Some((hole, cached)) = holes.front_mut() else { return };
             let (hole, offset) = (hole.clone(), cached.start);
@@ -93,9 +94,10 @@ fn cached_hole(folder: &Path, bytes: u64) -> io::Result<File> {
     use std::os::unix::fs::OpenOptionsExt;
     let hole = excused(|| File::options().read(true).write(true).custom_flags(libc::O_TMPFILE).open(folder))?;
     excused(|| hole.set_len(bytes))?;
-    // Reading in order takes huge pages, and this way of reading copies nothing.
-    let nowhere = File::options().write(true).open("/dev/null")?;
-    while rustix::fs::sendfile(&nowhere, &hole, None, bytes as usize)? > 0 {}
+    // Reading in order takes huge pages.
+    super::ranking::read_through(&hole, 0..bytes)?;
+    // An older kernel lacks this advice.
+    let _ = super::ranking::evict_first(&hole);
     Ok(hole)
 }
 
@@ -108,31 +110,31 @@ fn cached_hole(_: &Path, _: u64) -> io::Result<File> {
 mod tests {
     use super::*;
 
-    fn spares_in(folder: &Path, excess_bytes: fn() -> u64) -> SparePages {
-        SparePages { folder: Some(folder.into()), holes: Mutex::default(), excess_bytes }
+    fn spares_in(folder: &Path, room_bytes: fn() -> u64) -> SparePages {
+        SparePages { folder: Some(folder.into()), holes: Mutex::default(), room_bytes }
     }
 
     #[test]
-    fn holes_give_way_where_memory_is_nearly_full() {
+    fn holes_take_no_more_than_their_room() {
         let folder = tempfile::tempdir().unwrap();
-        let spares = spares_in(folder.path(), || 2 * PAGE_BYTES);
+        let spares = spares_in(folder.path(), || PAGE_BYTES);
         let mut removed = tempfile::tempfile_in(folder.path()).unwrap();
         io::Write::write_all(&mut removed, &vec![7; 2 * PAGE_BYTES as usize]).unwrap();
         // SAFETY: nothing writes to the file while it is mapped.
         let mapping = unsafe { memmap2::Mmap::map(&removed) }.unwrap();
         spares.keep(removed, mapping);
-        assert_eq!(spares.bytes(), 0);
+        assert!(spares.bytes() <= PAGE_BYTES);
 
         let hole = tempfile::tempfile_in(folder.path()).unwrap();
         spares.holes.lock().push_back((Arc::new(hole), 0..5 * PAGE_BYTES));
         spares.make_room(PAGE_BYTES as usize);
-        assert_eq!(spares.bytes(), 2 * PAGE_BYTES);
+        assert_eq!(spares.bytes(), PAGE_BYTES);
     }
 
     #[test]
     fn only_a_removed_files_pages_are_kept_with_none_of_its_contents_and_only_until_they_are_used() {
         let folder = tempfile::tempdir().unwrap();
-        let spares = spares_in(folder.path(), || 0);
+        let spares = spares_in(folder.path(), || u64::MAX);
         let (path, contents) = (folder.path().join("segment"), vec![7; 2 * PAGE_BYTES as usize]);
         let retire = |is_removed: bool| {
             fs::write(&path, &contents).unwrap();

@@ -123,6 +123,9 @@ impl Write for PageWriter<'_> {
     fn flush(&mut self) -> io::Result<()> {
         self.file.append(&self.page)?;
         self.file.start_sync(self.written, self.page.len());
+        if self.stays_cached {
+            self.file.keep_cached(self.written, self.page.len());
+        }
         self.written += self.page.len() as u64;
         (self.on_growth)(self.written);
         self.page.clear();
@@ -133,9 +136,13 @@ impl Write for PageWriter<'_> {
     }
 }
 
-/// Reads a file through and checks its checksum. Not through a mapping, where a bad sector would be a signal.
+/// Reads a file into the cache and checks its checksum. Not through a mapping, where a bad sector would be a signal.
 pub fn verify(path: &str, file: &dyn File) -> Result<(), StoreError> {
-    verify_reads(path, file, |offset, length| file.read_at(offset, length))
+    verify_reads(path, file, |offset, length| {
+        let bytes = file.read_at(offset, length)?;
+        file.keep_cached(offset, length);
+        Ok(bytes)
+    })
 }
 
 /// As [`verify`], for what the device holds. A cached file can be sound long after that has gone bad.

@@ -8,7 +8,7 @@ use tidemark_requests::{HoldCosts, ReadError};
 use tidemark_store::{Store, StoreConfig, Tier};
 
 use crate::{
-    history::{History, Op, compact, eager_config, key, put, restart},
+    history::{History, Op, compact, eager_config, key, open, put, restart},
     queries::{Search, finds},
     scenarios::loaded,
 };
@@ -123,6 +123,20 @@ fn disk_use_levels_off_under_steady_rewriting() {
         compact(&store);
         assert!(disk.used_bytes() < live_bytes * 14 / 10, "round {round}");
         assert!(Index::ALL.into_iter().all(|index| store.layout(index).segments <= 16), "round {round}");
+    }
+}
+
+#[test]
+fn segments_are_evicted_last_whether_they_were_written_or_found() {
+    let (_, disk, store) = loaded(200);
+    compact(&store);
+    let rebooted = MemoryDisk::new(2);
+    rebooted.restore(&disk.snapshot());
+    let _reopened = open(&rebooted);
+    let segments = Vec::from_iter(disk.snapshot().into_keys().filter(|path| path.ends_with(".segment")));
+    assert!(segments.len() >= 3);
+    for path in segments {
+        assert!(disk.is_kept_cached(&path).unwrap() && rebooted.is_kept_cached(&path).unwrap(), "{path}");
     }
 }
 
