@@ -47,6 +47,40 @@ The stamp alone can't tell those cases apart, so the veil's word must say more.
 
 That costs a word one byte, and about eight for each recovery. Seals files are now of version 5. A word from an earlier release has no list, and is judged by its stamp as before.
 
+### A stamp alone can't place a veil
+
+Take a cluster that was recovered at R2, saved a public put P, and was recovered again at R3. It imports a word with no list. The veil has P's revision, and a stamp that R3 stepped over.
+
+1. The veil was made after P, in the commits that R3 lost. P is the text from before the filing entered the docket, and must be hidden.
+2. The veil was made after a recovery R1, of which R2 never heard. P is its correction, and must be shown.
+
+Steps are random, so both histories can give the same stamp. The surviving disks and the word are then the same bytes, and no import is right in both. With old disks in place of R3, the same holds
+for a stamp that a restart stepped over, or that is still in the future.
+
+We had answered those last two cases as history 2, by putting the veil before the last recovery. A simulation of history 1 then showed the sealed text, even with a list. Now doubt always hides:
+a stamp that was stepped over is kept, and one from the future goes just below the last step. A hidden correction comes back when its writer delivers it again, which the runbook has them do after the import. A text that was shown can't be taken back.
+
+Two cases hide more than a better informed cluster would. Both need a lost history that had itself restarted or been recovered.
+
+- A list names recoveries and not restarts. So after old disks on all voters, a correction from before a further restart or the forced recovery can be hidden. The veil's inner commit number would place it, but needs version 6 of seals files.
+- A cluster does not remember which words it has imported. So one that no list places, imported again after a further step, is placed anew.
+
+A second simulation showed a leak with a list. A partition went on from a replica that had the lost history's earlier put, with its high stamp, but not the veil. The imported veil was put back below that put.
+It now goes just below the partition's *lifted* first stamp, so such an import waits for the partition. That is also above the puts that replicas hand over, which can't be ordered against it, so a correction among those must be delivered again.
+
+## A gateway compared lifted stamps with the log's
+
+A put that is stamped while its shard is away, and sent after the shard's return, is lifted by that shard. The gateway compared it unlifted. In simulations, such a put that matched a rule was dropped as a late copy, and the
+text before it stayed public. One that won was listed as `superseded`. The look for rivals and the closing for replays made the same comparison; they are fixed with the others, but have no test of their own for it.
+
+| Option | Verdict |
+| --- | --- |
+| Shards send their lifts with each look-up | It changes the protocol |
+| Lower the shard's stamps | A lost history's stamps have no lower form |
+| **Ask the log for the partition's lifts** | Chosen. It is free until an index is recovered by force. Then each look-up passes one more barrier, and a stamp from before the last step costs a call for each partition |
+
+The veil is saved with the lifted stamp, as a sweep's is. A backup's follower copies veils from the log, and its puts came lifted from the shards.
+
 ## A shard that followed two lost recoveries
 
 If a third is forced while it is down, it waits in silence. That is still so. The cause was thought to be its commit numbers, which are a million ahead of the log's.

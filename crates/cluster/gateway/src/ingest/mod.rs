@@ -4,6 +4,7 @@ mod arrival;
 mod batch;
 mod bounds;
 mod fields;
+mod lifts;
 mod prepare;
 mod pulse;
 mod queue;
@@ -13,6 +14,7 @@ mod stamping;
 
 pub use arrival::{Head, Moment, Upload};
 pub use batch::{Batch, Prepared};
+pub use lifts::PartitionLifts;
 pub use prepare::Target;
 pub use queue::{SUBMIT_TIMEOUT, Unsaved};
 pub use rivals::{look_for_rivals, with_other_content};

@@ -16,6 +16,7 @@ use tidemark_wire::{log::Arrival, shard::ExportPuts};
 use super::queue::SUBMIT_TIMEOUT;
 use crate::{
     error::unavailable,
+    services::Services,
     view::{Failure, Pin, Views, Wanted},
 };
 
@@ -34,16 +35,18 @@ fn is_same_content(index: Index, one: &[u8], other: &[u8]) -> bool {
 
 /// Makes a batch clear through a commit that covers every acknowledged write. Fails if one of its puts has a rival up to there.
 pub async fn look_for_rivals(
-    views: &Views,
+    services: &Services,
     index: Index,
     puts: &mut [Put],
     arrival: &mut Arrival,
 ) -> Result<(), ApiError> {
+    let views = &services.views;
     let look = async {
         let newest = views.pass_within(SUBMIT_TIMEOUT).await?.newest[index].commit;
-        Ok((newest, look_despite_lag(views, index, puts, arrival.clear_through, newest).await?))
+        let copies = look_despite_lag(views, index, puts, arrival.clear_through, newest).await?;
+        Ok((newest, copies, services.lifts_for_puts(index, puts).await?))
     };
-    let (newest, copies) = look.await.map_err(|error: ApiError| {
+    let (newest, copies, lifts) = look.await.map_err(|error: ApiError| {
         let refusal = held_up(&format!("its ids could not be looked up ({})", error.message));
         // Clients wait out a lag or an overload where they are, and take any other failure to another gateway.
         if error.code.http_status() == 429 { ApiError::new(error.code, refusal.message) } else { refusal }
@@ -52,10 +55,12 @@ pub async fn look_for_rivals(
     arrival.clear_through = newest;
     for put in puts.iter_mut().filter(|put| put.stamp != PutStamp::ZERO) {
         // A copy that is no earlier than this batch beats its drafts anyway.
-        if let Some(copy) = copies.get(&put.key).filter(|&copy| (put.stamp..arrival.latest).contains(copy)) {
-            put.stamp = PutStamp(copy.0 + 1);
+        let in_doubt = lifts.stamp(put.key, put.stamp)..lifts.stamp(put.key, arrival.latest);
+        if let Some(copy) = copies.get(&put.key).filter(|&copy| in_doubt.contains(copy)) {
+            let unlifted = PutStamp(put.stamp.0 + (copy.0 - in_doubt.start.0));
+            put.stamp = PutStamp(unlifted.0 + 1);
             // A writer's own stamp may be that of the next commit.
-            if put.stamp.commit() != copy.commit() {
+            if lifts.stamp(put.key, put.stamp).commit() != copy.commit() {
                 return Err(held_up("a copy of it came during a long outage"));
             }
         }

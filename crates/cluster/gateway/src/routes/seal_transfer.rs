@@ -216,28 +216,42 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
     }))
 }
 
-/// A veil from a history that no forced recovery had heard of can have a stamp above the corrections that came since. It is put back
-/// to just before the recovery, so that it still hides the filing's earlier puts.
+/// The first stamp since this history parted from a veil's, at the latest, if the veil's own stamp shows that they did.
 ///
-/// `known` lists the recoveries that the veil's history had been through. None of its puts came after any other.
-fn in_own_history(seen: &Seen, stamp: PutStamp, known: Option<&[Commit]>) -> PutStamp {
+/// Histories part only at a step. `known` lists the recoveries that the veil's had been through, so it had left before any other.
+/// Failing that, a stamp from the future may have been lost at the very last step, by old disks.
+fn first_stamp_since_parting(seen: &Seen, stamp: PutStamp, known: Option<&[Commit]>) -> Option<PutStamp> {
+    if stamp == PutStamp::MAX {
+        return None;
+    }
     let numbering = &seen.terms.numbering;
+    let steps = &numbering.steps.keyword;
     let commit = numbering.inner(Index::Keyword, stamp.commit());
-    let resumptions = seen.terms.resumptions(Index::Keyword);
-    let mut below = resumptions.iter().filter(|&&resumed| resumed <= commit);
-    let missed = known.and_then(|known| below.clone().find(|resumed| !known.contains(resumed)));
-    let is_in_future = commit > seen.newest.keyword.commit;
-    // A recovery's own step goes over the numbers that it has lost, and those are in order.
-    let is_passed =
-        numbering.is_stepped_over(Index::Keyword, stamp.commit()) && !resumptions.contains(&commit.next());
-    if stamp == PutStamp::MAX || !(missed.is_some() || is_in_future || is_passed) {
-        return stamp;
+    let mut below = seen.terms.resumptions(Index::Keyword).into_iter().filter(|&resumed| resumed <= commit);
+    let first = match known.and_then(|known| below.find(|resumed| !known.contains(resumed))) {
+        // The recovery's own step may be forgotten.
+        Some(missed) => steps.next_after(Commit(missed.0 - 1)).unwrap_or(missed),
+        None if commit > seen.newest.keyword.commit => steps.last(),
+        None => return None,
+    };
+    Some(PutStamp::at(numbering.outer(Index::Keyword, first)))
+}
+
+/// A lost history's veil can have a stamp above the corrections that came since. Each is put just below the stamp that it is
+/// paired with, so that it still hides every put from before then, and every put of its own history that a shard has kept.
+async fn put_back(services: &Services, lost: Vec<(Veil, PutStamp)>) -> Result<Vec<Veil>, ApiError> {
+    if lost.is_empty() {
+        return Ok(Vec::new());
     }
-    match missed.or(below.next_back()) {
-        Some(resumed) => PutStamp::at(numbering.outer(Index::Keyword, Commit(resumed.0 - 1))),
-        None if is_in_future => PutStamp::ZERO,
-        None => stamp,
-    }
+    // This waits until the partitions serve, and so have their lifts.
+    services.acknowledged_standings(&Vec::from_iter(lost.iter().map(|(veil, _)| veil.key))).await?;
+    let lifts = services.lifts_for(Index::Keyword, &lost, |(veil, first)| (veil.key, *first)).await?;
+    let lowered = lost.into_iter().map(|(mut veil, first)| {
+        let highest = PutStamp::before(lifts.stamp(veil.key, first).commit());
+        veil.version.stamp = veil.version.stamp.min(highest);
+        veil
+    });
+    Ok(lowered.collect())
 }
 
 async fn unite(
@@ -248,6 +262,7 @@ async fn unite(
     let lineage = if facts.is_empty() { BTreeSet::new() } else { lineage(services).await? };
     let seen = services.views.pass_within(READ_TIMEOUT).await?;
     let mut veils = Vec::new();
+    let mut lost_veils = Vec::new();
     let mut of_kin = OrderList::default();
     let mut of_strangers = OrderList::default();
     let inherited = inherited_veils(services, &lineage, &facts).await?;
@@ -257,14 +272,17 @@ async fn unite(
         let orders = if is_kin { &mut of_kin } else { &mut of_strangers };
         let known = exported.recoveries.take().filter(|_| exported.cluster == Some(services.cluster));
         match exported.imported(services.cluster, is_kin) {
-            Fact::Veil(mut veil) => {
-                veil.version.stamp = in_own_history(&seen, veil.version.stamp, known.as_deref());
-                veils.push(veil);
+            Fact::Veil(veil) => {
+                match first_stamp_since_parting(&seen, veil.version.stamp, known.as_deref()) {
+                    Some(first) => lost_veils.push((veil, first)),
+                    None => veils.push(veil),
+                }
             }
             Fact::Standing(order) => orders.standing.push(order),
             Fact::Ended(order) => orders.ended.push(order),
         }
     }
+    veils.extend(put_back(services, lost_veils).await?);
     save(services, deletes, veils).await?;
     let audit = Audit::of_exported(facts.into_iter().filter(|it| !matches!(it.fact, Fact::Veil(_))));
     let unite = async {

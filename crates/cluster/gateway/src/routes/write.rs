@@ -110,13 +110,15 @@ impl Gateway {
         self.counters().count_saved(index, counts);
         let superseded = match (wait == Wait::Searchable).then_some(&batch.puts) {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            Some(puts) => Some(superseded(views, index, stamp, puts, put_stamp).await.map_err(|error| {
-                unavailable(format!(
-                    "the batch is saved in {index} commit {}, but {}",
-                    views.numbering().outer(index, stamp.commit),
-                    error.message
-                ))
-            })?),
+            Some(puts) => {
+                Some(superseded(services, index, stamp, puts, put_stamp).await.map_err(|error| {
+                    unavailable(format!(
+                        "the batch is saved in {index} commit {}, but {}",
+                        views.numbering().outer(index, stamp.commit),
+                        error.message
+                    ))
+                })?)
+            }
             None => Some(erased).filter(|ids| !ids.is_empty()),
         };
         Ok(WriteResponse { superseded, ..saved(views, index, stamp, landing.session.unwrap_or_default().0) })
@@ -166,7 +168,7 @@ async fn save_unless_rivalled(
         let Submission { puts, arrivals, times_turned_away, .. } = Arc::make_mut(batch);
         *times_turned_away = attempt;
         for arrival in arrivals.iter_mut().filter(|_| is_suspect) {
-            look_for_rivals(&services.views, index, puts, arrival).await?;
+            look_for_rivals(services, index, puts, arrival).await?;
         }
     }
     unreachable!("the last attempt returns")
@@ -181,12 +183,13 @@ fn has_lost(index: Index, PutVersion { revision, stamp }: PutVersion, now: &Stan
 
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
 async fn superseded(
-    views: &Views,
+    services: &Services,
     index: Index,
     stamp: CommitStamp,
     puts: &[Put],
     put_stamp: PutStamp,
 ) -> Result<Vec<String>, ApiError> {
+    let views = &services.views;
     let mut wanted = Wanted::for_write(SEARCHABLE_TIMEOUT);
     wanted.at[index] = Some(stamp.commit);
     let commits = session_after(Commits::default(), index, stamp.commit).0;
@@ -201,13 +204,14 @@ async fn superseded(
     let lost = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
         let standings = pin.standings(view, puts.iter().map(|put| put.key)).await?;
+        let lifts = services.lifts_for_puts(index, puts).await?;
         let (mut lost, mut tied) = (BTreeSet::new(), Vec::new());
         for (put, now) in puts.iter().zip(standings) {
-            let put_stamp = raised.get(&put.key).copied().unwrap_or(put_stamp);
+            let put_stamp = lifts.stamp(put.key, raised.get(&put.key).copied().unwrap_or(put_stamp));
             if has_lost(index, PutVersion { revision: put.revision, stamp: put_stamp }, &now) {
                 lost.insert(put.key);
             } else if put.stamp != PutStamp::ZERO
-                && put.stamp == now.stamps[index]
+                && lifts.stamp(put.key, put.stamp) == now.stamps[index]
                 && now.born[index] != stamp.commit
             {
                 // An earlier put has the same stamp. Only its content tells whether it was an attempt at this batch.

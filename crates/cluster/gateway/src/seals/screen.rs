@@ -10,14 +10,20 @@ use std::{
 };
 
 use tidemark_api::ApiError;
-use tidemark_core::{CommitStamp, DocKey, Index, PutVersion, Timestamp, record::Put};
+use tidemark_core::{Commit, CommitStamp, DocKey, Index, PutVersion, Timestamp, record::Put};
 use tidemark_log::Submission;
 use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
 use tidemark_wire::shard::Standing;
 use tokio::time::Instant;
 
 use super::{RULES_IN_DOUBT, soon};
-use crate::{audit::DeleteList, error::unavailable, ingest::Unsaved, services::Services, view::Wanted};
+use crate::{
+    audit::DeleteList,
+    error::unavailable,
+    ingest::{PartitionLifts, Unsaved},
+    services::Services,
+    view::Wanted,
+};
 
 /// Fewer tests than this take less time than handing them to another thread.
 const INLINE_TESTS: usize = 64;
@@ -40,12 +46,13 @@ fn judge(
     orders: &Orders,
     batch: &Submission,
     matches: impl Iterator<Item = (usize, Standing)>,
+    lifts: &PartitionLifts,
     replay: Replay,
 ) -> BTreeMap<usize, Verdict> {
     let mut winners = BTreeMap::new();
     for (place, put) in batch.puts.iter().enumerate() {
-        let winner = winners.entry(put.key).or_insert((put.version(), place));
-        *winner = (put.version(), place).max(*winner);
+        let winner = winners.entry(put.key).or_insert((lifts.version(put), place));
+        *winner = (lifts.version(put), place).max(*winner);
     }
     let mut deleted = BTreeMap::new();
     for delete in &batch.deletes {
@@ -63,7 +70,8 @@ fn judge(
             held: held.max((winners_place != place).then_some(winner)),
             is_unsealed: standing.held.keyword > Some(deleted) && !standing.is_veiled,
         };
-        (place, orders.judge(&row(put), Source::Writer { filing, replay }))
+        let stored = Row { version: lifts.version(put), ..row(put) };
+        (place, orders.judge(&stored, Source::Writer { filing, replay }))
     });
     verdicts.collect()
 }
@@ -150,6 +158,7 @@ impl Services {
             return Ok(BTreeMap::new());
         }
         let standings = self.standings(places.iter().map(|&place| batch.puts[place].key).collect()).await?;
+        let lifts = self.lifts_for_puts(Index::Keyword, &batch.puts).await?;
         // The audit log is replayed after a loss, so it should name no seal by a rule that has been lifted. The same rules
         // may also have been made again, or imported.
         let standing = self.standing_orders().await?;
@@ -165,7 +174,7 @@ impl Services {
                     .try_for_each(|&place| refuse_if_doubted(&standing, &batch.puts[place], doubted_at))?;
             }
             let orders = Orders { standing, ..Orders::default() };
-            Ok(judge(&orders, batch, places.into_iter().zip(standings), replay))
+            Ok(judge(&orders, batch, places.into_iter().zip(standings), &lifts, replay))
         };
         self.run_tests(tests, batch, decide).await
     }
@@ -197,8 +206,13 @@ impl Services {
 
     /// Covers all that the keyword index has acknowledged, and every index's deletes.
     pub async fn acknowledged_standings(&self, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
+        self.standings_from(self.views.acknowledged().await?.keyword, keys).await
+    }
+
+    /// Covers the keyword puts through the commit `least`, and every delete and veil that has been acknowledged.
+    pub async fn standings_from(&self, least: Commit, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
         let mut wanted = Wanted::for_write(LOOK_UP_TIMEOUT);
-        wanted.session.keyword = self.views.acknowledged().await?.keyword;
+        wanted.session.keyword = least;
         let standings = self.views.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
             pin.standings(view, keys.iter().copied()).await

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde_json::{from_value, json};
-use tidemark_api::{Op, ReadRequest, SealImport, SealQuery, WriteRequest};
+use tidemark_api::{Op, ReadRequest, SealImport, SealQuery, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index, Revision, WholeThrough};
 use tidemark_sim::{Client, Cluster, Shape, within};
@@ -259,6 +259,42 @@ async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
     }
 }
 
+/// Two puts of a filing are stamped while its shard is away, so the partition lifts both. Returns the second, which is unsent.
+async fn delay_across_a_lift(text: &str) -> (Story, WriteRequest) {
+    let story = Story::begin(1, 1).await;
+    story.first_recovery().await;
+    story.save("a", "draft").await;
+    story.second_recovery(&story.shards).await;
+    story.save("a", "earlier").await;
+    let delayed = stamped(&story.client, put("a", text)).await;
+    story.boot(&story.shards).await;
+    (story, delayed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_put_that_matches_a_rule_veils_the_lifted_put_before_it() {
+    let (story, delayed) = delay_across_a_lift("sealed").await;
+    story.add_rule().await;
+    story.send(&delayed).await;
+    assert_eq!(story.text_of("a").await, None);
+
+    story.save("a", "corrected").await;
+    story.send(&delayed).await;
+    story.assert_text("a", "corrected").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_put_that_replaces_a_lifted_one_is_not_called_superseded() {
+    let (story, delayed) = delay_across_a_lift("corrected").await;
+    let write = WriteRequest { wait: Some(Wait::Searchable), ..delayed };
+    let send = async || story.client.write(INDEX, write.clone()).await;
+    assert_eq!(within(seconds(30), send).await.unwrap().superseded, Some(vec![]));
+    story.assert_text("a", "corrected").await;
+
+    story.save("a", "final").await;
+    assert_eq!(within(seconds(30), send).await.unwrap().superseded, Some(vec!["a".into()]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_veil_that_was_exported_from_a_lost_history_spares_the_correction() {
     let story = Story::begin(1, 2).await;
@@ -301,6 +337,89 @@ async fn a_lost_historys_exported_veil_hides_earlier_puts_and_no_correction_when
         let texts = [story.text_of("a").await, story.text_of("hidden").await];
         assert_eq!(texts, [Some("corrected".into()), None], "after {restarts} restarts");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_historys_exported_veil_hides_the_put_that_a_shard_kept_from_that_history() {
+    let story = Story::begin(1, 2).await;
+    let (lost, kept) = story.shards.split_at(1);
+    story.first_recovery().await;
+    story.save("hidden", "earlier").await;
+    sleep(seconds(15)).await;
+    story.cluster.kill(&kept[0]);
+    story.add_rule().await;
+    story.save("hidden", "sealed").await;
+    story.save("a", "sealed").await;
+    let seals = story.export_seals().await;
+    story.second_recovery(lost).await;
+    story.save("a", "corrected").await;
+    story.boot(kept).await;
+    story.assert_text("hidden", "earlier").await;
+    story.import_seals(seals).await;
+    assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
+}
+
+/// The same seals as a seals file of version 4 has them.
+fn without_recoveries(mut seals: SealImport) -> SealImport {
+    for word in &mut seals.past_seals {
+        if let Some((tilde, dot)) = word.rfind('~').zip(word.rfind('.')) {
+            word.replace_range(tilde + 1..=dot, "");
+        }
+    }
+    seals
+}
+
+/// All disks go back to a time long after a recovery. The lost veil's stamp is then above the log's numbers, or among those
+/// that restarts have stepped over, just as if that recovery had lost it.
+#[tokio::test(start_paused = true)]
+async fn an_exported_veil_that_old_disks_lost_hides_the_puts_since_an_earlier_recovery() {
+    for (restarts, lists_recoveries) in [(0, false), (24, false), (0, true), (24, true)] {
+        let story = Story::begin(1, 1).await;
+        story.recover_on(0).await;
+        story.save("a", "earlier").await;
+        let nodes = [&story.logs[0], &story.shards[0], &story.client.address];
+        let old_disks = nodes.map(|node| story.cluster.bed.disk(node).snapshot());
+        story.restart(0, 6).await;
+        story.add_rule().await;
+        story.save("a", "sealed").await;
+        let seals = story.export_seals().await;
+        let lost_commit = story.newest().await;
+        for (node, disk) in nodes.into_iter().zip(&old_disks) {
+            story.cluster.cut_power(node);
+            story.cluster.bed.disk(node).restore(disk);
+        }
+        nodes.into_iter().for_each(|node| story.cluster.boot(node));
+        story.assert_text("a", "earlier").await;
+        story.restart(0, restarts).await;
+        assert_eq!(story.newest().await > lost_commit, restarts > 0);
+
+        story.import_seals(if lists_recoveries { seals } else { without_recoveries(seals) }).await;
+        assert_eq!(story.text_of("a").await, None, "{restarts} restarts, with a list: {lists_recoveries}");
+        story.save("a", "corrected").await;
+        story.assert_text("a", "corrected").await;
+    }
+}
+
+/// Nothing tells this from a history in which the third recovery lost the veil, and "corrected" was the text before it.
+#[tokio::test(start_paused = true)]
+async fn an_exported_veil_with_no_recoveries_hides_a_put_in_doubt_until_that_is_delivered_again() {
+    let story = Story::begin(1, 2).await;
+    let (lost, peer) = story.shards.split_at(1);
+    story.cluster.kill(&peer[0]);
+    story.first_recovery().await;
+    story.add_rule().await;
+    story.save("a", "sealed").await;
+    let seals = without_recoveries(story.export_seals().await);
+    story.second_recovery(lost).await;
+    story.boot(peer).await;
+    story.save("a", "corrected").await;
+    story.recover_again().await;
+    story.import_seals(seals.clone()).await;
+    assert_eq!(story.text_of("a").await, None);
+
+    story.save("a", "corrected").await;
+    story.import_seals(seals).await;
+    story.assert_text("a", "corrected").await;
 }
 
 /// The lost history's stamps are among the numbers that a third recovery steps over, as those of its own lost commits are.
