@@ -1,16 +1,18 @@
-//! Closing the cluster while its writers may be delivering history that an ended order covered.
+//! Closing the cluster while its writers may be delivering history that an ended order or a veil covered.
 //!
 //! Say that a filing left a docket, which another cluster then sealed with `--through`. The sweep left nothing that names the
 //! filing. Here its revision in the docket looks like a new filing, which is public, until the writers replace it. So analysts
-//! are kept out until the writers have caught up, in two cases:
+//! are kept out until the writers have caught up, in three cases:
 //!
 //! - The order arrives while they are behind. The index may hold such a revision, and can't look for it by a hashed filter.
 //! - A writer that is behind puts a revision that the order covers. It may have begun after the cluster opened.
+//! - Such a writer puts what passes for the correction of a veiled revision. It may be the draft from before the veil, which
+//!   has a new stamp because it was sent again.
 
 use std::{sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commits, Index, Timestamp, record::Put};
+use tidemark_core::{Commit, Commits, Index, PutVersion, Timestamp, Veil, record::Put};
 use tidemark_log::Submission;
 use tidemark_seals::{EndedOrder, Kinship, Seals};
 use tidemark_wire::shard::Standing;
@@ -90,7 +92,13 @@ impl Services {
             self.views.pass_within(READ_TIMEOUT).await?;
             *self.views.barriers.rules_covered.lock() = version;
         }
-        if !self.writers_are_behind(watermark) || !self.has_covered_put(batch).await? {
+        if !self.writers_are_behind(watermark) {
+            return Ok(());
+        }
+        let mut suspects = self.puts_under_ended_orders(batch).await?;
+        let refilled_since = self.views.barriers.seen().and_then(|seen| seen.terms.refilled_since);
+        let may_be_history = watermark < refilled_since;
+        if suspects.is_empty() && !may_be_history {
             return Ok(());
         }
         let seen = self.views.pass_within(READ_TIMEOUT).await?;
@@ -102,41 +110,70 @@ impl Services {
             true => seen.keyword_source_time.is_some_and(is_behind),
             false => status.writers.iter().any(|&(_, time)| is_behind(time)),
         };
-        if !is_awaited {
-            if !watermark.is_some_and(is_behind) {
-                return Ok(());
-            }
+        let is_announced = |(name, own): &(String, Timestamp)| {
+            status.writers.iter().any(|(listed, time)| listed == name && time <= own)
+        };
+        let is_unannounced =
+            watermark.is_some_and(is_behind) && !(is_awaited && batch.watermarks.iter().all(is_announced));
+        if !is_unannounced && (!is_awaited || seen.terms.is_catching_up) {
+            return Ok(());
+        }
+        // A restore looks for veiled drafts as it ends, and an admin opens a cluster only once its writers have caught up.
+        if may_be_history && !seen.terms.may_lack_seals() {
+            suspects.extend(self.puts_of_veiled_revisions(batch).await?);
+        }
+        if !self.would_show_any(&suspects).await? {
+            return Ok(());
+        }
+        if is_unannounced {
             // Otherwise the other writers would open the cluster again before the batch lands.
-            let (watermarks, leads) = (batch.watermarks.clone(), batch.leads.clone());
-            let announcement = Submission { watermarks, leads, ..Submission::default() };
+            let watermarks = batch.watermarks.clone();
+            let announcement = Submission { watermarks, leads: batch.leads.clone(), ..Submission::default() };
             self.log.submit(Index::Keyword, announcement, soon()).await.map_err(from_log)?;
         }
-        if !(is_awaited && seen.terms.is_catching_up) {
-            self.log.await_writers(soon()).await.map_err(from_log)?;
-        }
-        Ok(())
+        self.log.await_writers(soon()).await.map_err(from_log)
     }
 
-    /// Whether an ended order covers one of the puts, and the index would show it.
-    async fn has_covered_put(&self, batch: &Submission) -> Result<bool, ApiError> {
+    async fn puts_under_ended_orders(&self, batch: &Submission) -> Result<Vec<Put>, ApiError> {
         let ended = self.seal_orders(soon()).await?.ended;
         if ended.is_empty() {
-            return Ok(false);
+            return Ok(Vec::new());
         }
         let tests = batch.puts.len() * ended.iter().len();
         let find = move |batch: &Submission| {
             Vec::from_iter(batch.puts.iter().filter(|put| ended.may_cover_replayed(&row(put))).cloned())
         };
-        let covered = self.run_tests(tests, &Arc::new(batch.clone()), find).await;
-        if covered.is_empty() {
+        Ok(self.run_tests(tests, &Arc::new(batch.clone()), find).await)
+    }
+
+    /// Shards note veils ahead of applying, so a backfill need not wait here for its earlier batches.
+    async fn puts_of_veiled_revisions(&self, batch: &Submission) -> Result<Vec<Put>, ApiError> {
+        let keys = Vec::from_iter(batch.puts.iter().map(|put| put.key));
+        let standings = self.standings_from(Commit::ZERO, &keys).await.map_err(|error| {
+            unavailable(format!(
+                "writers are delivering history again, and the veils of this batch's filings could not be looked up: {}. \
+                 Nothing was saved; send the batch again, and its deletes alone at once",
+                error.message
+            ))
+        })?;
+        let veiled = batch.puts.iter().zip(standings).filter(|(put, standing)| {
+            let hides_drafts = |veil: &Veil| veil.version.revision == put.revision && veil.rests_on_stamps();
+            standing.veils.iter().any(hides_drafts)
+        });
+        Ok(veiled.map(|(put, _)| put.clone()).collect())
+    }
+
+    async fn would_show_any(&self, puts: &[Put]) -> Result<bool, ApiError> {
+        if puts.is_empty() {
             return Ok(false);
         }
-        let standings = self.standings(covered.iter().map(|put| put.key).collect()).await?;
-        Ok(covered.iter().zip(standings).any(|(put, standing)| would_show(put, &standing)))
+        let standings = self.standings(puts.iter().map(|put| put.key).collect()).await?;
+        let lifts = self.lifts_for_puts(Index::Keyword, puts).await?;
+        Ok(puts.iter().zip(standings).any(|(put, standing)| would_show(put, lifts.version(put), &standing)))
     }
 }
 
-fn would_show(put: &Put, standing: &Standing) -> bool {
+fn would_show(put: &Put, stored: PutVersion, standing: &Standing) -> bool {
     let seals = Seals { deleted: standing.sealed, veils: &standing.veils };
-    standing.held.keyword <= Some(put.revision) && !seals.covers(put.version(), || row(put).fields)
+    standing.held.keyword <= Some(put.revision) && !seals.covers(stored, || row(put).fields)
 }

@@ -1,4 +1,5 @@
-//! A cluster has another's ended seal, and its writers have yet to deliver a filing's move out of the sealed docket.
+//! A cluster has another's ended seal or veil, and its writers have yet to deliver a filing's move out of the sealed docket,
+//! or into it.
 
 use serde_json::{Value, json};
 use tidemark_core::Commits;
@@ -167,6 +168,34 @@ async fn a_writer_that_begins_after_the_import_closes_the_cluster_only_with_a_re
     catch_up(&target).await;
     send_watermark(&target, "keyword", "archive").await;
     assert_eq!(shown(&target).await, names([0, 2]));
+}
+
+#[tokio::test]
+async fn a_writer_that_begins_after_a_restored_cluster_opened_closes_it_only_with_a_veiled_draft() {
+    let source = Cluster::start_with(SMALL, |_| {}).await;
+    let desk = Desk::new();
+    let place = Place::folder(&desk.path().join("backup"));
+    let draft = [in_docket(0, 1, "draft")];
+    let sealed = [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")];
+    source.load(&[0, 1, 2].map(|rank| in_docket(rank, 1, "draft"))).await;
+    source.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}, "imported": true})).await.unwrap();
+    source.load_into(&["keyword"], &sealed).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let target = restore(&place, &source).await;
+
+    deliver(&target, "archive", LONG_AGO, &[in_docket(0, 1, "sealed"), in_docket(2, 1, "draft")]).await;
+    let now = target.write("keyword", json!([])).await["commit_time"].take();
+    deliver(&target, "live", now, &[in_docket(1, 1, "corrected")]).await;
+    assert_eq!(shown(&target).await, names([1, 2]));
+
+    deliver(&target, "fleet", LONG_AGO, &draft).await;
+    send_watermark(&target, "keyword", "archive").await;
+    assert_hidden(&target).await;
+    deliver(&target, "fleet", LONG_AGO, &sealed[..1]).await;
+    for writer in ["archive", "live", "fleet"] {
+        send_watermark(&target, "keyword", writer).await;
+    }
+    assert_eq!(shown(&target).await, names([1, 2]));
 }
 
 /// Only a call's last batch has its watermark. A gateway that is idle passes a barrier every 40 ms, so this takes some tries.
