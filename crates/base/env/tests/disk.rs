@@ -193,3 +193,18 @@ fn what_a_failed_sync_covered_is_only_in_the_cache() {
     file.forget_cached().unwrap();
     assert_eq!(&disk.read("f").unwrap()[..], b"ab\0");
 }
+
+#[test]
+fn reporting_uses_does_not_look_like_another_programs_read() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    disk.replace("f", &[7; 20_000]).unwrap();
+    let Some(file) = disk.open_uncached("f") else {
+        return eprintln!("skipped: this file system has no reads past its cache");
+    };
+    let watch = disk.watch("f").unwrap();
+    let before = watch.epoch(Some(0));
+    file.report_uses([0..4096, 8192..20_000].into_iter());
+    disk.foreign_writes();
+    assert_eq!(watch.epoch(Some(0)), before);
+}

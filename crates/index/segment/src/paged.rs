@@ -6,7 +6,7 @@ use bytes::Bytes;
 use zerocopy::{FromBytes, Immutable, Unaligned};
 
 use crate::{
-    guard::{self, BLOCK_BYTES, GuardedFile},
+    guard::{self, BLOCK_BYTES, GuardedFile, Need},
     prefetch,
 };
 
@@ -48,13 +48,11 @@ impl Paged {
         part
     }
 
-    /// A copy in memory, whose reads need no notes.
+    /// A copy in memory, whose reads need no notes. The file's own pages are then among the first to be evicted.
     pub fn copied(self) -> Self {
-        if self.file.is_none() {
-            self
-        } else {
-            Self { bytes: Bytes::copy_from_slice(self.read_all()), file: None }
-        }
+        let Some(file) = &self.file else { return self };
+        file.lower_need(&self.bytes, Need::Idle);
+        Self { bytes: Bytes::copy_from_slice(self.read_all()), file: None }
     }
 
     pub fn read_all(&self) -> &[u8] {

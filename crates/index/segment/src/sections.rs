@@ -18,7 +18,7 @@ use zerocopy::{
 
 use crate::{
     GuardedFile, Paged,
-    guard::{BLOCK_BYTES, CHECKSUMS},
+    guard::{BLOCK_BYTES, CHECKSUMS, Need},
 };
 
 /// All versions are laid out alike. Version 2 has a section that a program which reads only version 1 would lose in a
@@ -156,6 +156,10 @@ fn ending(container: &[u8]) -> Result<(&Footer, &[Entry]), Damaged> {
 }
 
 impl Entry {
+    fn is_among(&self, names: &[&str]) -> bool {
+        names.iter().any(|name| self.name == padded(name))
+    }
+
     fn range(&self, container_bytes: usize) -> Option<Range<usize>> {
         let start = self.offset.get() as usize;
         Some(start..start.checked_add(self.length.get() as usize).filter(|&end| end <= container_bytes)?)
@@ -197,8 +201,7 @@ impl Sections {
 
     /// A small section. It is copied out of a file, so it needs no more checks, and cannot be paged out.
     pub fn get(&self, name: &'static str) -> Result<Bytes, Damaged> {
-        let section = self.paged(name)?;
-        Ok(if section.file.is_some() { Bytes::copy_from_slice(section.read_all()) } else { section.bytes })
+        Ok(self.paged(name)?.copied().bytes)
     }
 
     /// A large section, read in place.
@@ -209,10 +212,23 @@ impl Sections {
         Ok(Paged { bytes, file: self.whole.file.clone() })
     }
 
+    /// Says which sections to evict first: the `idle` ones, and then the other `cold` ones.
+    pub fn rank(&self, cold: &[&str], idle: &[&str]) {
+        let Some(file) = self.file() else { return };
+        for (names, need) in [(cold, Need::Scattered), (idle, Need::Idle)] {
+            let runs = self.table.chunk_by(|a, b| a.is_among(names) == b.is_among(names));
+            for run in runs.filter(|run| run[0].is_among(names)) {
+                let ranges = run.iter().filter_map(|entry| entry.range(self.whole.len()));
+                let joined = ranges.reduce(|first, next| first.start..next.end).unwrap_or_default();
+                file.lower_need(&self.whole.unnoted()[joined.start..joined.end.max(joined.start)], need);
+            }
+        }
+    }
+
     /// Brings all the sections but the `cold` ones into memory.
     pub fn warm(&self, cold: &[&str]) {
         let Some(file) = self.file() else { return };
-        let hot = self.table.iter().filter(|entry| cold.iter().all(|name| entry.name != padded(name)));
+        let hot = self.table.iter().filter(|entry| !entry.is_among(cold));
         hot.filter_map(|entry| entry.range(self.whole.len()))
             .for_each(|at| file.warm(&self.whole.unnoted()[at]));
     }

@@ -18,6 +18,8 @@ pub trait IndexFormat: Format {
     const LARGE_GROWTH: u64 = Self::GROWTH;
     /// Sections of which a search reads only a few scattered rows. They are the first to be left out of memory.
     const COLD_SECTIONS: &[&str];
+    /// Sections that ordinary searches never read.
+    const IDLE_SECTIONS: &[&str] = &["s.vcols", "s.vers", "s.revs", "s.ids", "s.idends"];
     /// Merging this many bytes takes as long as one more segment adds to a search.
     const VISIT_BYTES: u64;
 
@@ -141,6 +143,7 @@ fn index_fields_again(text: &KeywordSegment) -> Result<FieldsSegment, Damaged> {
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
     const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vcols", "s.vers", "s.ids"];
+    const IDLE_SECTIONS: &[&str] = &["s.vcols", "s.vers", "s.revs"];
     const GROWTH: u64 = 7;
     const VISIT_BYTES: u64 = 2000;
 

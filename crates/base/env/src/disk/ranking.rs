@@ -1,7 +1,7 @@
 //! Telling Linux which cached pages to evict first, with no special rights.
 //!
 //! It evicts from its *inactive* list, and moves a page to the *active* one when a read call has used it twice. Uses
-//! through a mapping count for little. So a file that was written and then mapped would rank with any that another
+//! through a mapping that has no read-ahead count for nothing. So a file that was written and then mapped would rank with any that another
 //! program wrote once, and go first for being older. See journal/staying-level.md.
 
 use std::{fs::File, io, ops::Range};
@@ -28,6 +28,24 @@ pub(super) fn read_through(_: &File, _: Range<u64>) -> io::Result<()> {
 pub(super) fn evict_last(file: &File, part: Range<u64>) -> io::Result<()> {
     read_through(file, part.clone())?;
     read_through(file, part)
+}
+
+/// Counts as one use of each part, and unlike a read, tells inotify nothing. A page that is missing comes in by a fault.
+#[cfg(target_os = "linux")]
+pub(super) fn report_uses(file: &File, parts: impl Iterator<Item = Range<usize>>) -> io::Result<()> {
+    // SAFETY: its bytes are never read.
+    let mapping = unsafe { memmap2::Mmap::map(file) }?;
+    mapping.advise(memmap2::Advice::Random)?;
+    for part in parts {
+        mapping.advise_range(memmap2::Advice::PopulateRead, part.start, part.len())?;
+    }
+    // The uses are counted as the mapping ends, if it then has read-ahead.
+    mapping.advise(memmap2::Advice::Normal)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn report_uses(_: &File, _: impl Iterator<Item = Range<usize>>) -> io::Result<()> {
+    Ok(())
 }
 
 /// The whole file should be cached, or this reads the rest by faults.

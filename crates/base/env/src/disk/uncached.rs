@@ -53,6 +53,13 @@ impl Uncached {
         }
     }
 
+    /// Tells the system that these cached parts are in use, so that it evicts others first.
+    pub fn report_uses(&self, parts: impl Iterator<Item = Range<usize>>) {
+        if let Some(file) = &self.0 {
+            let _ = super::ranking::report_uses(file, parts);
+        }
+    }
+
     /// Nothing, where the system has no witnesses.
     pub fn witness(&self) -> Option<Witness> {
         Witness::of(self.0.as_ref()?)

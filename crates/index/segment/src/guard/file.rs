@@ -15,6 +15,7 @@ use tidemark_env::disk::{Uncached, Watch, cached_parts};
 use super::{
     BLOCK_BYTES, Guard, NEVER,
     checksums::Checksums,
+    favouring::Needs,
     locking::Window,
     marks::Marks,
     paging::{LastUses, PAGE_BYTES, WINDOW_BYTES},
@@ -33,6 +34,7 @@ pub struct GuardedFile {
     pub(super) uncached: Option<Uncached>,
     pub(super) last_uses: LastUses,
     pub(super) windows: Box<[Window]>,
+    pub(super) needs: Needs,
     /// It comes before `bytes`, whose drop must be the one that frees a removed file.
     pub(super) witnessed: Witnessed,
     path: String,
@@ -63,6 +65,7 @@ impl GuardedFile {
             uncached,
             last_uses: LastUses::new(bytes.len()),
             windows: (0..bytes.len().div_ceil(WINDOW_BYTES)).map(|_| Window::default()).collect(),
+            needs: Needs::new(bytes.len()),
             witnessed: Witnessed::new(bytes.len()),
             path: path.into(),
             bytes,

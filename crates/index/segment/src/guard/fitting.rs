@@ -2,7 +2,7 @@
 
 use std::sync::{Weak, atomic::Ordering::Relaxed};
 
-use super::{Guard, locking, restoring::Restorer, witnessing::admit_most_verified};
+use super::{Guard, favouring::Favourer, locking, restoring::Restorer, witnessing::admit_most_verified};
 
 /// The share of the room for caching that may be locked. The kernel keeps single popular pages in the rest.
 const LOCKED_PERCENT: u64 = 60;
@@ -11,6 +11,7 @@ const LOCKED_PERCENT: u64 = 60;
 #[derive(Default)]
 pub(super) struct Fitting {
     locking: locking::Rounds,
+    favourer: Favourer,
     next_restored: usize,
 }
 
@@ -28,6 +29,10 @@ impl Guard {
             self.lock_most_used(&files, room / 100 * LOCKED_PERCENT, &mut fitting.locking);
         } else {
             locking::unlock_all(&files);
+            if let Some(count) = self.disk.page_ins() {
+                fitting.favourer.note_page_ins(count);
+            }
+            fitting.favourer.go_round(&files, bytes, room);
         }
         let mut restorer = Restorer::new(bytes, room);
         admit_most_verified(&files, |file, number| restorer.make_whole(file, number));

@@ -9,12 +9,13 @@
 //! Whatever a job shares before its end, such as a cache entry, must follow a call of [`verify_reads`]. Then any
 //! job that uses it finds the damage recorded too.
 //!
-//! [`fitting`] decides what is kept in memory, by [`locking`] or [`restoring`]. [`paging`] and [`pass`] read the rest.
+//! [`fitting`] decides what is kept in memory, by [`locking`], [`favouring`] or [`restoring`]. [`paging`] and [`pass`] read the rest.
 //! While pages keep coming in, [`witnessing`] proves that most of what jobs read is not among them.
 //!
 //! A read outside any job, as on a thread that a job has started, is verified on the spot. That is safe, but slower.
 
 mod checksums;
+mod favouring;
 mod file;
 mod fitting;
 mod locking;
@@ -31,6 +32,7 @@ use std::sync::{
 };
 
 pub(crate) use checksums::{BLOCK_BYTES, SECTION as CHECKSUMS};
+pub(crate) use favouring::Need;
 pub use file::GuardedFile;
 use fitting::Fitting;
 pub(crate) use paging::read_uncached;

@@ -6,25 +6,33 @@
 
 use std::sync::Arc;
 
-use super::{GuardedFile, file::windows_of, paging::WINDOW_BYTES};
+use super::{GuardedFile, favouring::Need, file::windows_of, paging::WINDOW_BYTES};
 
 /// Looking at this many windows takes a few milliseconds, and 20 GB get their turn in a few seconds.
-const WINDOWS_A_ROUND: usize = 512;
+pub(super) const WINDOWS_A_ROUND: usize = 512;
 /// Bounds the reading, should the machine evict pages as fast as they come back.
 const MOST_RESTORED_A_ROUND: u64 = 16;
 /// That many are restored where the room exceeds the files by this share of them. With less to spare, what comes back
 /// is likelier to push out something else, so fewer are.
 const AMPLE_SPARE_PERCENT: u64 = 20;
+/// With less to spare than this, idle windows are left out, since the next large merge would evict them again.
+const IDLE_SPARE_PERCENT: u64 = 12;
 
 /// One round of restoring.
 pub(super) struct Restorer {
     windows_left: u64,
+    least_restored: Need,
 }
 
 impl Restorer {
     pub fn new(file_bytes: u64, room: u64) -> Self {
         let spare_for_each = (file_bytes / 100 * AMPLE_SPARE_PERCENT / MOST_RESTORED_A_ROUND).max(1);
-        Self { windows_left: (room.saturating_sub(file_bytes) / spare_for_each).min(MOST_RESTORED_A_ROUND) }
+        let spare = room.saturating_sub(file_bytes);
+        let is_tight = spare < file_bytes / 100 * IDLE_SPARE_PERCENT;
+        Self {
+            windows_left: (spare / spare_for_each).min(MOST_RESTORED_A_ROUND),
+            least_restored: if is_tight { Need::Scattered } else { Need::Idle },
+        }
     }
 
     /// Restores a window, if it needs that and the round allows it. False, if it is left with pages missing.
@@ -44,7 +52,10 @@ impl Restorer {
             *next = 0;
         }
         let turn = all.skip(*next).take(WINDOWS_A_ROUND);
-        *next += turn.take_while(|&(file, number)| self.make_whole(file, number)).count();
+        let done = turn.take_while(|&(file, number)| {
+            !file.is_needed(number, self.least_restored) || self.make_whole(file, number)
+        });
+        *next += done.count();
     }
 }
 
@@ -74,5 +85,7 @@ mod tests {
     fn restoring_slows_by_degrees_as_the_room_shrinks() {
         let restored = |room_gb: u64| Restorer::new(20 << 30, room_gb << 30).windows_left;
         assert_eq!([10, 20, 21, 22, 23, 24, 100].map(restored), [0, 0, 4, 8, 12, 16, 16]);
+        let least = |room_gb: u64| Restorer::new(20 << 30, room_gb << 30).least_restored;
+        assert_eq!([22, 23].map(least), [Need::Scattered, Need::Idle]);
     }
 }

@@ -191,6 +191,7 @@ impl<F: IndexFormat> IndexStore<F> {
             checked_in_order(&self.guard, write).and_then(|written| written.map_err(StoreError::io(&path)));
         let open = || {
             let sections = files::map_segment(&self.guard, &path)?;
+            sections.rank(F::COLD_SECTIONS, F::IDLE_SECTIONS);
             // Where memory is short, a pass over all of it would make its cold parts seem to be in use.
             if self.guard.is_memory_short() || !sections.file().is_some_and(|file| file.verify_cached()) {
                 sections.warm(F::COLD_SECTIONS);

@@ -171,6 +171,7 @@ impl File {
     }
 
     fn into_segment<F: IndexFormat>(self) -> Result<Arc<Segment<F>>, StoreError> {
+        self.sections.rank(F::COLD_SECTIONS, F::IDLE_SECTIONS);
         // Where memory is short, the file was not cached as it was verified.
         self.sections.warm(F::COLD_SECTIONS);
         let segment = Segment::open(&self.sections, Some(self.number), self.sorted.into_lives().into_iter());
