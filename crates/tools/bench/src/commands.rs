@@ -35,11 +35,14 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
-    /// Load the corpus into an empty cluster
+    /// Load the corpus into an empty cluster, at once or in steps
     Load {
         /// This machine's share of the documents
         #[arg(long, value_name = "I/N", default_value_t = Part::WHOLE)]
         part: Part,
+        /// Stop at this many of the --documents. Runs may follow, and a later load goes on from here
+        #[arg(long, value_name = "DOCUMENTS", value_parser = clap::value_parser!(u64).range(1000..))]
+        up_to: Option<u64>,
         #[command(flatten)]
         corpus: CorpusShape,
         #[command(flatten)]
@@ -126,8 +129,9 @@ struct RunOptions {
 /// Fails if the run could not be made or an answer was wrong, but not if the cluster was merely slow.
 pub async fn run(args: Args) -> Result<()> {
     match *args.command {
-        Command::Load { part, corpus, source, connection } => {
-            load::load(&Client::new(&connection)?, &source, corpus, part).await
+        Command::Load { part, up_to, corpus, source, connection } => {
+            load::load(&Client::new(&connection)?, &source, corpus, up_to.unwrap_or(corpus.documents), part)
+                .await
         }
         Command::Age { days, part, connection } => load::age(&Client::new(&connection)?, days, part).await,
         Command::Run { part, start_at, record: path, options } => {
@@ -168,7 +172,7 @@ async fn run_part(
     let client = Client::new(&options.connection)?;
     let mut ledger = load::prepare(&client, &options.source, part).await?;
     if ledger.is_none() && part == Part::WHOLE {
-        load::load(&client, &options.source, options.corpus, part).await?;
+        load::load(&client, &options.source, options.corpus, options.corpus.documents, part).await?;
         ledger = load::prepare(&client, &options.source, part).await?;
     }
     let ledger = ledger.context(EMPTY)?;

@@ -35,6 +35,9 @@ impl Burst {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     pub corpus: CorpusShape,
+    /// The number of documents at the end of each step of the load. The last step may have been cut short.
+    #[serde(default)]
+    load_steps: Vec<u64>,
     runs: u64,
     /// The blocks that the last run set out to deliver. It may have been cut short.
     pub last_run: Range<u64>,
@@ -52,13 +55,37 @@ struct Stored {
 }
 
 impl Ledger {
-    pub fn new(corpus: CorpusShape) -> Self {
-        Self { corpus, runs: 0, last_run: 0..0, last_writers: 0, bursts: Vec::new(), mass_sealed: false }
+    /// For a load of the documents below `up_to`.
+    pub fn new(corpus: CorpusShape, up_to: u64) -> Self {
+        Self {
+            corpus,
+            load_steps: vec![up_to],
+            runs: 0,
+            last_run: 0..0,
+            last_writers: 0,
+            bursts: Vec::new(),
+            mass_sealed: false,
+        }
+    }
+
+    pub fn with_load_step(mut self, up_to: u64) -> Self {
+        self.load_steps.push(up_to);
+        self
+    }
+
+    /// The documents of the load's last step. Those past it are not loaded.
+    pub fn last_load_step(&self) -> Range<u64> {
+        match self.load_steps[..] {
+            [] => 0..self.corpus.documents,
+            [end] => 0..end,
+            [.., start, end] => start..end,
+        }
     }
 
     pub fn with_run(&self, plan: &Plan) -> Self {
         let bursts = self.bursts.iter().cloned().chain(plan.burst()).collect();
         Self {
+            load_steps: self.load_steps.clone(),
             runs: self.runs + 1,
             last_run: plan.blocks(),
             last_writers: plan.traffic.writers,
@@ -98,7 +125,7 @@ impl Ledger {
     }
 
     pub async fn write(&self, client: &Client) -> Result<()> {
-        let revision = Revision(self.runs + 1);
+        let revision = Revision(self.runs + self.load_steps.len().max(1) as u64);
         let fields = Fields::from_value(&Stored { version: VERSION, ledger: serde_json::to_string(self)? })?;
         let CorpusShape { dense_dims, token_dims, .. } = self.corpus;
         let puts = [

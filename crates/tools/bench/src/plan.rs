@@ -37,6 +37,9 @@ const MASS_SEAL_AFTER: Seconds = 10.0;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub corpus: CorpusShape,
+    /// This many of the corpus's last documents are left for a later load. An edit of one brings it sooner.
+    #[serde(default)]
+    pub unloaded: u64,
     pub traffic: Traffic,
     pub start: Timestamp,
     /// Earlier runs delivered all the blocks before this one.
@@ -50,7 +53,13 @@ impl Plan {
     pub fn new(ledger: &Ledger, traffic: Traffic, start: Timestamp) -> Result<Self> {
         let (first_block, earlier_bursts) = (ledger.last_run.end, ledger.bursts.clone());
         let Ledger { corpus, mass_sealed, .. } = *ledger;
-        let mut plan = Self { corpus, traffic, start, first_block, earlier_bursts, mass_sealed };
+        let unloaded = corpus.documents - ledger.last_load_step().end;
+        // Its edits would bring documents that the other two indexes lack, which would count as stale.
+        ensure!(
+            unloaded == 0 || traffic.burst.is_none(),
+            "a burst needs the whole corpus; load the rest first"
+        );
+        let mut plan = Self { corpus, unloaded, traffic, start, first_block, earlier_bursts, mass_sealed };
         ensure!(
             plan.traffic.searches.len() == 1 || plan.traffic.seconds.is_multiple_of(WINDOW_SECONDS),
             "with several rates, --seconds must be a multiple of {WINDOW_SECONDS}"

@@ -24,6 +24,8 @@ use crate::{
 /// With the next, enough to keep a large cluster busy, in about 100 MB.
 const BATCHES_IN_FLIGHT: usize = 24;
 const DOCUMENTS_PER_BATCH: u64 = 1000;
+/// All that eight parts have in flight as they end.
+const PROBED_BATCHES: usize = 8 * BATCHES_IN_FLIGHT;
 const DELETES_PER_BATCH: u64 = 5000;
 /// 6,000 deletes a second, among 20 million documents.
 const DAILY_DELETES_PER_DOCUMENT: f64 = 25.92;
@@ -47,8 +49,17 @@ async fn inspect(client: &Client) -> Result<(Status, Option<Ledger>)> {
     Ok((client.status().await?, Ledger::read(client, saved).await?))
 }
 
-/// Loads this part's share of the corpus. Loading again changes nothing.
-pub async fn load(client: &Client, source: &Source, corpus: CorpusShape, part: Part) -> Result<()> {
+/// Loads this part's share of the documents below `up_to` that earlier steps left. Loading again changes nothing.
+///
+/// Runs may come between the steps. What they edited or deleted has a higher revision than the load's, and so stays.
+pub async fn load(
+    client: &Client,
+    source: &Source,
+    corpus: CorpusShape,
+    up_to: u64,
+    part: Part,
+) -> Result<()> {
+    ensure!(up_to <= corpus.documents, "--up-to is at most --documents, which is {}", corpus.documents);
     let (status, ledger) = inspect(client).await?;
     let generator = source.open(CorpusShape {
         dense_dims: status.dense_dims,
@@ -56,26 +67,68 @@ pub async fn load(client: &Client, source: &Source, corpus: CorpusShape, part: P
         ..corpus
     })?;
     let corpus = *generator.shape();
-    match ledger {
+    let noted = match ledger.clone() {
         Some(ledger) => {
             ensure!(ledger.corpus == corpus, "this cluster holds another corpus: {:?}", ledger.corpus);
+            let reached = ledger.last_load_step().end;
+            ensure!(up_to >= reached, "an earlier load went up to {reached}; --up-to is at least that");
+            if up_to == reached {
+                ledger
+            } else {
+                ensure_loaded(client, &status, &ledger).await?;
+                ledger.with_load_step(up_to)
+            }
         }
         None => {
             // Another part may have written its ledger to the other two indexes already.
             let empty = status.indexes.values().all(|index| index.documents <= 1) || part.count > 1;
             ensure!(empty, "this cluster holds other documents; a benchmark needs one of its own");
-            Ledger::new(corpus).write(client).await?;
+            Ledger::new(corpus, up_to)
         }
+    };
+    // Parts that begin together write the same ledger, under the same revision.
+    if ledger.as_ref() != Some(&noted) {
+        noted.write(client).await?;
     }
-    let size = batch_limit(&corpus).min(DOCUMENTS_PER_BATCH);
-    let batches =
-        part.share(corpus.documents.div_ceil(size)).map(|number| batch(number, size, 0..corpus.documents));
+    let all_batches = last_step_batches(&noted);
+    let batches = part.share(all_batches.len() as u64).map(|number| all_batches[number as usize].clone());
     let started = Instant::now();
     let puts = move |index, document| vec![put(&generator, index, Version::loaded(document))];
     let count = write_all(client, "loading", batches.collect(), Arc::new(puts)).await?;
     let seconds = started.elapsed().as_secs_f64();
     let rate = count as f64 / seconds;
     println!("Loaded {count} documents into all three indexes in {seconds:.1} s ({rate:.0} a second).");
+    Ok(())
+}
+
+fn last_step_batches(ledger: &Ledger) -> Vec<Range<u64>> {
+    let step = ledger.last_load_step();
+    let size = batch_limit(&ledger.corpus).min(DOCUMENTS_PER_BATCH);
+    (0..(step.end - step.start).div_ceil(size)).map(|number| batch(number, size, step.clone())).collect()
+}
+
+/// Fails if the load's last step was cut short.
+///
+/// Until the first run, the count of documents tells. A run changes that count, so a later step is judged by its last batches.
+async fn ensure_loaded(client: &Client, status: &Status, ledger: &Ledger) -> Result<()> {
+    let step = ledger.last_load_step();
+    let incomplete =
+        format!("the load up to {} is incomplete; run that `tidemark bench load` again", step.end);
+    if ledger.last_run.end == 0 {
+        ensure!(status.indexes.values().all(|index| index.documents > step.end), incomplete);
+    } else if step.start > 0 {
+        let last_batches = last_step_batches(ledger).into_iter().rev().take(PROBED_BATCHES);
+        let ids = last_batches.map(|batch| document_id(batch.start)).collect();
+        let readable = Session(status.indexes.map(|index| index.readable_commit));
+        let request = ReadRequest { ids, session: Some(readable), ..Default::default() };
+        for index in Index::ALL {
+            let found = client.read(index, &request).await?.documents;
+            ensure!(
+                found.iter().all(|it| it.revision.is_some() || it.deleted_revision.is_some()),
+                incomplete
+            );
+        }
+    }
     Ok(())
 }
 
@@ -94,8 +147,7 @@ pub async fn age(client: &Client, days: f64, part: Part) -> Result<()> {
 /// The ledger of a loaded cluster, after finishing the last run's writes if it was cut short.
 pub async fn prepare(client: &Client, source: &Source, part: Part) -> Result<Option<Ledger>> {
     let (status, Some(ledger)) = inspect(client).await? else { return Ok(None) };
-    let loaded = status.indexes.values().all(|index| index.documents > ledger.corpus.documents);
-    ensure!(loaded || ledger.last_run.end > 0, "the load is incomplete; run `tidemark bench load` again");
+    ensure_loaded(client, &status, &ledger).await?;
     if part.is_first() {
         let writers =
             Index::ALL.into_iter().flat_map(|index| (0..ledger.last_writers).map(move |n| (index, n)));

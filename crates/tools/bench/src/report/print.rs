@@ -215,7 +215,8 @@ impl Report {
     }
 
     pub fn headline(&self) -> String {
-        let (documents, writes) = (self.plan.corpus.documents, self.plan.traffic.writes);
+        let documents = self.plan.corpus.documents - self.plan.unloaded;
+        let writes = self.plan.traffic.writes;
         let (rate, latency) = (self.overall.offered_rate, spread(&self.overall.searches));
         format!("{documents} documents, {writes} writes/s per index, {rate:.0} searches/s: {latency}.")
     }

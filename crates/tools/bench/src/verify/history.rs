@@ -77,7 +77,7 @@ impl<'a> History<'a> {
         };
         let documents = (plan.corpus.documents + plan.blocks().end) as usize;
         let mut inherited = vec![Revision(0); documents];
-        inherited[..plan.corpus.documents as usize].fill(Revision(1));
+        inherited[..(plan.corpus.documents - plan.unloaded) as usize].fill(Revision(1));
         // A million blocks at a time, which bounds the memory.
         for start in (0..plan.first_block).step_by(1 << 20) {
             for change in events(start..plan.first_block.min(start + (1 << 20)), false).collect::<Vec<_>>() {

@@ -42,6 +42,7 @@ static MODEL: LazyLock<Model> = LazyLock::new(|| {
     let options = "bench --writes 100 --seconds 18 --warm-up 2 --calm 1 --writers 2 --burst dense";
     let plan = Plan {
         corpus: CorpusShape { documents: 1000, ..Default::default() },
+        unloaded: 0,
         traffic: Options::parse_from(options.split(' ')).traffic,
         start: Timestamp(0),
         first_block: 100,

@@ -133,6 +133,25 @@ async fn a_run_splits_into_parts_and_merges() {
 }
 
 #[tokio::test]
+async fn a_corpus_is_loaded_in_steps_with_runs_between_them() {
+    let bench = Bench::start().await;
+    let load = async |options| bench.run(&format!("load URL --documents 6000 {options}")).await;
+    assert!(load("--up-to 7000").await.unwrap_err().contains("at most --documents"));
+    assert!(load("--up-to 1500").await.unwrap().contains("Loaded 1500 "));
+    assert!(bench.run("run URL --burst dense").await.unwrap_err().contains("whole corpus"));
+    bench.assert_checked(&format!("run URL {TRAFFIC} --seconds 3")).await;
+
+    assert!(load("--up-to 1000").await.unwrap_err().contains("went up to 1500"));
+    assert!(load("--up-to 5000 --part 2/2").await.unwrap().contains("Loaded 1500 "));
+    assert!(bench.run("run URL").await.unwrap_err().contains("up to 5000 is incomplete"));
+    assert!(load("--up-to 6000").await.unwrap_err().contains("up to 5000 is incomplete"));
+    assert!(load("--up-to 5000 --part 1/2").await.unwrap().contains("Loaded 2000 "));
+
+    tokio::try_join!(load("--part 1/2"), load("--part 2/2")).unwrap();
+    bench.assert_checked(&format!("run URL {TRAFFIC} --seconds 3")).await;
+}
+
+#[tokio::test]
 async fn no_writer_starts_before_the_ledger_has_the_run() {
     let bench = Bench::start().await;
     bench.run("load URL --documents 2000").await.unwrap();
