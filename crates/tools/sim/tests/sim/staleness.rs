@@ -228,19 +228,31 @@ fn a_waiver_outlasts_a_restart_of_everything_and_covers_nothing_later() {
 
 #[test]
 fn the_time_that_a_large_receipt_takes_counts_in_the_answer_and_in_the_receipt() {
+    check_staleness_of_large_receipts(seconds(1));
+}
+
+#[test]
+fn a_gateway_that_stalls_over_a_large_receipt_overstates_staleness_by_under_a_second() {
+    check_staleness_of_large_receipts(seconds(4));
+}
+
+fn check_staleness_of_large_receipts(longest_job: std::time::Duration) {
     block_on(async {
         let (cluster, client) = loaded(small()).await;
         let fields = || serde_json::from_value(serde_json::json!({"title": "v. ".repeat(400)})).ok();
         let ops = FILINGS.map(|number| Op::put_text(filings::id(number), Revision(2), "word0", fields()));
         let request = WriteRequest { wait: Some(Wait::Searchable), ..Vec::from_iter(ops).into() };
         client.write(Index::Keyword, request).await.unwrap();
-        cluster.bed.speed(&client.address).set_cpu_time(seconds(1));
         for _ in 0..10 {
+            cluster.bed.speed(&client.address).set_cpu_time(longest_job);
             let (limit, timeout_ms) = (Some(100), Some(20_000));
             let request = SearchRequest { limit, timeout_ms, receipt: true, ..filings::query(0) };
             let answer = client.search(request).await.unwrap();
             let age_ms = true_time(&cluster).millis_since(answer.oldest_commit_time);
             assert!(answer.staleness_ms + 2 >= age_ms, "{} ms for {age_ms}", answer.staleness_ms);
+            assert!(answer.staleness_ms < age_ms + 1000, "{} ms for {age_ms}", answer.staleness_ms);
+            // An opening has a short timeout of its own.
+            cluster.bed.speed(&client.address).set_cpu_time(seconds(1));
             let open = ReceiptRequest { receipt: answer.receipt.unwrap() };
             let opened = client.call(|gateway| async move { gateway.open_receipt(open).await }).await;
             assert_eq!(opened.unwrap().stages, answer.stages);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
-use tidemark_api::{ApiError, Hit, SearchRequest, SearchResponse, Stages};
+use tidemark_api::{ApiError, Hit, SearchRequest, SearchResponse, Stage, Stages};
 use tidemark_core::PutStamp;
 use tidemark_env::Env;
 use tidemark_wire::receipts::ReceiptKey;
@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use super::{
-    envelope::{self, Envelope},
+    envelope::{Envelope, Unfinished},
     ring::Ring,
 };
 use crate::{
@@ -26,9 +26,8 @@ use crate::{
 /// A larger answer is made into a receipt off the threads that serve other searches.
 const INLINE_BYTES: usize = 64 << 10;
 
-/// What making a larger receipt is expected to take, with room to spare.
-const FIRST_ALLOWANCE: Duration = Duration::from_millis(20);
-const TIME_PER_BYTE: Duration = Duration::from_nanos(30);
+/// What finishing a larger receipt and encoding its answer take, with room to spare.
+const FINISHING: Duration = Duration::from_millis(20);
 
 /// Eight of the largest. Each takes about three times its size until its receipt is made.
 const MAX_WAITING_BYTES: usize = 128 << 20;
@@ -50,16 +49,17 @@ impl Backlog {
 
 /// What a receipt holds, as JSON, so that these types can gain optional keys and still open old receipts.
 #[derive(Serialize, Deserialize)]
-pub struct Contents<Hits> {
+pub struct Contents<Hits, Figures = Stages> {
     pub request: Box<RawValue>,
     pub hits: Hits,
     /// The stamp of each hit's keyword row, by which a veil tells a draft from its correction.
     #[serde(default)]
     pub stamps: Vec<PutStamp>,
-    pub stages: Stages,
     /// Tells whether the receipt is from before a forced recovery.
     #[serde(default)]
     pub era: u64,
+    /// Last, so that they can be written once the slow work on the rest is done.
+    pub stages: Figures,
 }
 
 /// Makes the receipt of one search.
@@ -102,38 +102,32 @@ impl Issuer {
         let hits = to_raw_value(&answer.hits).expect("an answer is plain data");
         let stamps = Vec::from_iter(answer.hits.iter().map(|hit| hit.stamp));
         let bytes = hits.get().len() + request.get().len();
-        let close = move |stages, nonce| {
-            let contents =
-                Contents { request: request.clone(), hits: &hits, stamps: stamps.clone(), stages, era };
-            envelope::close(&serde_json::to_vec(&contents).expect("an answer is plain data"), &key, nonce)
+        let ending = |stages| format!("{}}}", to_raw_value(&stages).expect("an answer is plain data"));
+        let longest = answer.stages.map(|stage| Stage { staleness_ms: u64::MAX, ..*stage });
+        let end_bytes = ending(longest).len();
+        let begin = move || {
+            let contents = Contents { request, hits, stamps, era, stages: () };
+            let json = serde_json::to_vec(&contents).expect("an answer is plain data");
+            Unfinished::new(json.strip_suffix(b"null}").expect("the stages come last"), end_bytes)
         };
-        if bytes <= INLINE_BYTES {
-            return Ok(SearchResponse { receipt: Some(close(answer.stages, env.random_bytes())?), ..answer });
-        }
-        let place = Arc::new(backlog.join(bytes)?);
-        // The receipt has the answer's own figures, so they must allow for its making. If that takes longer than
-        // they allow, it is made again.
-        let (close, mut allowed) = (Arc::new(close), FIRST_ALLOWANCE + TIME_PER_BYTE * bytes as u32);
-        loop {
-            let (close, nonce, place) = (close.clone(), env.random_bytes(), place.clone());
+        let receipt = if bytes <= INLINE_BYTES {
+            begin()?
+        } else {
+            let place = backlog.join(bytes)?;
             let work = move || {
                 // Work whose search has gone keeps its copy of the hits until its turn.
                 let _place = place;
-                let began = judged.elapsed();
-                (began, close(judged.after(began + allowed), nonce))
+                begin()
             };
-            let (began, receipt) = off_thread(env, deadline, work).await?;
-            answer.receipt = Some(receipt?);
-            let took = judged.elapsed() - began;
-            judged.check_after(began + allowed.max(took))?;
-            if took <= allowed {
-                answer.stages = judged.after(began + allowed);
-                answer.staleness_ms =
-                    answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
-                return Ok(answer);
-            }
-            allowed = 2 * took;
-        }
+            let receipt = off_thread(env, deadline, work).await??;
+            let passed = judged.elapsed() + FINISHING;
+            judged.check_after(passed)?;
+            answer.stages = judged.after(passed);
+            answer.staleness_ms = answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
+            receipt
+        };
+        answer.receipt = Some(receipt.close(&ending(answer.stages), &key, env.random_bytes())?);
+        Ok(answer)
     }
 }
 

@@ -5,7 +5,7 @@
 //! checksum only tells a damaged receipt from another cluster's. People keep receipts for years, so every later
 //! version must open this format.
 
-use std::io::Read;
+use std::io::{Read, Write};
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
@@ -28,25 +28,47 @@ fn checksum(bytes: &[u8]) -> [u8; 4] {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-pub fn close(contents: &[u8], key: &ReceiptKey, nonce: [u8; NONCE_LEN]) -> Result<String, ApiError> {
-    let too_large = || {
-        ApiError::too_large(format!(
-            "this answer does not fit a receipt, which holds {MAX_RECEIPT_BYTES} bytes, or \
-             {MAX_CONTENTS_BYTES} before compression; lower `limit`, and ask for a receipt with each page"
-        ))
-    };
-    if contents.len() > MAX_CONTENTS_BYTES {
-        return Err(too_large());
+fn too_large() -> ApiError {
+    ApiError::too_large(format!(
+        "this answer does not fit a receipt, which holds {MAX_RECEIPT_BYTES} bytes, or {MAX_CONTENTS_BYTES} before \
+         compression; lower `limit`, and ask for a receipt with each page"
+    ))
+}
+
+/// A receipt whose contents are compressed but for their last few bytes. What is left to do is quick.
+pub struct Unfinished {
+    encoder: zstd::Encoder<'static, Vec<u8>>,
+    end_bytes: usize,
+}
+
+impl Unfinished {
+    pub fn new(start: &[u8], end_bytes: usize) -> Result<Self, ApiError> {
+        if start.len() + end_bytes > MAX_CONTENTS_BYTES {
+            return Err(too_large());
+        }
+        let encoder = zstd::Encoder::new(Vec::new(), COMPRESSION_LEVEL).and_then(|mut encoder| {
+            // An encoder that knows the size takes only the memory that it needs.
+            encoder.set_pledged_src_size(Some((start.len() + end_bytes) as u64))?;
+            encoder.write_all(start)?;
+            encoder.flush()?;
+            Ok(encoder)
+        });
+        Ok(Self { encoder: encoder.expect("compressing in memory works"), end_bytes })
     }
-    let mut body = zstd::bulk::compress(contents, COMPRESSION_LEVEL).expect("compressing in memory works");
-    body.resize(body.len().next_multiple_of(PADDING_BYTES), 0);
-    cipher(key)
-        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(PREFIX), &mut body)
-        .expect("the body is within the cipher's limit");
-    let mut bytes = [&nonce[..], &body].concat();
-    bytes.extend(checksum(&bytes));
-    let receipt = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes));
-    if receipt.len() > MAX_RECEIPT_BYTES { Err(too_large()) } else { Ok(receipt) }
+
+    /// `end` is filled up with spaces to the length that was left for it.
+    pub fn close(mut self, end: &str, key: &ReceiptKey, nonce: [u8; NONCE_LEN]) -> Result<String, ApiError> {
+        let written = self.encoder.write_all(format!("{end:0$}", self.end_bytes).as_bytes());
+        let mut body = written.and_then(|()| self.encoder.finish()).expect("the end fits its room");
+        body.resize(body.len().next_multiple_of(PADDING_BYTES), 0);
+        cipher(key)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(PREFIX), &mut body)
+            .expect("the body is within the cipher's limit");
+        let mut bytes = [&nonce[..], &body].concat();
+        bytes.extend(checksum(&bytes));
+        let receipt = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes));
+        if receipt.len() > MAX_RECEIPT_BYTES { Err(too_large()) } else { Ok(receipt) }
+    }
 }
 
 /// A receipt that has arrived whole, and may be any cluster's.
@@ -92,6 +114,10 @@ mod tests {
 
     fn key(byte: u8) -> ReceiptKey {
         ReceiptKey::new([byte; 32])
+    }
+
+    fn close(contents: &[u8], key: &ReceiptKey, nonce: [u8; NONCE_LEN]) -> Result<String, ApiError> {
+        Unfinished::new(contents, 0)?.close("", key, nonce)
     }
 
     fn open(receipt: &str, key: &ReceiptKey) -> Option<Vec<u8>> {
