@@ -172,6 +172,8 @@ pub enum Action {
     },
     /// Only the keyword index takes it.
     ChangeRoles(RoleChange),
+    /// A partition's last replica lacks these commits. The next forced recovery counts them as lost.
+    NoteLack(crate::recovery::Lack),
 }
 
 /// What an index must know of the backup that it is restored from.

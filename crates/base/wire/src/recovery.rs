@@ -1,10 +1,13 @@
 //! What a forced recovery lost of each index, and which replicas' contents the partitions go on from.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, Lifts, Partition, PerIndex,
+    Commit, CommitStamp, Commits, Index, Lifts, Partition, PerIndex, Timestamp, WholeThrough,
     record::{BatchId, BatchRef},
 };
 
@@ -18,6 +21,42 @@ pub struct Recovery {
     pub lost: Range<Commit>,
     /// Surviving records name these, and no surviving log node had them.
     pub lost_batches: BTreeSet<BatchId>,
+}
+
+impl Recovery {
+    /// Whether it counts all those commits as lost.
+    pub fn covers(&self, lack: &Lack) -> bool {
+        self.lost.start <= lack.after.next() && lack.through < self.lost.end
+    }
+}
+
+/// Commits of the log's history that a replica never had, though a lost history has taken its numbers past them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lack {
+    pub after: Commit,
+    /// The replica's own last number.
+    pub through: Commit,
+    /// How far the index is whole without them.
+    pub whole: WholeThrough,
+}
+
+impl Lack {
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            after: self.after.min(other.after),
+            through: self.through.max(other.through),
+            whole: self.whole.earliest(other.whole),
+        }
+    }
+}
+
+/// Asks a shard what its replica lacks in each index.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLacks;
+
+impl Call for GetLacks {
+    const METHOD: u16 = 382;
+    type Reply = PerIndex<Option<Lack>>;
 }
 
 /// The state of a replica at the point where it could follow the log no further. Replicas with one basis have the
@@ -53,10 +92,12 @@ impl Call for GetRecoveries {
     type Reply = Recoveries;
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Recoveries {
     /// Oldest first.
     pub all: Vec<Recovery>,
+    /// What each told the admin, by the commit at which it resumed.
+    pub whole: BTreeMap<Commit, WholeThrough>,
     /// What was last chosen for the partition, or for one that it was split from. Only the keyword index keeps it.
     pub basis: Option<Basis>,
     /// Those of all the bases that were ever chosen for those. Only the keyword index keeps them.
@@ -70,6 +111,16 @@ impl Recoveries {
     /// The commit at which the index last resumed, or 0.
     pub fn resumed(&self) -> Commit {
         self.all.last().map_or(Commit::ZERO, |recovery| recovery.lost.end)
+    }
+
+    pub fn has_resumed_at(&self, commit: Commit) -> bool {
+        self.all.iter().any(|recovery| recovery.lost.end == commit)
+    }
+
+    /// The first releases kept no such times, so their recoveries vouch for nothing.
+    pub fn whole_before(&self, recovery: &Recovery) -> WholeThrough {
+        let nothing = WholeThrough { seals: Timestamp(0), writes: Timestamp(0) };
+        self.whole.get(&recovery.lost.end).copied().unwrap_or(nothing)
     }
 
     /// Whether old disks have lost this commit, and no forced recovery has said so.

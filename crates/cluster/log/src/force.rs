@@ -4,11 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tidemark_consensus::{AdminError::Healthy, Barrier, GroupId};
-use tidemark_core::{Commits, Index, ReadTerms, WholeThrough};
+use tidemark_core::{Commit, Commits, Index, PerIndex, ReadTerms, WholeThrough};
 use tidemark_env::Env;
 use tidemark_map::AdminError;
 use tidemark_rpc::Rpc;
-use tidemark_wire::{Address, map::ClusterMap, shard::GetProgress};
+use tidemark_wire::{
+    Address,
+    map::ClusterMap,
+    recovery::{GetLacks, Lack},
+    shard::GetProgress,
+};
 use tokio::{sync::watch, time::Instant};
 
 use crate::LogClient;
@@ -29,12 +34,17 @@ pub async fn force_recovery(
     match tidemark_map::force_recovery(env, rpc, survivors, deadline).await {
         Err(healthy @ AdminError::Consensus(Healthy)) => {
             let map = tidemark_map::current_map(rpc, survivors, deadline).await?;
-            let applied = stranded(rpc, &map, &pass().await?.terms).await.ok_or(healthy)?;
+            let replicas = stranded(rpc, &map, &pass().await?.terms).await;
+            if replicas.is_empty() {
+                return Err(healthy);
+            }
             let (_sender, map) = watch::channel(Arc::new(map));
             let log = LogClient::new(env.clone(), rpc.clone(), map);
             // The replicas wait for the keyword index, so a call that is cut short leaves them stranded.
             for index in [Index::Token, Index::Dense, Index::Keyword] {
-                log.recover_again(index, applied[index], deadline).await.map_err(|error| {
+                let lowest = replicas.iter().map(|it| it.applied[index]).fold(Commit::NEVER, Commit::min);
+                let lack = replicas.iter().filter_map(|it| it.lacks[index]).reduce(Lack::merge);
+                log.recover_again(index, lowest, lack, deadline).await.map_err(|error| {
                     let (group, cause) = (GroupId::Sequencer(index), error.to_string());
                     tidemark_consensus::AdminError::Unfinished { group, cause }
                 })?;
@@ -45,19 +55,40 @@ pub async fn force_recovery(
     Ok(pass().await?.whole_by_clock(env.now()))
 }
 
-/// The lowest commits of the replicas that answer, in the partitions where none of those is past the last recovery.
-async fn stranded(rpc: &Rpc, map: &ClusterMap, terms: &ReadTerms) -> Option<Commits> {
+/// How far a replica has come.
+struct Position {
+    applied: Commits,
+    lacks: PerIndex<Option<Lack>>,
+}
+
+impl Position {
+    fn lacks_nothing(&self) -> bool {
+        self.lacks.values().all(Option::is_none)
+    }
+}
+
+/// The replicas that answer, in the partitions where none of those is past the last recovery.
+async fn stranded(rpc: &Rpc, map: &ClusterMap, terms: &ReadTerms) -> Vec<Position> {
     let resumed = Commits::from_fn(|index| {
         let own = terms.lost.iter().filter(|(own, _)| *own == index);
         own.map(|(_, lost)| lost.end).max().unwrap_or_default()
     });
     let deadline = Instant::now() + SHARD_PATIENCE;
-    let behind = async |partition| {
-        let calls = map.replicas(partition).map(|replica| rpc.call(&replica.address, &GetProgress, deadline));
-        let answers = join_all(calls).await.into_iter().flatten();
-        let applied = Vec::from_iter(answers.map(|progress| progress.applied.map(|stamp| stamp.commit)));
-        if applied.iter().any(|it| it.reaches(&resumed)) { Vec::new() } else { applied }
+    let ask = async |shard: &Address| {
+        let applied = rpc.call(shard, &GetProgress, deadline).await.ok()?.applied.map(|stamp| stamp.commit);
+        Some(Position { applied, lacks: rpc.call(shard, &GetLacks, deadline).await.ok()? })
     };
-    let all = join_all((0..map.settings.partitions).map(behind)).await.into_iter().flatten();
-    all.reduce(|one, other| Commits::from_fn(|index| one[index].min(other[index])))
+    let is_past = |it: &Position| it.applied.reaches(&resumed) && it.lacks_nothing();
+    let behind = async |partition| {
+        let answers = join_all(map.replicas(partition).map(|replica| ask(&replica.address))).await;
+        let mut positions = Vec::from_iter(answers.into_iter().flatten());
+        if positions.iter().any(is_past) {
+            positions.clear();
+        } else if positions.iter().any(Position::lacks_nothing) {
+            // The partition goes on from one of those, and the others copy it.
+            positions.retain(Position::lacks_nothing);
+        }
+        positions
+    };
+    join_all((0..map.settings.partitions).map(behind)).await.into_iter().flatten().collect()
 }

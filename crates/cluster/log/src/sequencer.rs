@@ -55,12 +55,12 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    const FORMAT: u8 = 7;
+    const FORMAT: u8 = 8;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
             1 => Ok(format1::tick(bytes)?),
-            2..=6 => Ok(postcard::from_bytes(bytes)?),
+            2..=7 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -70,6 +70,7 @@ impl StateMachine for State {
             1 => Ok(format1::state(bytes)?),
             2..=5 => Ok(state::format5::state(bytes)?),
             6 => Ok(postcard::from_bytes(bytes)?),
+            7 => return Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
         .map(Self::without_legal_ranking)

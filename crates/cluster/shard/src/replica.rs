@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Commit, Commits, Index, Partition, PerIndex, SlotRange};
+use tidemark_core::{Commit, CommitStamp, Commits, Index, Partition, PerIndex, SlotRange};
 use tidemark_env::disk::is_unreadable;
 use tidemark_store::{Store, StoreError};
-use tidemark_wire::{Refusal, erasure::Goal, shard::Room};
+use tidemark_wire::{Refusal, erasure::Goal, recovery::Lack, shard::Room};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -19,6 +19,8 @@ use crate::{
 
 pub(crate) struct Replica {
     pub store: Arc<Store>,
+    /// Where the store lies on the shard's disk.
+    pub folder: String,
     pub partition: Partition,
     pub slots: SlotRange,
     pub relays: PerIndex<Relay>,
@@ -32,6 +34,8 @@ pub(crate) struct State {
     pub sealed: Commits,
     /// Never ahead of `sealed`.
     pub applied: Commits,
+    /// As last [reviewed](crate::follow::ancestry).
+    pub lacks: PerIndex<Option<Lack>>,
     pub caught_up: bool,
     /// It has missed an erasure, or has yet to learn that it has not.
     pub owes_erasure: bool,
@@ -91,6 +95,7 @@ impl Replica {
         let state = watch::Sender::new(State {
             sealed,
             applied,
+            lacks: PerIndex::default(),
             caught_up: false,
             owes_erasure: true,
             room: Room::default(),
@@ -101,11 +106,25 @@ impl Replica {
             closed: false,
         });
         let relays = PerIndex::from_fn(|index| Relay::new(index, applied[index]));
-        Self { store: Arc::new(store), partition, slots, relays, parents, loans: Loans::default(), state }
+        Self {
+            store: Arc::new(store),
+            folder: tidemark_store::FOLDER.into(),
+            partition,
+            slots,
+            relays,
+            parents,
+            loans: Loans::default(),
+            state,
+        }
     }
 
     pub fn state(&self) -> State {
         *self.state.borrow()
+    }
+
+    /// One of the replica's last stamps, with the number that its place has in the log's history.
+    pub fn in_log_numbers(&self, index: Index, stamp: CommitStamp) -> CommitStamp {
+        CommitStamp { commit: self.state().lacks[index].map_or(stamp.commit, |lack| lack.after), ..stamp }
     }
 
     pub fn is_ready(&self) -> bool {

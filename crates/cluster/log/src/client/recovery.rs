@@ -15,7 +15,7 @@ use tidemark_wire::{
     batch::Slice,
     log::{Action, FetchBatches, RestoreTerms, StandIn},
     map::{NodeState, Role},
-    recovery::{Basis, GetMissingBatches, GetRecoveries, Recoveries},
+    recovery::{Basis, GetMissingBatches, GetRecoveries, Lack, Recoveries},
     shard::GetProgress,
 };
 use tokio::time::{Instant, sleep};
@@ -143,8 +143,12 @@ impl LogClient {
         &self,
         index: Index,
         stranded_at: Commit,
+        lack: Option<Lack>,
         deadline: Instant,
     ) -> Result<(), LogError> {
+        if let Some(lack) = lack {
+            self.order(index, Action::NoteLack(lack), deadline).await?;
+        }
         self.order(index, Action::RecoverAgain(stranded_at), deadline).await.map(drop)
     }
 

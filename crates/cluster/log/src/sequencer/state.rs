@@ -31,7 +31,7 @@ use tidemark_wire::{
     log::{
         Action, Awaited, Hold, Kept, Leads, Order, Owner, Records, Rejection, SequencerStatus, StandIn, Write,
     },
-    recovery::Recoveries,
+    recovery::{Lack, Recoveries},
 };
 
 use self::{
@@ -133,6 +133,9 @@ pub struct State {
     /// Only the keyword index's is used, and no record depends on it. Snapshots of format 6 end before it.
     #[serde(deserialize_with = "or_default")]
     ranking: RankingHistory,
+    /// What the next recovery must count as lost. Snapshots of format 7 end before it.
+    #[serde(deserialize_with = "or_default")]
+    lack: Option<Lack>,
 }
 
 impl State {
@@ -257,8 +260,10 @@ impl State {
         self.recoveries.interrupted.as_ref()?;
         let (last, untrimmed) = (self.newest.commit, self.history.untrimmed());
         let resumed = commit.max(last.next());
-        self.recoveries.resume(index, (last, resumed), lost_batches.clone(), untrimmed);
-        let whole = self.recoveries.take_losses(whole);
+        let lack = self.lack.take();
+        let last_kept = lack.map_or(last, |lack| lack.after.min(last));
+        self.recoveries.resume(index, (last_kept, resumed), lost_batches.clone(), untrimmed);
+        let whole = self.recoveries.take_losses(lack.map_or(whole, |lack| lack.whole.earliest(whole)));
         let writers = self.writers.keys().cloned().collect();
         let first_lost = self.provenance.loss.note_recovery(&mut self.recoveries.past, whole, time, writers);
         self.holds.release_from(index, first_lost);
@@ -378,6 +383,10 @@ impl State {
             }
             Action::NoteLoss(of, seen) => {
                 self.recoveries.note_loss(*of, *seen);
+                Ok(())
+            }
+            Action::NoteLack(lack) => {
+                self.lack = Some(self.lack.map_or(*lack, |noted| noted.merge(*lack)));
                 Ok(())
             }
             Action::Open(through) => {
@@ -546,6 +555,11 @@ impl State {
     /// The log nodes that a forced recovery named, until the index has resumed. There are none if no voter was lost.
     pub fn survivors(&self) -> Option<&BTreeSet<Address>> {
         self.recoveries.interrupted.as_ref()
+    }
+
+    /// The last commit of the furthest replica whose lack has been noted, or 0.
+    pub fn furthest_stray(&self) -> Commit {
+        self.lack.map_or(Commit::ZERO, |lack| lack.through)
     }
 
     /// The batches that an admin has given up, until the index has resumed without them.

@@ -4,6 +4,7 @@
 //! puts, and *apply* makes it readable. Sealing never waits for the other two, so a delete hides a filing
 //! however far applying has fallen behind.
 
+pub(crate) mod ancestry;
 mod apply;
 pub(crate) mod rejoin;
 mod source;
@@ -12,6 +13,7 @@ pub(crate) mod tree;
 
 use std::{sync::Arc, time::Duration};
 
+use ancestry::Review;
 use apply::{Applier, Step};
 use source::Source;
 use steps::{Steps, Waiting};
@@ -54,23 +56,19 @@ pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> En
 }
 
 /// Closes the cluster if the replica has a commit that old disks have lost, unless a forced recovery has named that
-/// loss. Returns whether the replica has a recovery to pass.
-pub(crate) async fn check_kept(shard: &Shard, replica: &Replica) -> Result<bool, Ended> {
-    let mut has_missed_recovery = false;
+/// loss.
+pub(crate) async fn check_kept(shard: &Shard, replica: &Replica) -> Result<Review, Ended> {
+    let review = Review::of_replica(shard, replica).await?;
     for index in Index::ALL {
+        let Some(commit) = review.hidden_loss(index) else { continue };
         let last = replica.store.sealed_stamp(index);
-        let recoveries = Source::new(shard, replica, index).recoveries().await;
-        let is_recovered = recoveries.resumed() > last.commit;
-        if recoveries.is_hidden_loss(last.commit) {
-            tracing::error!(%index, commit = %last.commit, "old disks have lost a commit; closing the cluster");
-            shard.log.afresh().report_loss(index, last).await;
-            if !is_recovered {
-                return Err(Ended::Diverged(index, last.commit));
-            }
+        tracing::error!(%index, %commit, "old disks have lost a commit; closing the cluster");
+        shard.log.afresh().report_loss(index, replica.in_log_numbers(index, last)).await;
+        if review.resumed()[index] <= commit && replica.state().lacks[index].is_none() {
+            return Err(Ended::Diverged(index, commit));
         }
-        has_missed_recovery |= is_recovered;
     }
-    Ok(has_missed_recovery)
+    Ok(review)
 }
 
 struct Follower<'a> {

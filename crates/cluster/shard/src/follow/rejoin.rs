@@ -123,23 +123,31 @@ async fn pass_recovery(
     feeds: &PerIndex<Feed<'_>>,
 ) -> Result<Infallible, Ended> {
     // Going on would wipe out the evidence.
-    super::check_kept(shard, replica).await?;
-    let (keyword, dense, token) = tokio::join!(
-        feeds.keyword.source.recoveries(),
-        feeds.dense.source.recoveries(),
-        feeds.token.source.recoveries()
-    );
-    let recoveries = &PerIndex { keyword, dense, token };
-    let resumed = recoveries.map(Recoveries::resumed);
+    let review = super::check_kept(shard, replica).await?;
+    let recoveries = &review.recoveries;
+    let resumed = review.resumed();
+    if review.is_stray() {
+        tracing::error!(
+            "this shard followed a forced recovery that the log has lost, and lacks writes that the log has kept. It keeps \
+             its files until another replica of its partition is ready. If there is none to start, run `tidemark admin \
+             force-recovery` on the present voters, which prints the times from which to seal and deliver again"
+        );
+        return Err(wait_for_ready_peer(shard, replica, feeds, resumed).await);
+    }
     if !replica.store.applied().reaches(&resumed) {
         let basis = own_basis(shard, replica, feeds, recoveries).await?;
         let chosen = chosen_basis(shard, replica, &feeds.keyword.source, basis).await;
         if chosen.resumed != resumed {
             return Err(Ended::Recovered);
         } else if chosen != basis {
-            return Err(wait_for_ready_peer(shard, replica, &feeds.keyword.source, resumed).await);
+            tracing::warn!(
+                "the partition goes on from another replica's files, which this shard will copy once that one is ready; if \
+                 it is lost for good, force another recovery"
+            );
+            return Err(wait_for_ready_peer(shard, replica, feeds, resumed).await);
         }
         save_basis(shard, Some(basis)).await?;
+        review.note_passed(shard, resumed, basis.stamps.map(|last| last.map(|it| it.commit))).await?;
         feeds.values().for_each(|feed| feed.source.forget_lifts());
         try_join_all(Index::ALL.map(|index| feeds[index].follow_past(&recoveries[index]))).await?;
         save(shard, replica).await?;
@@ -162,7 +170,7 @@ async fn own_basis(
     try_join_all(Index::ALL.map(|index| feeds[index].follow_while_whole(&recoveries[index]))).await?;
     save(shard, replica).await?;
     let stamps = PerIndex::from_fn(|index| {
-        let mut stamp = replica.store.sealed_stamp(index);
+        let mut stamp = replica.in_log_numbers(index, replica.store.sealed_stamp(index));
         // Halfway past an earlier recovery, its contents also depend on where it began that.
         stamp.hash ^= earlier.and_then(|earlier| earlier.stamps[index]).map_or(0, |began| began.hash);
         (stamp.commit < resumed[index]).then_some(stamp)
@@ -211,13 +219,9 @@ async fn patience_for_peers(shard: &Shard, replica: &Replica) -> Duration {
 async fn wait_for_ready_peer(
     shard: &Shard,
     replica: &Replica,
-    keyword: &Source<'_>,
+    feeds: &PerIndex<Feed<'_>>,
     resumed: Commits,
 ) -> Ended {
-    tracing::warn!(
-        "the partition goes on from another replica's files, which this shard will copy once that one is ready; if \
-         it is lost for good, force another recovery"
-    );
     loop {
         for peer in shard.lenders(replica.partition) {
             let progress = shard.rpc.call(&peer, &GetProgress, Instant::now() + CALL_TIME).await;
@@ -225,8 +229,10 @@ async fn wait_for_ready_peer(
                 return Ended::Superseded;
             }
         }
-        if keyword.recoveries().await.resumed() != resumed.keyword {
-            return Ended::Recovered;
+        for (index, feed) in feeds.iter() {
+            if feed.source.recoveries().await.resumed() != resumed[index] {
+                return Ended::Recovered;
+            }
         }
         sleep(PAUSE).await;
     }

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_core::{
-    Commit, CommitStamp, Index, Lifts,
+    Commit, CommitStamp, Index, Lifts, Partition,
     record::{Changes, Record},
 };
 use tidemark_log::LogClient;
@@ -61,7 +61,8 @@ impl<'a> Source<'a> {
             return known;
         }
         // The shard's own client may expect a longer log than there now is.
-        let recoveries = self.recoveries_by(&self.shard.log.afresh(), Index::Keyword).await;
+        let recoveries =
+            recoveries_by(&self.shard.log.afresh(), Index::Keyword, self.replica.partition).await;
         self.lifts.lock().insert(recoveries.lifts[self.index].clone()).clone()
     }
 
@@ -99,7 +100,7 @@ impl<'a> Source<'a> {
         }
         let is_linked = record.previous_hash == last.hash && record.may_follow(last.commit);
         let log = if is_linked { self.shard.log.clone() } else { self.shard.log.afresh() };
-        if self.recoveries_by(&log, self.index).await.resumed() > last.commit {
+        if recoveries_by(&log, self.index, self.replica.partition).await.resumed() > last.commit {
             return Err(Ended::Recovered);
         } else if !is_linked {
             self.shard.env.spawn(log.report_loss(self.index, last));
@@ -110,17 +111,7 @@ impl<'a> Source<'a> {
 
     /// Waits for the index's leader.
     pub async fn recoveries(&self) -> Recoveries {
-        self.recoveries_by(&self.shard.log, self.index).await
-    }
-
-    async fn recoveries_by(&self, log: &LogClient, index: Index) -> Recoveries {
-        loop {
-            let deadline = Instant::now() + LOG_PATIENCE;
-            if let Ok(recoveries) = log.recoveries(index, self.replica.partition, deadline).await {
-                return recoveries;
-            }
-            sleep(RETRY_PAUSE).await;
-        }
+        recoveries_by(&self.shard.log, self.index, self.replica.partition).await
     }
 
     /// This partition's part of each record's batches. A parent has lifted its stamps already.
@@ -179,6 +170,16 @@ impl<'a> Source<'a> {
             }
         }
         None
+    }
+}
+
+/// Waits for the index's leader.
+pub(super) async fn recoveries_by(log: &LogClient, index: Index, partition: Partition) -> Recoveries {
+    loop {
+        if let Ok(recoveries) = log.recoveries(index, partition, Instant::now() + LOG_PATIENCE).await {
+            return recoveries;
+        }
+        sleep(RETRY_PAUSE).await;
     }
 }
 

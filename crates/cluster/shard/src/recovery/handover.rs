@@ -216,10 +216,11 @@ impl<'a> Handover<'a> {
     }
 
     fn parcel(&self, index: Index, contents: Contents) -> Parcel {
-        let (partition, last_keyword_commit) =
-            (self.replica.partition, self.replica.store.progress().applied.keyword);
-        let last_commit = self.replica.store.sealed()[index];
-        Parcel { partition, index, last_keyword_commit, contents, last_commit }
+        let replica = self.replica;
+        let last_keyword_commit =
+            replica.in_log_numbers(Index::Keyword, replica.store.progress().applied.keyword);
+        let last_commit = replica.in_log_numbers(index, replica.store.sealed_stamp(index)).commit;
+        Parcel { partition: replica.partition, index, last_keyword_commit, contents, last_commit }
     }
 
     async fn send(&mut self, index: Index, contents: Contents) -> Result<(), Ended> {

@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     erasure,
-    follow::{self, rejoin, tree},
+    follow::{self, ancestry, rejoin, tree},
     health::{self, Task},
     parking,
     peers::parents::Parents,
@@ -192,10 +192,14 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> Partition {
 }
 
 async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) -> Ended {
+    if let Err(ended) = ancestry::check(shard, replica).await {
+        return ended;
+    }
     let mut tasks = vec![
         // First, so that the replica has parents before it asks for anything.
         tree::keep_place(shard, replica).boxed(),
         become_ready(shard, replica).boxed(),
+        ancestry::watch(shard, replica).boxed(),
         upkeep::report(shard, replica).boxed(),
         upkeep::scrub(shard, replica).boxed(),
         erasure::erase(shard, replica, cleaned).boxed(),
@@ -255,10 +259,11 @@ async fn keep_last_copies(shard: &Shard, replica: &Replica, ended: Ended) -> Res
         }
         Ended::Superseded => handover::all_that_peers_lack(shard, replica, WithoutPeer::Rejoin).await?,
         // No record shows a loss to a replica which the log has left behind.
-        Ended::LeftBehind(_) if follow::check_kept(shard, replica).await? => {
+        Ended::LeftBehind(_) if follow::check_kept(shard, replica).await?.must_rejoin() => {
+            ancestry::check(shard, replica).await?;
             handover::all_that_peers_lack(shard, replica, WithoutPeer::Wait).await?
         }
-        Ended::Reassigned if follow::check_kept(shard, replica).await? => {
+        Ended::Reassigned if follow::check_kept(shard, replica).await?.must_rejoin() => {
             rejoin::save(shard, replica).await?;
             handover::unsaved_seals(shard, replica).await?;
             handover::all_that_peers_lack(shard, replica, WithoutPeer::Rejoin).await?

@@ -9,6 +9,7 @@ use std::{sync::Arc, time::Duration};
 use tidemark_rpc::Router;
 use tidemark_wire::{
     Refusal,
+    recovery::GetLacks,
     replica::DiskFails,
     shard::{GetCodebook, GetProgress, GetUsage, Load, Progress, WatchProgress},
 };
@@ -27,6 +28,7 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     peers::add_routes(router, shard);
     shard.route(router, watch);
     shard.route(router, async |shard, _: GetProgress, _| Ok(progress(&*shard.open_replica()?)));
+    shard.route(router, async |shard, GetLacks, _| Ok(shard.open_replica()?.state().lacks));
     shard.route(router, async |shard, DiskFails, _| Ok(shard.health.is_failing()));
     shard.route(router, async |shard, _: GetUsage, _| Ok(shard.meter.usage()));
     shard.route(router, async |shard, request: GetCodebook, _| {

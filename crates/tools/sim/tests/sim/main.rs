@@ -32,6 +32,7 @@ mod since;
 mod slow_leader;
 mod splits;
 mod staleness;
+mod strays;
 mod support;
 mod thin_links;
 mod training;

@@ -169,6 +169,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         provenance: Default::default(),
         last_earlier_commit: newest.commit,
         ranking: Default::default(),
+        lack: None,
         lifts: Default::default(),
         holds: holds.into(),
         writers,

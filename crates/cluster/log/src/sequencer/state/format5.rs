@@ -109,6 +109,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         last_earlier_commit: old.newest.commit,
         lifts: BTreeMap::new(),
         ranking: Default::default(),
+        lack: None,
     })
 }
 

@@ -127,7 +127,7 @@ impl RecoveryBook {
         self.whole_before_losses.take().map_or(surviving, |whole| whole.earliest(surviving))
     }
 
-    /// `last` is the last surviving commit.
+    /// `last` is the last commit that counts as kept.
     pub fn resume<'a>(
         &mut self,
         index: Index,
@@ -137,7 +137,7 @@ impl RecoveryBook {
     ) {
         // A replica that goes without a batch has other contents than were served, from that commit on.
         let incomplete = untrimmed.find(|it| it.batches.iter().any(|batch| lost_batches.contains(&batch.id)));
-        let first_lost = incomplete.map_or(last.next(), |record| record.stamp.commit);
+        let first_lost = incomplete.map_or(last.next(), |record| record.stamp.commit.min(last.next()));
         self.past.push(Recovery { index, lost: first_lost..resumed, lost_batches });
         (self.interrupted, self.skipping_through) = (None, Commit::ZERO);
     }
@@ -165,6 +165,7 @@ impl RecoveryBook {
         let skipped = hidden.map(|gap| gap.commits.clone()).collect();
         Recoveries {
             all: self.past.clone(),
+            whole: loss.past.clone(),
             basis: self.bases.iter().rfind(|(owner, _)| owner.covers(partition)).map(|(_, basis)| *basis),
             lifts,
             skipped,

@@ -1,0 +1,178 @@
+//! A shard returns from a lost history whose recoveries took its commit numbers past writes that the log has kept.
+
+use std::sync::Arc;
+
+use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SearchRequest, WriteRequest};
+use tidemark_check::Gateway;
+use tidemark_core::{Index, Timestamp, WholeThrough};
+use tidemark_env::Clock;
+use tidemark_log::LogClient;
+use tidemark_sim::{Client, Cluster, Shape, filings, within};
+use tidemark_wire::{Address, map::Role};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{beyond_the_copies::open, support::*};
+
+/// Filings: one that only the lost history has, one that only the log's has, and one that only the log's has deleted.
+const LOST_PUT: u64 = 200;
+const KEPT_PUT: u64 = 201;
+const KEPT_DELETE: u64 = 0;
+
+struct Story {
+    cluster: Arc<Cluster>,
+    client: Client,
+    logs: Vec<Address>,
+    shards: Vec<Address>,
+}
+
+impl Story {
+    async fn begin(replicas: u16) -> Self {
+        let shape =
+            Shape { voters: 3, spare_logs: 0, partitions: 1, replicas, gateways: 1, ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        sleep(seconds(15)).await;
+        Self { logs: cluster.with_role(Role::Log), shards: cluster.with_role(Role::Shard), cluster, client }
+    }
+
+    /// Runs the command, and opens the cluster.
+    async fn force(&self, voter: usize) -> WholeThrough {
+        let env = self.cluster.bed.env("recovery:1");
+        let deadline = Instant::now() + seconds(20);
+        let voters = &self.logs[voter..=voter];
+        let whole = tidemark_log::force_recovery(&env, &self.cluster.operator, voters, deadline).await;
+        let whole = whole.unwrap().unwrap();
+        open(&self.client).await;
+        whole
+    }
+
+    /// Goes on with one log node, and a gateway that remembers nothing.
+    async fn recover_on(&self, survivor: usize) {
+        self.logs.iter().chain([&self.client.address]).for_each(|node| self.cluster.cut_power(node));
+        self.cluster.bed.disk(&self.client.address).restore(&Default::default());
+        self.cluster.boot(&self.logs[survivor]);
+        self.cluster.boot(&self.client.address);
+        sleep(seconds(3)).await;
+        self.force(survivor).await;
+    }
+
+    /// Giving up no batch is a recovery that loses nothing, and skips a million numbers like any other.
+    async fn recover_while_working(&self) {
+        let (_sender, map) = watch::channel(Arc::new(self.cluster.map().await.unwrap()));
+        let log = LogClient::new(self.cluster.bed.env("recovery:1"), self.cluster.operator.clone(), map);
+        for index in Index::ALL {
+            log.give_up_batches(index, Default::default(), Instant::now() + seconds(10)).await.unwrap();
+        }
+        sleep(seconds(30)).await;
+        open(&self.client).await;
+    }
+
+    /// Takes the first shard through two recoveries, and stops it. The second log node then goes on, knowing of neither.
+    async fn lose_two_recoveries(&self) {
+        self.shards[1..].iter().for_each(|shard| self.cluster.kill(shard));
+        self.recover_on(0).await;
+        sleep(seconds(15)).await;
+        self.recover_while_working().await;
+        self.put(LOST_PUT).await;
+        sleep(seconds(15)).await;
+        self.cluster.kill(&self.shards[0]);
+        self.recover_on(1).await;
+    }
+
+    async fn put(&self, number: u64) {
+        let put = async || write(&self.client, Index::Keyword, filings::put(Index::Keyword, number, 1)).await;
+        within(seconds(30), put).await.unwrap();
+    }
+
+    /// Returns a time before both writes.
+    async fn write_what_the_log_keeps(&self) -> Timestamp {
+        let before = self.cluster.bed.clock(&self.logs[1]).now();
+        self.put(KEPT_PUT).await;
+        delete(&self.client, KEPT_DELETE).await.unwrap();
+        before
+    }
+
+    async fn has(&self, number: u64) -> bool {
+        let read = async || {
+            let session = Some(self.client.write(Index::Keyword, WriteRequest::default()).await?.session);
+            let request = ReadRequest { ids: vec![filings::id(number)], session, ..Default::default() };
+            self.client.read(Index::Keyword, request).await
+        };
+        within(seconds(30), read).await.unwrap().documents[0].text.is_some()
+    }
+
+    async fn until_ready(&self, shard: usize) {
+        let is_ready = async || self.cluster.is_ready(&self.shards[shard]).then_some(()).ok_or("not ready");
+        within(seconds(90), is_ready).await.unwrap();
+    }
+
+    /// The first shard must serve only after a recovery has told the admin to go back to `before`.
+    async fn assert_waits_for_a_recovery_from(&self, before: Timestamp) {
+        sleep(seconds(60)).await;
+        assert!(!self.cluster.is_ready(&self.shards[0]), "it serves without acknowledged writes");
+        let whole = self.force(1).await;
+        assert!(whole.seals.max(whole.writes) <= before, "{whole:?} is after {before}");
+        self.until_ready(0).await;
+        assert!(self.has(LOST_PUT).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_replica_that_is_ahead_of_a_recovery_waits_for_one_that_names_what_it_lacks() {
+    for has_log_overtaken_it in [true, false] {
+        let story = Story::begin(1).await;
+        story.lose_two_recoveries().await;
+        let before = story.write_what_the_log_keeps().await;
+        if has_log_overtaken_it {
+            story.recover_while_working().await;
+        }
+        story.cluster.boot(&story.shards[0]);
+        story.assert_waits_for_a_recovery_from(before).await;
+
+        story.cluster.cut_power(&story.shards[0]);
+        story.cluster.boot(&story.shards[0]);
+        story.write_what_the_log_keeps().await;
+        assert!(story.has(KEPT_PUT).await && !story.has(KEPT_DELETE).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_ahead_of_a_recovery_hands_over_and_copies_its_peer() {
+    for has_log_overtaken_it in [true, false] {
+        let story = Story::begin(2).await;
+        story.lose_two_recoveries().await;
+        story.write_what_the_log_keeps().await;
+        if has_log_overtaken_it {
+            story.recover_while_working().await;
+        }
+        story.shards.iter().for_each(|shard| story.cluster.boot(shard));
+        story.until_ready(0).await;
+        story.cluster.kill(&story.shards[1]);
+        let held = [story.has(LOST_PUT).await, story.has(KEPT_PUT).await, story.has(KEPT_DELETE).await];
+        assert_eq!(held, [true, true, false]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_recovery_on_a_better_disk_does_not_vouch_for_what_the_shard_skipped_at_the_first() {
+    let story = Story::begin(2).await;
+    story.cluster.kill(&story.shards[0]);
+    story.cluster.kill(&story.logs[0]);
+    let before = story.write_what_the_log_keeps().await;
+    sleep(seconds(10)).await;
+    let hold = HoldRequest { ttl_seconds: 3600, ..HoldRequest::default() };
+    let at = Some(story.client.place_hold(hold).await.unwrap().at);
+    sleep(seconds(1)).await;
+    story.cluster.kill(&story.shards[1]);
+
+    story.recover_on(0).await;
+    story.cluster.boot(&story.shards[0]);
+    story.put(LOST_PUT).await;
+    sleep(seconds(30)).await;
+    story.recover_on(1).await;
+    story.assert_waits_for_a_recovery_from(before).await;
+    let refusal = story.client.search(SearchRequest { at, ..filings::query(0) }).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(ErrorCode::ViewExpired), "{refusal}");
+}
