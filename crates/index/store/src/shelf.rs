@@ -95,6 +95,16 @@ impl Shelf {
         commits.iter().any(|(index, commit)| saved(index).is_some_and(|saved| saved < *commit))
     }
 
+    /// A kept store's last commits, with 0 for an index whose manifest can't be read.
+    pub fn saved(disk: &dyn Disk, slots: SlotRange) -> Commits {
+        Commits::from_fn(|index| index::saved_commit(disk, &folder(slots), index).unwrap_or_default())
+    }
+
+    /// Where the store of these slots is kept.
+    pub fn folder(slots: SlotRange) -> String {
+        folder(slots)
+    }
+
     pub fn discard(disk: &dyn Disk, slots: SlotRange) -> Result<(), StoreError> {
         let folder = folder(slots);
         disk.remove(&folder).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(&folder))

@@ -210,14 +210,18 @@ impl<'a> Courier<'a> {
         let at = passed.stamps.map(|stamp| stamp.commit);
         let view = View { at, seals: at };
         let call = GetStandings { view, keys };
-        let standings = if let Some(own) = following.filter(|own| own.partition == partition) {
-            own.reach(at, at, deadline).await?;
-            let store = own.store.clone();
-            shard.env.run(Lane::Heavy, move || store.standings(&call)).await?
-        } else {
-            let history = passed.stamps.map(|stamp| (stamp.commit, stamp.hash));
-            self.ask_peer(partition, Guarded { history, fence: Commit::ZERO, call }, deadline).await?
-        };
+        // A kept copy may be compared with the store in use, which can be its partition's only replica.
+        let in_use =
+            shard.open_replica().ok().filter(|own| own.partition == partition && own.state().caught_up);
+        let standings =
+            if let Some(own) = following.or(in_use.as_deref()).filter(|own| own.partition == partition) {
+                own.reach(at, at, deadline).await?;
+                let store = own.store.clone();
+                shard.env.run(Lane::Heavy, move || store.standings(&call)).await?
+            } else {
+                let history = passed.stamps.map(|stamp| (stamp.commit, stamp.hash));
+                self.ask_peer(partition, Guarded { history, fence: Commit::ZERO, call }, deadline).await?
+            };
         Ok(standings)
     }
 

@@ -7,11 +7,13 @@
 //!
 //! A split leaves *obsolete* copies, whose slots are those of no partition: a retired parent's, or a cancelled child's.
 //! They go once every serving partition has a ready replica. Until then, it may be the map that is out of date.
+//!
+//! No copy goes before it has handed over what a forced recovery may have lost.
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use futures::future::join_all;
-use tidemark_core::{Partition, SlotRange};
+use tidemark_core::{Commits, Index, Partition, SlotRange};
 use tidemark_env::Disk;
 use tidemark_store::{Shelf, StoreError};
 use tidemark_wire::{
@@ -20,20 +22,32 @@ use tidemark_wire::{
     shard::Room,
 };
 use tokio::{
-    sync::{Mutex, Notify},
-    time::{Instant, sleep},
+    sync::{Mutex, MutexGuard, Notify, futures::Notified},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{kept, refill};
-use crate::{health::Task, room::Needs, shard::Shard};
+use crate::{health::Task, replica::Ended, room::Needs, shard::Shard};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const CALL_TIME: Duration = Duration::from_secs(1);
 /// Longer than the map can show a stopped replica as ready.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
-/// Opening a store is dear, so a kept copy that could not be erased is left alone for this long.
-const ERASE_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// Opening a store is dear, so a kept copy that could not be erased or hand over is left alone for this long.
+const OPEN_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// For a barrier and a call to each leader, between distant sites too.
+const REVIEW_TIME: Duration = Duration::from_secs(5);
+
+/// What a kept copy owes the log before it may go.
+#[derive(PartialEq)]
+enum Debt {
+    None,
+    /// For the recoveries up to those that resumed at these commits.
+    Handover(Partition, Commits),
+    /// The log or the disk did not answer.
+    Unknown,
+}
 
 pub(super) struct Custody<'a> {
     shard: &'a Shard,
@@ -43,6 +57,8 @@ pub(super) struct Custody<'a> {
     kept_is_open: Mutex<()>,
     /// Asks for the open kept copy to be closed.
     kept_is_wanted: Notify,
+    /// Where the indexes had last resumed when each kept copy handed over.
+    handed_over: parking_lot::Mutex<BTreeMap<SlotRange, Commits>>,
 }
 
 impl<'a> Custody<'a> {
@@ -68,6 +84,7 @@ impl<'a> Custody<'a> {
             shelf: Mutex::new(shelf),
             kept_is_open: Mutex::new(()),
             kept_is_wanted: Notify::new(),
+            handed_over: Default::default(),
         })
     }
 
@@ -97,6 +114,7 @@ impl<'a> Custody<'a> {
         if shelf.kept.contains(&slots) {
             self.close_kept_copy().await;
         }
+        self.handed_over.lock().remove(&slots);
         let switch = move |disk: &dyn Disk| Shelf::switch_to(disk, slots).and_then(|()| Shelf::read(disk));
         *shelf = Shelf { in_use: Some(slots), ..until_done(self.shard, switch).await? };
         report_copies(self.shard, &shelf).await;
@@ -144,6 +162,7 @@ impl<'a> Custody<'a> {
                 if !is_replaced {
                     replaced_since.remove(&slots);
                 } else if replaced_since.entry(slots).or_insert_with(Instant::now).elapsed() >= DISCARD_AFTER
+                    && self.debt(slots).await == Debt::None
                     && self.discard(slots).await.is_ok()
                 {
                     tracing::info!(?slots, "removed a copy that other shards have replaced");
@@ -179,16 +198,66 @@ impl<'a> Custody<'a> {
         drop(self.kept_is_open.lock().await);
     }
 
-    pub async fn erase_kept_copies(&self) -> Infallible {
+    /// Takes the kept copies through the recoveries and erasures that they have missed.
+    pub async fn catch_up_kept_copies(&self) -> Infallible {
         loop {
             sleep(RETRY_PAUSE).await;
-            if self.shard.erasure.keeps_overdue_copy() {
-                let kept = self.shelf.lock().await.kept.clone();
-                for slots in kept {
+            let kept = self.shelf.lock().await.kept.clone();
+            for slots in kept {
+                self.hand_over_if_owed(slots).await;
+                if self.shard.erasure.keeps_overdue_copy() {
                     self.erase_if_overdue(slots).await;
                 }
             }
         }
+    }
+
+    /// Whether a kept copy may be the last of some lost writes.
+    pub async fn owes_handover(&self) -> bool {
+        let kept = self.shelf.lock().await.kept.clone();
+        join_all(kept.into_iter().map(|slots| self.debt(slots))).await.iter().any(|debt| *debt != Debt::None)
+    }
+
+    async fn debt(&self, slots: SlotRange) -> Debt {
+        let Some(partition) = kept::name_of(self.shard, slots) else { return Debt::None };
+        let review = match timeout(REVIEW_TIME, kept::review(self.shard, partition, slots)).await {
+            Ok(Ok(review)) => review,
+            Ok(Err(ended)) if is_damage(&ended) => return Debt::None,
+            _ => return Debt::Unknown,
+        };
+        let may_have_lost_writes =
+            review.must_rejoin() || Index::ALL.iter().any(|&index| review.hidden_loss(index).is_some());
+        match may_have_lost_writes && self.handed_over.lock().get(&slots) != Some(&review.resumed()) {
+            true => Debt::Handover(partition, review.resumed()),
+            false => Debt::None,
+        }
+    }
+
+    async fn hand_over_if_owed(&self, slots: SlotRange) {
+        let Debt::Handover(partition, resumed) = self.debt(slots).await else { return };
+        let Some((is_open, is_wanted)) = self.reserve_kept_copy(slots).await else { return };
+        match kept::hand_over(self.shard, partition, slots, is_wanted).await {
+            Err(reason) if !is_damage(&reason) => {
+                drop(is_open);
+                tracing::warn!(%partition, %reason, "a kept copy could not hand over; trying again");
+                sleep(OPEN_AGAIN_AFTER).await;
+            }
+            outcome => {
+                if let Err(reason) = outcome {
+                    tracing::warn!(%partition, %reason, "a kept copy is damaged, and hands nothing more over");
+                }
+                self.handed_over.lock().insert(slots, resumed);
+            }
+        }
+    }
+
+    /// Lets the caller open a copy that is still kept. It must close it, and drop the guard, once it is notified.
+    async fn reserve_kept_copy(&self, slots: SlotRange) -> Option<(MutexGuard<'_, ()>, Notified<'_>)> {
+        let shelf = self.shelf.lock().await;
+        if !shelf.kept.contains(&slots) || shelf.in_use == Some(slots) {
+            return None;
+        }
+        Some((self.kept_is_open.lock().await, self.kept_is_wanted.notified()))
     }
 
     async fn erase_if_overdue(&self, slots: SlotRange) {
@@ -199,19 +268,13 @@ impl<'a> Custody<'a> {
         if self.is_left_behind(slots).await {
             return;
         }
-        let shelf = self.shelf.lock().await;
-        if !shelf.kept.contains(&slots) || shelf.in_use == Some(slots) {
-            return;
-        }
-        let is_open = self.kept_is_open.lock().await;
-        let is_wanted = self.kept_is_wanted.notified();
-        drop(shelf);
+        let Some((is_open, is_wanted)) = self.reserve_kept_copy(slots).await else { return };
         let outcome = kept::erase(shard, partition, slots, goal, is_wanted).await;
         drop(is_open);
         report_copies(shard, &*self.shelf.lock().await).await;
         if let Err(reason) = outcome {
             tracing::warn!(%partition, %reason, "a kept copy could not be erased; trying again");
-            sleep(ERASE_AGAIN_AFTER).await;
+            sleep(OPEN_AGAIN_AFTER).await;
         }
     }
 
@@ -256,7 +319,11 @@ impl<'a> Custody<'a> {
         (self.replicas() - usize::from(is_urgent)).max(self.shard.map().settings.copies_needed())
     }
 
+    /// Whether a kept copy can't follow the log: that is trimmed past it, or has lost commits that it has now handed over.
     async fn is_left_behind(&self, slots: SlotRange) -> bool {
+        if self.handed_over.lock().contains_key(&slots) {
+            return true;
+        }
         let Some(kept_after) = refill::positions(self.shard, |log| log.kept.after).await else {
             return false;
         };
@@ -272,6 +339,13 @@ async fn report_copies(shard: &Shard, shelf: &Shelf) {
     shard.erasure.note_kept(shard.on_disk(cuts).await);
     let copies = shelf.in_use.iter().chain(&shelf.kept).copied().collect();
     shard.membership.update_report(|report| report.disk.copies = copies);
+}
+
+fn is_damage(ended: &Ended) -> bool {
+    matches!(
+        ended,
+        Ended::Unreadable { .. } | Ended::Store(StoreError::Damaged { .. } | StoreError::Mismatch(_))
+    )
 }
 
 fn partition_of(shard: &Shard, slots: SlotRange) -> Option<Partition> {

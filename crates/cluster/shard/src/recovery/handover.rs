@@ -29,6 +29,8 @@ use crate::{
 const PAGE: u32 = 100_000;
 const PUTS_AT_ONCE: usize = 1000;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Each attempt of a kept copy is logged.
+const KEPT_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A log may refuse deletes until it is trimmed, which waits for this replica.
 const UNSAVED_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -69,7 +71,15 @@ pub(super) async fn all_that_peers_lack(
     replica: &Replica,
     without_peer: WithoutPeer,
 ) -> Result<(), Ended> {
-    let mut handover = Handover::new(shard, replica, without_peer);
+    compare_and_send(Handover::new(shard, replica, without_peer)).await
+}
+
+/// Trimming does not wait for a kept copy, so that one can wait for room in the log, and needs no parcels.
+pub(super) async fn of_kept_copy(shard: &Shard, copy: &Replica) -> Result<(), Ended> {
+    compare_and_send(Handover { is_kept: true, ..Handover::new(shard, copy, WithoutPeer::Wait) }).await
+}
+
+async fn compare_and_send(mut handover: Handover<'_>) -> Result<(), Ended> {
     // Every seal goes first, since a put may have to wait for an admin.
     let mut lacked = PerIndex::<Vec<DocKey>>::default();
     for index in Index::ALL {
@@ -143,6 +153,7 @@ struct Handover<'a> {
     replica: &'a Replica,
     courier: Courier<'a>,
     without_peer: WithoutPeer,
+    is_kept: bool,
     covered: BTreeSet<DocKey>,
     /// Once one parcel waits on the disk, all the later ones do, so that they keep their order.
     is_log_full: bool,
@@ -151,7 +162,15 @@ struct Handover<'a> {
 impl<'a> Handover<'a> {
     fn new(shard: &'a Shard, replica: &'a Replica, without_peer: WithoutPeer) -> Self {
         let courier = Courier::new(shard, None);
-        Self { shard, replica, courier, without_peer, covered: BTreeSet::new(), is_log_full: false }
+        Self {
+            shard,
+            replica,
+            courier,
+            without_peer,
+            is_kept: false,
+            covered: BTreeSet::new(),
+            is_log_full: false,
+        }
     }
 
     /// Sends the deletes and veils that the peer lacks, and returns the keys of the puts that it lacks, in order.
@@ -237,7 +256,7 @@ impl<'a> Handover<'a> {
             };
             match sent {
                 Ok(()) => return Ok(()),
-                Err(obstacle) if obstacle.is_full_log() => self.is_log_full = true,
+                Err(obstacle) if obstacle.is_full_log() && !self.is_kept => self.is_log_full = true,
                 Err(obstacle) => self.wait_out(obstacle).await?,
             }
         }
@@ -258,6 +277,11 @@ impl<'a> Handover<'a> {
     /// Pauses before the next attempt, unless the store turns out damaged or the replica must rejoin.
     async fn wait_out(&self, obstacle: Obstacle) -> Result<(), Ended> {
         self.replica.store.ensure_sound()?;
+        if self.is_kept {
+            tracing::warn!(%obstacle, "a kept copy stays until the log has all that only it holds");
+            sleep(KEPT_RETRY_PAUSE).await;
+            return Ok(());
+        }
         // A shard that has been moved then claims the partition back.
         let is_moved = self.shard.partition() != Some(self.replica.partition);
         if matches!(obstacle, Obstacle::NoPeer) && (is_moved || self.without_peer == WithoutPeer::Rejoin) {

@@ -58,7 +58,7 @@ async fn use_disk(shard: &Shard) -> Result<Infallible, StoreError> {
         biased;
         outcome = keep_open(shard, &custody) => outcome,
         never = custody.tend_kept_copies() => match never {},
-        never = custody.erase_kept_copies() => match never {},
+        never = custody.catch_up_kept_copies() => match never {},
     }
 }
 
@@ -98,8 +98,12 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             }
             Err(ended) => ended,
         };
-        if !matches!(ended, Ended::Empty) {
-            tracing::warn!(reason = %ended, "the shard has stopped serving");
+        match ended {
+            Ended::Empty => {}
+            Ended::Reassigned | Ended::Replacing(..) => {
+                tracing::info!(reason = %ended, "the shard has stopped serving")
+            }
+            _ => tracing::warn!(reason = %ended, "the shard has stopped serving"),
         }
         stand_down(shard, ended.to_string());
         must_rejoin = matches!(ended, Ended::Recovered);
@@ -182,8 +186,11 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> Partition {
         // It opens no store, and so can't rewrite files that an erasure has missed. It is not ready until they are gone.
         let has_files = custody.has_files().await;
         let is_overdue = has_files && erasure::has_missed_one(shard).await;
-        shard.report(Report { ready: !is_overdue, ..Report::default() });
         let is_obsolete = custody.has_obsolete_store().await;
+        // A draining spare that is ready shows as drained, and its disk may then be thrown away.
+        let is_draining = shard.map().member(&shard.address).is_some_and(|me| me.draining);
+        let is_needed = is_draining && (is_obsolete || custody.owes_handover().await);
+        shard.report(Report { ready: !is_overdue && !is_needed, ..Report::default() });
         if shard.partition().is_none() && (is_overdue || is_obsolete || shard.erasure.has_turn()) {
             custody.put_away().await;
         }

@@ -15,6 +15,7 @@ mod failover;
 mod forced_recovery;
 mod full_disks;
 mod growth;
+mod kept_copies;
 mod lag;
 mod last_copies;
 mod lost_batches;

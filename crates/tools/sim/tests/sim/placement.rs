@@ -12,7 +12,7 @@ use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::sleep;
 
-use crate::support::*;
+use crate::{strays::recover_while_working, support::*};
 
 /// Three partitions of two replicas, whose log has been trimmed, so that the shards' files are the only copies.
 async fn with_trimmed_log(zones: usize) -> (Arc<Cluster>, Client) {
@@ -290,6 +290,19 @@ async fn a_shard_serves_once_it_has_erased_a_kept_copy_that_can_still_follow_the
     cluster.cut_power(&staying);
     sleep(seconds(20)).await;
     assert_eq!(partition_of(&cluster, &trader).await, Some(0));
+    assert_all_held(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unerased_copy_that_meets_a_forced_recovery_goes_once_its_partition_has_one_ready_replica() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    let (trader, _, secret) = trader_with_unerased_copy(&cluster, &client).await;
+    cluster.cut_power(&trader);
+    recover_while_working(&cluster, &client).await;
+    cluster.boot(&trader);
+    let is_ready = async || cluster.is_ready(&trader).then_some(()).ok_or("its own partition lacks it");
+    within(seconds(60), is_ready).await.unwrap();
+    assert_eq!(secret.traces(&cluster.bed.disk(&trader).snapshot()), [""; 0]);
     assert_all_held(&client).await;
 }
 

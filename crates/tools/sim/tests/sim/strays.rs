@@ -21,6 +21,17 @@ const LOST_PUT: u64 = 200;
 const KEPT_PUT: u64 = 201;
 const KEPT_DELETE: u64 = 0;
 
+/// Giving up no batch is a recovery that loses nothing, and skips a million numbers like any other.
+pub async fn recover_while_working(cluster: &Cluster, client: &Client) {
+    let (_sender, map) = watch::channel(Arc::new(cluster.map().await.unwrap()));
+    let log = LogClient::new(cluster.bed.env("recovery:1"), cluster.operator.clone(), map);
+    for index in Index::ALL {
+        log.give_up_batches(index, Default::default(), Instant::now() + seconds(10)).await.unwrap();
+    }
+    sleep(seconds(30)).await;
+    open(client).await;
+}
+
 struct Story {
     cluster: Arc<Cluster>,
     client: Client,
@@ -58,23 +69,12 @@ impl Story {
         self.force(survivor).await;
     }
 
-    /// Giving up no batch is a recovery that loses nothing, and skips a million numbers like any other.
-    async fn recover_while_working(&self) {
-        let (_sender, map) = watch::channel(Arc::new(self.cluster.map().await.unwrap()));
-        let log = LogClient::new(self.cluster.bed.env("recovery:1"), self.cluster.operator.clone(), map);
-        for index in Index::ALL {
-            log.give_up_batches(index, Default::default(), Instant::now() + seconds(10)).await.unwrap();
-        }
-        sleep(seconds(30)).await;
-        open(&self.client).await;
-    }
-
     /// Takes the first shard through two recoveries, and stops it. The second log node then goes on, knowing of neither.
     async fn lose_two_recoveries(&self) {
         self.shards[1..].iter().for_each(|shard| self.cluster.kill(shard));
         self.recover_on(0).await;
         sleep(seconds(15)).await;
-        self.recover_while_working().await;
+        recover_while_working(&self.cluster, &self.client).await;
         self.put(LOST_PUT).await;
         sleep(seconds(15)).await;
         self.cluster.kill(&self.shards[0]);
@@ -126,7 +126,7 @@ async fn a_last_replica_that_is_ahead_of_a_recovery_waits_for_one_that_names_wha
         story.lose_two_recoveries().await;
         let before = story.write_what_the_log_keeps().await;
         if has_log_overtaken_it {
-            story.recover_while_working().await;
+            recover_while_working(&story.cluster, &story.client).await;
         }
         story.cluster.boot(&story.shards[0]);
         story.assert_waits_for_a_recovery_from(before).await;
@@ -145,7 +145,7 @@ async fn a_replica_that_is_ahead_of_a_recovery_hands_over_and_copies_its_peer() 
         story.lose_two_recoveries().await;
         story.write_what_the_log_keeps().await;
         if has_log_overtaken_it {
-            story.recover_while_working().await;
+            recover_while_working(&story.cluster, &story.client).await;
         }
         story.shards.iter().for_each(|shard| story.cluster.boot(shard));
         story.until_ready(0).await;
@@ -175,4 +175,40 @@ async fn a_second_recovery_on_a_better_disk_does_not_vouch_for_what_the_shard_sk
     story.assert_waits_for_a_recovery_from(before).await;
     let refusal = story.client.search(SearchRequest { at, ..filings::query(0) }).await.unwrap_err();
     assert_eq!(refusal.code(), Some(ErrorCode::ViewExpired), "{refusal}");
+}
+
+/// The shard remembers a later era than the log's, so to it the log looks like an old disk.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_followed_two_lost_recoveries_serves_once_it_is_adopted_and_recovered_from() {
+    let story = Story::begin(1).await;
+    for survivor in [0, 2] {
+        story.recover_on(survivor).await;
+        story.put(LOST_PUT).await;
+        sleep(seconds(15)).await;
+    }
+    story.cluster.kill(&story.shards[0]);
+    story.recover_on(1).await;
+    let before = story.write_what_the_log_keeps().await;
+    story.cluster.boot(&story.shards[0]);
+    sleep(seconds(20)).await;
+    let deadline = Instant::now() + seconds(20);
+    let adopted = tidemark_map::adopt(&story.cluster.operator, &story.logs[1..2], deadline).await.unwrap();
+    assert_eq!(Vec::from_iter(adopted), story.shards);
+    story.assert_waits_for_a_recovery_from(before).await;
+}
+
+/// Both recoveries begin the same era, and the entries that name their voters sort by the voters' addresses.
+#[tokio::test(start_paused = true)]
+async fn running_nodes_follow_a_second_recovery_whichever_voter_it_is_forced_on() {
+    for [first, second] in [[0, 1], [1, 0]] {
+        let story = Story::begin(1).await;
+        for (survivor, filing) in [(first, LOST_PUT), (second, KEPT_PUT)] {
+            story.logs.iter().for_each(|log| story.cluster.kill(log));
+            story.cluster.boot(&story.logs[survivor]);
+            sleep(seconds(10)).await;
+            story.force(survivor).await;
+            story.put(filing).await;
+            assert!(story.has(LOST_PUT).await && story.has(filing).await);
+        }
+    }
 }
