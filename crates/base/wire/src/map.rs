@@ -235,6 +235,9 @@ pub struct Allegiance {
     /// How many forced recoveries the node knows of.
     pub era: u64,
     pub voters: Vec<Address>,
+    /// The voters of a forced log that the node takes for old disks, since it has seen later ones. If their leader answers
+    /// all the same, an operator has adopted the node.
+    pub doubted: Vec<Address>,
 }
 
 /// To the map's leader: an operator's word that the nodes which it has just turned away for their allegiance may follow

@@ -47,7 +47,7 @@ impl Services {
         let (cluster, settings) = (first.cluster, first.settings.clone());
         let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
         let barrier = log.barrier();
-        barrier.recall(keeper.seen_rosters());
+        keeper.add_barrier(barrier.clone());
         let shards = Shards::start(env.clone(), rpc.clone(), first.serving(), metrics.clone());
         shards.follow(&first, &keeper.identity().address);
         let views = Views::start(env.clone(), shards.clone(), log.clone(), metrics.clone());

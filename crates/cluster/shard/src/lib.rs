@@ -53,7 +53,7 @@ pub async fn run(
     let map = membership.map().await?;
     let address = membership.identity().address.clone();
     let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
-    log.barrier().recall(membership.seen_rosters());
+    membership.add_barrier(log.barrier());
     let replica = RwLock::new(Err("the shard is starting".into()));
     let meter = Meter::new(env.clone());
     let erasure = erasure::Duty::default();

@@ -106,6 +106,18 @@ impl Barrier {
         }
     }
 
+    /// A client that shares the rosters which this one has seen, but does not know how long the logs were.
+    pub fn afresh(&self, seeds: Vec<Address>) -> Self {
+        Self { seen: self.seen.clone(), ..Self::start(self.rpc.clone(), seeds) }
+    }
+
+    /// Goes on as if this client had seen nothing, since the history that it followed is lost.
+    pub fn forget(&self) {
+        let mut furthest = self.furthest.lock();
+        *self.seen.lock() = SeenRosters::default();
+        *furthest = PerIndex::default();
+    }
+
     /// Tells the voters of the latest rosters, in case one of them has a disk from when it voted alone.
     pub async fn remind(&self, deadline: Instant) {
         let request = &Remind(self.seen_rosters());

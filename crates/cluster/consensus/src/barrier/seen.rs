@@ -40,6 +40,11 @@ impl SeenRosters {
         self.0.values().flatten().map(|seen| seen.lineage.era).max().unwrap_or(0)
     }
 
+    pub fn is_any_later_than(&self, other: &Self) -> bool {
+        let mut pairs = self.0.iter().filter_map(|(index, own)| own.as_ref().zip(other.0[index].as_ref()));
+        pairs.any(|(own, other)| own.is_later_than(other))
+    }
+
     /// Whether every index has just these voters.
     pub fn are_all(&self, voters: &BTreeSet<Address>) -> bool {
         self.0.values().all(|seen| seen.as_ref().is_some_and(|seen| seen.roster.voters() == *voters))

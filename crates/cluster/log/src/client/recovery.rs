@@ -111,9 +111,8 @@ impl LogClient {
 
     /// A client that has forgotten how long the log was. A log that is now shorter refuses this one.
     pub fn afresh(&self) -> Self {
-        let fresh = Self::new(self.env.clone(), self.rpc.clone(), self.map.clone());
-        fresh.barrier.recall(&self.barrier.seen_rosters());
-        fresh
+        let barrier = self.barrier.afresh(placement::voters(&self.map()));
+        Self { barrier, ..Self::new(self.env.clone(), self.rpc.clone(), self.map.clone()) }
     }
 
     /// Closes the cluster, on the word of a node that has seen a commit which the log lacks. It tries until it succeeds.

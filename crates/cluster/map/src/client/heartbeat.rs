@@ -39,7 +39,11 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             start: shared.start,
             map_version,
             was_draining,
-            allegiance: Allegiance { era: *shared.era.lock(), voters: shared.saved_voters() },
+            allegiance: Allegiance {
+                era: *shared.era.lock(),
+                voters: shared.saved_voters(),
+                doubted: shared.witness.doubted.lock().clone(),
+            },
             report,
             vitals,
         };
@@ -53,6 +57,9 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
         match outcome {
             Ok(reply) => {
                 (answered, quiet_since) = (Instant::now(), Instant::now());
+                if finder.leader().is_some_and(|leader| heartbeat.allegiance.doubted.contains(&leader)) {
+                    shared.witness.forget();
+                }
                 *shared.era.lock() = reply.era;
                 *shared.leader.lock() = finder.leader();
                 shared.leader_version.send_replace(Some(reply.version));

@@ -11,7 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_consensus::SeenRosters;
+use tidemark_consensus::Barrier;
 use tidemark_env::{Env, state_file::StateFileError};
 use tidemark_rpc::{LinkError, Router, Rpc};
 use tidemark_wire::{
@@ -25,6 +25,7 @@ use tokio::{
 
 use crate::AdminError;
 use membership::Membership;
+use witness::Witness;
 
 /// Why a node cannot be part of the cluster. Each needs an operator, so the node should exit.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -65,8 +66,7 @@ struct Shared {
     /// As last saved.
     membership: Mutex<Option<Membership>>,
     remnants: membership::Remnants,
-    /// As saved before this start.
-    seen_rosters: SeenRosters,
+    witness: Witness,
     /// Set once, by the first map that lists this node or by the reason that there will be none.
     joined: watch::Sender<Option<Joined>>,
     report: Mutex<Report>,
@@ -103,7 +103,7 @@ impl MapClient {
             membership: Mutex::new(membership),
             remnants,
             era: Mutex::new(seen_rosters.era()),
-            seen_rosters,
+            witness: Witness::new(&rpc, &seen_rosters),
             joined: watch::Sender::new(None),
             report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
@@ -190,9 +190,9 @@ impl MapClient {
         self.0.remedy()
     }
 
-    /// What this node's barriers had settled on before it started.
-    pub fn seen_rosters(&self) -> &SeenRosters {
-        &self.0.seen_rosters
+    /// Has one of this node's barriers recall the rosters that the node has seen, and forget them when it does.
+    pub fn add_barrier(&self, barrier: Barrier) {
+        self.0.witness.add_barrier(barrier);
     }
 
     pub fn identity(&self) -> &Identity {

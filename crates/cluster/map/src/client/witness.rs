@@ -1,10 +1,19 @@
 //! Shards and gateways remember who the voters were, since a voter with an old disk may not.
+//!
+//! A recovery that was forced in ignorance of an earlier one can look just like such a disk. The node then *doubts* that
+//! log, whose leader turns it away as a [stranger](crate::keeper::strangers). Once adopted, it forgets the later voters.
 
 use std::{collections::BTreeSet, time::Duration};
 
+use parking_lot::Mutex;
 use tidemark_consensus::{Barrier, SeenRosters};
 use tidemark_env::{Env, Lane, state_file};
-use tokio::time::{Instant, sleep};
+use tidemark_rpc::Rpc;
+use tidemark_wire::Address;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use super::Shared;
 
@@ -14,6 +23,44 @@ const VERSION: u32 = 1;
 /// A sole voter that starts listens for more than twice as long.
 const PAUSE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(250);
+/// Longer than an election, so that a change of voters raises no doubt.
+const DOUBT_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) struct Witness {
+    barrier: Barrier,
+    /// The node's other barriers.
+    others: Mutex<Vec<Barrier>>,
+    /// See [`tidemark_wire::map::Allegiance::doubted`].
+    pub doubted: Mutex<Vec<Address>>,
+}
+
+impl Witness {
+    pub fn new(rpc: &Rpc, saved: &SeenRosters) -> Self {
+        let barrier = Barrier::start(rpc.clone(), Vec::new());
+        barrier.recall(saved);
+        Self { barrier, others: Mutex::default(), doubted: Mutex::default() }
+    }
+
+    pub fn add_barrier(&self, barrier: Barrier) {
+        let mut others = self.others.lock();
+        barrier.recall(&self.barrier.seen_rosters());
+        others.push(barrier);
+    }
+
+    pub fn forget(&self) {
+        tracing::warn!("this node has been adopted by a forced log, and forgets the voters that it had");
+        self.others.lock().iter().chain([&self.barrier]).for_each(Barrier::forget);
+        self.doubted.lock().clear();
+    }
+
+    /// Whether the voters have a working forced log, which only this node's memory keeps it from following.
+    async fn doubts(&self, rpc: &Rpc, voters: Vec<Address>) -> bool {
+        let newcomer = Barrier::start(rpc.clone(), voters);
+        newcomer.pass_now(Instant::now() + DOUBT_PATIENCE).await.is_ok_and(|passed| passed.terms.era > 0)
+            && self.barrier.seen_rosters().is_any_later_than(&newcomer.seen_rosters())
+            && self.barrier.pass_now(Instant::now() + DOUBT_PATIENCE).await.is_err()
+    }
+}
 
 pub(super) async fn load(env: &Env) -> SeenRosters {
     let disk = env.disk();
@@ -26,9 +73,24 @@ pub(super) async fn load(env: &Env) -> SeenRosters {
 
 /// Calls nobody while the map has a leader, and the voters that the node has seen.
 pub(super) async fn run(shared: &Shared) {
-    let barrier = Barrier::start(shared.rpc.clone(), Vec::new());
-    let mut saved = shared.seen_rosters.clone();
-    barrier.recall(&saved);
+    let has_failed = Notify::new();
+    tokio::join!(remember_voters(shared, &has_failed), weigh_doubts(shared, &has_failed));
+}
+
+async fn weigh_doubts(shared: &Shared, has_failed: &Notify) {
+    loop {
+        if shared.witness.doubted.lock().is_empty() {
+            has_failed.notified().await;
+        }
+        let voters = shared.log_nodes();
+        let doubts = shared.witness.doubts(&shared.rpc, voters.clone()).await;
+        *shared.witness.doubted.lock() = if doubts { voters } else { Vec::new() };
+    }
+}
+
+async fn remember_voters(shared: &Shared, has_failed: &Notify) {
+    let barrier = &shared.witness.barrier;
+    let mut saved = barrier.seen_rosters();
     let mut is_settled = false;
     loop {
         let voters = shared.log_nodes();
@@ -48,6 +110,9 @@ pub(super) async fn run(shared: &Shared) {
         }
         (is_settled, ..) = tokio::join!(check, barrier.remind(Instant::now() + PATIENCE), sleep(PAUSE));
         let seen = barrier.seen_rosters();
+        if !is_settled && shared.has_joined() && seen.era() > 0 {
+            has_failed.notify_one();
+        }
         if seen != saved {
             let disk = shared.env.disk();
             let save = move || state_file::save(&*disk, PATH, VERSION, &seen).map(|()| seen);

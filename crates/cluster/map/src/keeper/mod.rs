@@ -141,7 +141,12 @@ impl Keeper {
         self.check_leading()
             .inspect_err(|_| self.strangers.note_seeker(&heartbeat, &self.client.identity().address))?;
         let era = self.group.era();
-        self.strangers.check(&heartbeat, era, &self.group.status().borrow().voters)?;
+        self.strangers.check(
+            &heartbeat,
+            &self.client.identity().address,
+            era,
+            &self.group.status().borrow().voters,
+        )?;
         let (version, started_by) = self.read(|history| {
             (history.version, plan::started_by(&heartbeat, &history.roster, history.version))
         })?;

@@ -4,8 +4,9 @@
 //! for a while, asks every log node for a leader, and finds that one. If it went over, it would give up all that the true
 //! voters have saved since. No timeout can tell their absence from their loss, so none decides this.
 //!
-//! A *stranger* is a node that knows of fewer recoveries than this log has had, and had none of its voters for a voter. Its
-//! heartbeats are refused until it is *adopted*, which the command that forces the recovery does for those that are calling.
+//! A *stranger* is a node that knows of fewer recoveries than this log has had, and had none of its voters for a voter. So
+//! is one that has seen later voters than this log has. Its heartbeats are refused until it is *adopted*, which the command
+//! that forces the recovery does for those that are calling.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,14 +37,21 @@ impl Strangers {
         Self { former_addresses, refused: Mutex::default(), adopted: Mutex::default() }
     }
 
-    /// Refuses the sender if it is a stranger to the log of this era and these voters, and has not been adopted.
-    pub fn check(&self, heartbeat: &Heartbeat, era: u64, voters: &BTreeSet<Address>) -> Result<(), Refusal> {
+    /// Refuses the sender if it is a stranger to the log of this era and these voters, which `me` leads, and has not been adopted.
+    pub fn check(
+        &self,
+        heartbeat: &Heartbeat,
+        me: &Address,
+        era: u64,
+        voters: &BTreeSet<Address>,
+    ) -> Result<(), Refusal> {
         let Heartbeat { identity, allegiance, .. } = heartbeat;
         let is_own = |node: &Address| voters.contains(node) || self.former_addresses.contains(node);
-        let may_follow = allegiance.era >= era
+        let is_familiar = allegiance.era >= era
             || allegiance.voters.is_empty()
             || allegiance.voters.iter().any(is_own)
-            || voters.contains(&identity.address)
+            || voters.contains(&identity.address);
+        let may_follow = (is_familiar && !allegiance.doubted.contains(me))
             || self
                 .adopted
                 .lock()
