@@ -38,6 +38,9 @@ Each erasure finished with no trace and no parked file left, and the sampled row
 - **Each host lost its disk in turn,** and was `ready` again before the next. Nothing copied a parked file again, so the partition was lost. Now, while its shard is away, every log node with room
   copies it from another. At first an emptied node did not wait for that copy before it was `ready`, and over thin links an operator could wipe the last one. Now neither the last host nor a new node is `ready` until a second disk has the file.
 
+That wait had no end if the last copy had a bad sector, as the simulation later showed. A host now leaves a file off its list from a failed read until that read succeeds, which it tries every 2 s.
+Removing the file was rejected, since the disk may recover.
+
 ## Cost
 
 Nothing, unless a disk is too full. Then the file crosses the network three times, and the replica is closed while it comes back.

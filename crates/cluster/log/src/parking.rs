@@ -5,9 +5,11 @@
 //!
 //! While the shard is away, every log node with room copies the file. An operator replaces the next disk once every node is
 //! ready. So while one disk has the last copy of a file, neither its node nor one that has just started is ready.
+//! A copy that can't be read counts as none, since they would wait for it for ever.
 
 use std::{
     cmp::Reverse,
+    collections::BTreeMap,
     io::{self, ErrorKind},
     sync::Arc,
     time::Duration,
@@ -15,6 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tidemark_env::{Disk, Env, Lane, disk::is_unreadable};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
@@ -61,6 +64,10 @@ struct Parked {
     is_at_risk: bool,
 }
 
+/// The read that the disk last failed, of each file that has one.
+#[derive(Clone, Default)]
+struct BadReads(Arc<Mutex<BTreeMap<u128, ReadParked>>>);
+
 /// Returns whether the parked files let this node be ready.
 pub fn start(
     env: &Env,
@@ -75,10 +82,20 @@ pub fn start(
     router.route(move |call: ParkPiece, _| {
         on_disk(node.clone(), move |disk| append(disk, &path(call.ticket), &call))
     });
+    let bad_reads = BadReads::default();
     let node = env.clone();
-    router.route(move |call: ReadParked, _| on_disk(node.clone(), move |disk| read(disk, call)));
+    let bad = bad_reads.clone();
+    router.route(move |call: ReadParked, _| {
+        let bad = bad.clone();
+        on_disk(node.clone(), move |disk| bad.read(disk, call))
+    });
     let node = env.clone();
-    router.route(move |ListParked, _| on_disk(node.clone(), list));
+    let bad = bad_reads.clone();
+    router.route(move |ListParked, _| {
+        let bad = bad.clone();
+        on_disk(node.clone(), move |disk| bad.list_others(disk))
+    });
+    env.spawn(bad_reads.retry(env.clone()));
     env.spawn(remove_unneeded(env.clone(), rpc.clone(), map.clone()));
     let files = watch::Sender::new(Vec::new());
     let (verdict, allows_ready) = watch::channel(false);
@@ -126,12 +143,42 @@ fn append(disk: &dyn Disk, path: &str, call: &ParkPiece) -> io::Result<()> {
     disk.sync_dir(FOLDER)
 }
 
+impl BadReads {
+    fn read(&self, disk: &dyn Disk, call: ReadParked) -> io::Result<Option<Bytes>> {
+        match read(disk, call) {
+            Err(error) if is_unreadable(&error) => {
+                if self.0.lock().insert(call.ticket.id, call).is_none() {
+                    tracing::error!(%error, partition = %call.ticket.partition, "a parked file cannot be read");
+                }
+                Ok(None)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn list_others(&self, disk: &dyn Disk) -> io::Result<Vec<(Ticket, u64)>> {
+        let mut files = list(disk)?;
+        files.retain(|(ticket, _)| !self.0.lock().contains_key(&ticket.id));
+        Ok(files)
+    }
+
+    /// A file counts again once its disk has recovered, or another host's copy has replaced it.
+    async fn retry(self, env: Env) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let failed = self.0.lock().clone();
+            for (id, call) in failed {
+                if on_disk(env.clone(), move |disk| read(disk, call)).await.is_ok() {
+                    self.0.lock().remove(&id);
+                }
+            }
+        }
+    }
+}
+
 fn read(disk: &dyn Disk, call: ReadParked) -> io::Result<Option<Bytes>> {
-    let is_lost = |error: &io::Error| {
-        matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) || is_unreadable(error)
-    };
     match disk.open(&path(call.ticket)).and_then(|file| file.read_at(call.offset, call.length as usize)) {
-        Err(error) if is_lost(&error) => Ok(None),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
         outcome => outcome.map(Some),
     }
 }

@@ -214,17 +214,28 @@ async fn a_shard_that_loses_power_between_the_old_file_and_the_new_copies_a_peer
     let shard = &cluster.with_role(Role::Shard)[0];
     let disk = cluster.bed.disk(shard);
     let has_large_file = || disk.snapshot().values().any(|bytes| bytes.len() > 250_000);
-    let strike = async {
-        while cluster.is_ready(shard) {
+    let until_readiness_is = async |wanted| {
+        while cluster.is_ready(shard) != wanted {
             sleep(Duration::from_millis(1)).await;
         }
-        // The two changes are the removal of the old file and the sync of its folder.
-        disk.fail_after(2);
-        sleep(seconds(1)).await;
-        assert!(!has_large_file());
-        cluster.cut_power(shard);
-        disk.stop_failing();
-        cluster.boot(shard);
+    };
+    let strike = async {
+        // The shard's probe of its disk can use up the changes first. It then tries the swap again.
+        for _ in 0..3 {
+            until_readiness_is(true).await;
+            until_readiness_is(false).await;
+            // The two changes are the removal of the old file and the sync of its folder.
+            disk.fail_after(2);
+            sleep(seconds(1)).await;
+            let is_between_the_files = !has_large_file();
+            cluster.cut_power(shard);
+            disk.stop_failing();
+            cluster.boot(shard);
+            if is_between_the_files {
+                return;
+            }
+        }
+        panic!("no power cut came between the two files");
     };
     tokio::join!(erase_one(&client), strike);
     cluster.until_healthy(seconds(30)).await.unwrap();
@@ -444,6 +455,25 @@ async fn log_nodes_are_not_all_ready_while_one_disk_has_the_last_copy_of_a_parke
         }
         assert!(hosts(&cluster).len() >= 2, "only {:?} has the parked file", hosts(&cluster));
     }
+    cluster.boot(&shard);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_last_copy_of_a_parked_file_holds_no_log_node_back_and_is_copied_once_it_reads() {
+    let (cluster, client, shard) = lone_replica_in_the_swap(0).await;
+    let logs = cluster.with_role(Role::Log);
+    let host = hosts(&cluster).remove(0);
+    let disk = cluster.bed.disk(&host);
+    let path = format!("parked/{}", disk.list("parked").unwrap()[0]);
+    disk.set_bad_sector(&path, Some(0)).unwrap();
+    logs.iter().filter(|log| **log != host).for_each(|log| cluster.bed.disk(log).remove("parked").unwrap());
+    sleep(seconds(20)).await;
+    assert!(logs.iter().all(|log| cluster.is_ready(log)));
+
+    disk.set_bad_sector(&path, None).unwrap();
+    within(seconds(20), async || (hosts(&cluster) == logs).then_some(()).ok_or("uncopied")).await.unwrap();
     cluster.boot(&shard);
     until_erased(&client).await;
     assert_erased_and_whole(&cluster, &client).await;
