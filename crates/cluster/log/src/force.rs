@@ -16,7 +16,7 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
-use crate::LogClient;
+use crate::{LogClient, placement};
 
 const SHARD_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -27,14 +27,17 @@ pub async fn force_recovery(
     survivors: &[Address],
     deadline: Instant,
 ) -> Result<Option<WholeThrough>, AdminError> {
-    let pass = async || {
-        let passed = Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await;
+    let pass = async |voters| {
+        let passed = Barrier::start(rpc.clone(), voters).pass_now(deadline).await;
         passed.map_err(|error| AdminError::NotResumed(error.index))
     };
+    let mut voters = survivors.to_vec();
     match tidemark_map::force_recovery(env, rpc, survivors, deadline).await {
         Err(healthy @ AdminError::Consensus(Healthy)) => {
             let map = tidemark_map::current_map(rpc, survivors, deadline).await?;
-            let replicas = stranded(rpc, &map, &pass().await?.terms).await;
+            // The named nodes may be former voters, which answer no barrier.
+            voters = placement::voters(&map);
+            let replicas = stranded(rpc, &map, &pass(voters.clone()).await?.terms).await;
             if replicas.is_empty() {
                 return Err(healthy);
             }
@@ -52,7 +55,7 @@ pub async fn force_recovery(
         }
         forced => forced?,
     }
-    Ok(pass().await?.whole_by_clock(env.now()))
+    Ok(pass(voters).await?.whole_by_clock(env.now()))
 }
 
 /// How far a replica has come.
