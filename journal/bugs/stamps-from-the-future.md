@@ -83,7 +83,7 @@ The veil is saved with the lifted stamp, as a sweep's is. A backup's follower co
 
 ## A shard that followed two lost recoveries
 
-If a third is forced while it is down, it waits in silence. That is still so. The cause was thought to be its commit numbers, which are a million ahead of the log's.
+If a third is forced while it is down, it waited in silence, until [a later fix](../strays.md). The cause was thought to be its commit numbers, which are a million ahead of the log's.
 
 [This patch](shard-ahead-of-the-log.patch) deals with those. A shard that is ahead closes the cluster, and the log skips past its numbers. The next forced recovery then answers for all
 the writes since the first, because the shard passes over their lower numbers. The other 254 tests of the simulation passed with it, but its own did not: the shard joins, opens its store, and logs nothing more.

@@ -443,24 +443,3 @@ async fn a_lost_historys_exported_veil_spares_the_correction_after_a_further_rec
     story.import_seals(seals).await;
     assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
 }
-
-/// A known issue: the shard has seen a later era and higher commit numbers than the log has, and waits in silence.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the shard neither serves nor closes the cluster")]
-async fn a_shard_that_followed_two_lost_recoveries_serves_or_closes_the_cluster() {
-    let story = Story::begin(1, 1).await;
-    for survivor in [0, 2] {
-        story.recover_on(survivor).await;
-        story.save("a", "draft").await;
-        sleep(seconds(15)).await;
-    }
-    story.cluster.kill(&story.shards[0]);
-    story.cluster.cut_power(&story.client.address);
-    story.cluster.bed.disk(&story.client.address).restore(&Default::default());
-    story.recover_on(1).await;
-    story.cluster.boot(&story.shards[0]);
-    sleep(seconds(60)).await;
-    let status = story.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
-    let is_ready = story.cluster.is_ready(&story.shards[0]);
-    assert!(is_ready || status.closed.is_some(), "the shard neither serves nor closes the cluster");
-}
