@@ -43,6 +43,7 @@ Two shards that each owe a handover and an erasure, and are each the only replic
 
 Nodes remember the latest voters that they have seen, and follow no log with earlier ones. After two lost recoveries a third begins era 1, and the shard had seen era 2: that was the known issue.
 It took less than that. Two recoveries of the same era are ordered by their first entries, and so by the voters' addresses. Forcing on `log1` and then on `log0` stopped every running shard and gateway, and the tests had always used the other order.
+The test for that then failed in the usual order too. Both histories' maps had reached the same version, so no running node fetched the new one. A node now fetches it whole if the era has changed, or its leader is not among its voters.
 
 | Option | Verdict |
 | --- | --- |

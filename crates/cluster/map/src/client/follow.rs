@@ -23,6 +23,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut published: Option<watch::Sender<Arc<ClusterMap>>> = None;
     let mut base: Option<Arc<ClusterMap>> = None;
+    let mut base_era = 0;
     // Nodes start at different voters, and stay with one for as long as it keeps up.
     let mut choice = shared.env.random() as u16 as usize;
     // Until a heartbeat has been answered there may be no cluster, and nothing to ask for.
@@ -50,13 +51,20 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                 if base.is_some() || leader_version.is_some_and(|least| update.map.version >= least) =>
             {
                 base = apply(base.as_deref(), update).map(Arc::new);
+                base_era = era;
                 if let Some(map) = base.clone()
                     && let Err(error) = publish(shared, source, map, &mut published).await
                 {
                     return error;
                 }
             }
-            Some(None) if leader_version == Some(known) => {}
+            // Across a forced recovery, two maps can have the same version.
+            Some(None) if leader_version == Some(known) => {
+                let leader = shared.leader.lock().clone();
+                if era != base_era || leader.is_some_and(|leader| !shared.saved_voters().contains(&leader)) {
+                    base = None;
+                }
+            }
             // A whole poll after we got this version, the leader has an older one: a forced recovery undid it.
             Some(None) if leader_version.is_some_and(|version| version < known) => base = None,
             _ => {
