@@ -93,7 +93,6 @@ fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
 }
 
 fn main() -> ExitCode {
-    allocator::configure();
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
     // A shard whose files do not fit in memory gains by locking parts of them.
     for resource in [Resource::Nofile, Resource::Memlock] {
@@ -102,6 +101,7 @@ fn main() -> ExitCode {
     }
     let outcome = match Cli::parse_from(command_first(env::args_os().collect())).command {
         command @ Command::Node(_) => {
+            allocator::configure_for_a_node();
             Runtimes::block_on(available_parallelism().unwrap_or(NonZero::<usize>::MIN), run(command))
         }
         command => Runtime::new().map(|runtime| runtime.block_on(run(command))),

@@ -7,6 +7,7 @@
 //! Blocks of [middling](MIDDLING_BYTES) size come in only three sizes, and [`large`] blocks come straight from the kernel.
 
 mod large;
+mod purging;
 
 use std::{
     alloc::{GlobalAlloc, Layout},
@@ -28,8 +29,8 @@ const MIDDLING_BYTES: [usize; 4] = [10 << 10, 20 << 10, 40 << 10, 80 << 10];
 
 pub struct Allocator;
 
-pub fn configure() {
-    keep_little_free_memory_if_small();
+pub fn configure_for_a_node() {
+    purging::start();
     tidemark_env::release_memory_by(share_this_threads_pages);
 }
 
@@ -38,17 +39,6 @@ fn share_this_threads_pages() {
     let _ = STACKS.try_with(Stacks::clear);
     // SAFETY: the pages are the calling thread's own.
     unsafe { mimalloc::sys::mi_theap_quiescent_abandon(mimalloc::sys::mi_theap_get_default()) }
-}
-
-/// The allocator gives memory back only in whole huge pages, and so keeps a few hundred megabytes that are free. On a
-/// small machine that is half of what a shard cannot page out, so there it gives back small pieces too. That splits
-/// some huge pages, which a large shard would feel: see journal/memory.md.
-fn keep_little_free_memory_if_small() {
-    const MOST_CORES: usize = 4;
-    const PIECE_KIB: std::ffi::c_long = 64;
-    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= MOST_CORES) {
-        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PIECE_KIB);
-    }
 }
 
 /// The blocks of one size. Mimalloc is always asked for the whole size, so any of them serves any layout of the class.
@@ -177,7 +167,8 @@ unsafe impl GlobalAlloc for Allocator {
                     large::resize(block, layout.size(), size)
                 }
                 _ if rounded(layout) == rounded(wanted) => block,
-                (None, None) if !large::is_large(layout) && !large::is_large(wanted) => {
+                // To shrink a block, mimalloc would give its end back to the kernel, and so split a huge page.
+                (None, None) if size > layout.size() && !large::is_large(wanted) => {
                     MiMalloc.realloc(block, rounded(layout), rounded(wanted).size())
                 }
                 _ => {
@@ -245,6 +236,15 @@ mod tests {
                 assert!(std::hint::black_box(vec![0u8; size]).iter().all(|&byte| byte == 0));
             }
         }
+    }
+
+    #[test]
+    fn a_block_that_shrinks_moves_so_that_its_huge_page_stays_whole() {
+        let mut block = std::hint::black_box(vec![7u8; 1 << 20]);
+        let address = block.as_ptr().addr();
+        block.truncate(800 << 10);
+        block.shrink_to_fit();
+        assert!(block.as_ptr().addr() != address && block.iter().all(|&byte| byte == 7));
     }
 
     #[test]
