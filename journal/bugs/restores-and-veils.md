@@ -22,6 +22,26 @@ The cost is that more restores end closed: those whose seals by filter are all s
 The manual says to export the old cluster's later seals to the new one. That import widened the restored veils again, and hid a correction that was already shown. It now looks up an ancestor's veils, and
 leaves those that the cluster has. A veil that is new to the importer is still widened: [two histories](veils-hide-too-much-or-too-little.md#what-cant-be-fixed) look alike there.
 
+## The cluster stayed closed after the edits had come
+
+That wait broke a move which had worked. A filing left its docket in revision 2, after the backup, and the docket was sealed. The restore closed for the veil over revision 1.
+The writers delivered revision 2, but they sent no watermarks, so the cluster waited for an admin.
+
+Once the index holds a higher revision, every draft of the veiled one loses. Had the writers been quicker than the restore, it would not have closed at all. So gateways now repeat the restore's test, and open the cluster when it passes.
+
+| Option, weighed on paper | Verdict |
+| --- | --- |
+| Widen the veil if the old cluster has a higher revision | It would hide a correction under the veiled revision, which a receipt may cite |
+| Have the sequencer list the awaited filings | It needs a new format, and the sequencer does not see puts |
+| Open after a put of the veiled revision too | Unsafe, as below |
+| **Let each gateway watch one exposed filing, and seek the next when that is passed** | Chosen. Waiting costs one look-up a second. The search reads a partition's table once for each 100,000 filings, and we did not time it |
+
+A correction that keeps its revision can't open the cluster. Take one backup, with a veil over revision 1, and then one public put of revision 1 with no watermark. In one history that is the correction, and searches should show it.
+In the other it is the draft, whose put in the docket is still to come, and they must not. The cluster has had the same bytes in both, so only a watermark or an admin can end that wait.
+
+The first draft opened any waiting cluster that had no ended order and no exposed filing. But an import closes a cluster just before it adds its ends, so a gateway could have undone that. A wait now counts only if a restore or an import has ended since it began.
+Another import could end in that gap, so an import also renews its closure once its ends are in.
+
 ## A put that had lost won
 
 A store remembers each row that an erasure removed under a veil, so that older puts stay out. Backups did not have these removals. In a test, a corrected revision 2 was shown with the vectors of revision 1.
@@ -55,6 +75,9 @@ A removal lets in vectors of its own revision with stamp 0, and keeps out stampe
 | Let no removal end a row that it would let in | A hold can keep such a row after a stamped put has replaced it. If that put is then removed and merged away, only the removal ends the held row at a restart |
 
 The earlier commit shows only in an inventory at a commit between the put and the removal. Those are commits of a restore, which can't be read or held.
+
+Beyond its 60 seeds, the store's random test of restored removals fails about one seed in 25, on a filing's `since`. Seed 108 does so without this fix too. In the three that we read, the time was too early, which overstates staleness.
+That test draws removals with no veil, and views that have a removal and lack its veil. The store joins arrivals that only such a view could tell apart. With a veil before each removal, 1 seed of 201 failed, at such a view.
 
 ## An import's correction was lost
 

@@ -66,6 +66,14 @@ pub struct Standing {
     pub is_veiled: bool,
 }
 
+impl Standing {
+    /// Whether a draft that the filing's `veil` hides would be shown, if it were sent again with a new stamp.
+    pub fn may_show_draft(&self, veil: &Veil) -> bool {
+        let revision = veil.version.revision;
+        veil.rests_on_stamps() && self.sealed < revision && self.held.keyword <= Some(revision)
+    }
+}
+
 /// Reads documents as one index has them at one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {

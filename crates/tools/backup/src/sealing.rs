@@ -79,10 +79,7 @@ impl<'a> Sealing<'a> {
         let has_exposed_draft = async |mut veils: Vec<Veil>| {
             veils.retain(Veil::rests_on_stamps);
             let standings = self.cluster.standings(veils.iter().map(|veil| veil.key)).await?;
-            Ok(veils.iter().any(|Veil { key, version, .. }| {
-                standings[key].sealed < version.revision
-                    && standings[key].held.keyword <= Some(version.revision)
-            }))
+            Ok(veils.iter().any(|veil| standings[&veil.key].may_show_draft(veil)))
         };
         backup.veils().and_then(has_exposed_draft).try_any(std::future::ready).await
     }

@@ -4,6 +4,7 @@
 mod listing;
 mod orders;
 pub mod receipts;
+mod reopening;
 mod replays;
 mod screen;
 mod sweep;

@@ -46,11 +46,17 @@ impl Services {
             return Ok(());
         }
         let began = self.views.pass_within(READ_TIMEOUT).await?.newest.keyword.time;
-        if !self.is_filled().await? {
+        let must_close = !self.is_filled().await?;
+        if must_close {
             self.log.await_writers(soon()).await.map_err(from_log)?;
         }
         // A late writer may have appeared since that look, so the sequencer looks again.
-        self.log.import_ends(new, kinship, began, soon()).await.map_err(from_log)
+        self.log.import_ends(new, kinship, began, soon()).await.map_err(from_log)?;
+        if must_close {
+            // A gateway that saw none of the ends may be opening the cluster.
+            self.log.await_writers(soon()).await.map_err(from_log)?;
+        }
+        Ok(())
     }
 
     /// Whether searches have, or will have in a moment, all that the source has had until now. An index whose writers

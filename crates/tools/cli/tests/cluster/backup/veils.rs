@@ -1,6 +1,7 @@
 //! Veils and stamps reach another cluster by every route: a backup, its follower, a seals file and an audit log.
 
 use serde_json::{Value, json};
+use tidemark_core::{Commits, DocKey};
 use tidemark_wire::map::Settings;
 
 use super::{
@@ -195,6 +196,56 @@ async fn a_veiled_draft_that_writers_deliver_again_after_a_restore_is_never_show
     target.load_into(&["keyword"], &[in_docket(0, 1, "sealed")]).await;
     send_watermark(&target, "keyword", "fleet").await;
     assert_eq!(shown(&target).await, names([]));
+}
+
+/// Restores a backup with `count` veiled drafts, for writers that send no watermarks. `first` runs on the old cluster.
+async fn restore_veiled_drafts(count: usize, first: impl AsyncFnOnce(&Cluster)) -> Cluster {
+    let (source, target) =
+        tokio::join!(start(), Cluster::start_with(Settings { partitions: 2, ..SMALL }, |_| {}));
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    first(&source).await;
+    source.load(&Vec::from_iter((0..count).map(|rank| in_docket(rank, 1, "draft")))).await;
+    veil(&source, 0..count).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    let words = format!("restore --seals-from={}", source.local.layout.seeds());
+    outcome(&mut place.command(&words, Some(&target))).await.unwrap();
+    target
+}
+
+/// A gateway looks once a second. On a slow machine this proves less, but it does not fail.
+async fn assert_stays_closed(cluster: &Cluster) {
+    tokio::time::sleep(std::time::Duration::from_millis(2500)).await;
+    cluster.try_search(json!({})).await.unwrap_err().assert(503, "unavailable", "caught up");
+}
+
+#[tokio::test]
+async fn a_restored_cluster_opens_once_higher_revisions_or_deletes_have_passed_all_its_veils() {
+    let target = restore_veiled_drafts(6, async |_| {}).await;
+    let mut by_key = [0, 1, 2, 3, 4, 5];
+    by_key.sort_by_key(|&rank| DocKey::of(&name(rank)));
+    let [deleted, ref edited @ .., last] = by_key;
+    target.write("keyword", json!([{"op": "delete", "id": name(deleted), "revision": 1}])).await;
+    target.load(&edited.map(|rank| in_docket(rank, 2, "open"))).await;
+    let in_replay = target.load(&[in_docket(last, 1, "draft")]).await;
+    assert_stays_closed(&target).await;
+
+    target.load(&[in_docket(last, 2, "open")]).await;
+    eventually("the opening", async || target.try_search(json!({})).await.ok()).await;
+    assert_eq!(shown(&target).await, names((0..6).filter(|&rank| rank != deleted)));
+    let in_replay: Commits = in_replay.as_str().unwrap().parse().unwrap();
+    assert_eq!(target.try_search(json!({"at": in_replay})).await.unwrap_err().status, 410);
+}
+
+#[tokio::test]
+async fn a_restored_cluster_with_an_ended_seal_stays_closed_though_edits_have_passed_its_veils() {
+    let target = restore_veiled_drafts(1, async |source| {
+        source.load(&[in_docket(9, 1, "ended")]).await;
+        Desk::new().run(source, "seal --where docket=ended --through 1").await.unwrap();
+    });
+    let target = target.await;
+    target.load(&[in_docket(0, 2, "open")]).await;
+    assert_stays_closed(&target).await;
 }
 
 /// The revision that each index shows of the first filing.
