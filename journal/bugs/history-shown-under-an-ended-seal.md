@@ -50,3 +50,17 @@ That batch now passes a barrier, once the cluster has ever had an import, a rest
 fall between two barriers of one gateway.
 
 While a hold from before an opening lasts, a sweep within the retention of that opening also veils matching revisions from the replay, which nobody could read. That errs towards hiding.
+
+## A backfill locked analysts out
+
+While one writer was behind, any writer's new filing in such a docket closed the cluster, and did so again after each `tidemark open`. A test on real processes showed it.
+A batch now closes nothing if its own watermark and its writer's saved one are both past the import. That writer had delivered all its history, so the filing is new.
+
+| Spare a batch when, weighed on paper | Why not |
+| --- | --- |
+| Its own watermark is current | It may be the last of its writer's history, and the filing's move out of the docket may be another writer's |
+| It names a current writer, and has no watermark | That writer may have taken over older work, which only its call's last batch will say |
+| An admin has opened the cluster since the import | A late writer's replay would be shown, though its watermark announces it |
+
+A batch with no watermark still closes the cluster, and no design can spare it. Let one writer be behind and another current, and let a matching put come with no watermark. In one history the current writer
+sent a new filing, which is public. In the other the first sent a revision that the seal covered. The cluster has had the same bytes, so refusing searches is the only answer that is wrong in neither.

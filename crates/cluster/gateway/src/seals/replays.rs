@@ -111,6 +111,9 @@ impl Services {
         let status = self.log.status(Index::Keyword, soon()).await;
         let status = status.map_err(|refusal| unavailable(refusal.to_string()))?;
         let is_behind = |time: Timestamp| Some(time) < seen.terms.refilled_since;
+        if reached_before(batch, &status.writers).is_some_and(|reached| !is_behind(reached)) {
+            return Ok(());
+        }
         // A stand-in holds the source time back long after an admin has opened the cluster, and says nothing of this batch.
         let is_awaited = match status.stand_ins.is_empty() {
             true => seen.keyword_source_time.is_some_and(is_behind),
@@ -177,6 +180,16 @@ impl Services {
         let lifts = self.lifts_for_puts(Index::Keyword, puts).await?;
         Ok(puts.iter().zip(standings).any(|(put, standing)| would_show(put, lifts.version(put), &standing)))
     }
+}
+
+/// The time through which a batch's writer had delivered everything before it, if the batch says who that is. Its puts are newer.
+///
+/// The batch's own watermark is not enough. It may end a history whose next revision is another writer's to deliver.
+fn reached_before(batch: &Submission, saved: &[(String, Timestamp)]) -> Option<Timestamp> {
+    let [(writer, own)] = &batch.watermarks[..] else { return None };
+    let (_, before) = saved.iter().find(|(name, _)| name == writer)?;
+    let lead_ms = batch.leads.first().map_or(0, |&(_, lead_ms)| lead_ms);
+    Some(before.min(own).minus_millis(lead_ms))
 }
 
 fn would_show(put: &Put, stored: PutVersion, standing: &Standing) -> bool {

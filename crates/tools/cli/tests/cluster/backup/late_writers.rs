@@ -171,6 +171,26 @@ async fn a_writer_that_begins_after_the_import_closes_the_cluster_only_with_a_re
 }
 
 #[tokio::test]
+async fn a_backfill_closes_the_cluster_for_no_filing_from_a_writer_that_had_caught_up() {
+    let ((source, target), desk) = (old_and_new().await, Desk::new());
+    seal_after_a_move(&desk, &source).await;
+    target.load(&[in_docket(2, 1, "open")]).await;
+    target.load_into(&["dense", "token"], &[0, 3].map(|rank| in_docket(rank, 1, "sealed"))).await;
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    deliver(&target, "archive", LONG_AGO, &[]).await;
+    deliver(&target, "fleet", LONG_AGO, &[]).await;
+    send_watermark(&target, "keyword", "live").await;
+
+    let now = target.write("keyword", json!([])).await["commit_time"].take();
+    deliver(&target, "live", now.clone(), &[in_docket(3, 1, "sealed")]).await;
+    assert_eq!(shown(&target).await, names([2, 3]));
+
+    // This batch ends its writer's history. The filing's move may be the archive's to deliver.
+    deliver(&target, "fleet", now, &first_revisions()).await;
+    assert_hidden(&target).await;
+}
+
+#[tokio::test]
 async fn a_writer_that_begins_after_a_restored_cluster_opened_closes_it_only_with_a_veiled_draft() {
     let source = Cluster::start_with(SMALL, |_| {}).await;
     let desk = Desk::new();
