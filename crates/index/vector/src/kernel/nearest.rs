@@ -1,6 +1,6 @@
 //! Finding rows' nearest centroids, which is most of the work of a put, a move and a training.
 
-use super::{BLOCK_CELLS, CellQuads, Kernel, RowBatch};
+use super::{BLOCK_CELLS, CellQuads, Kernel, Level, RowBatch, portable};
 
 /// For each place in a block of centroids: one row's highest score there, and the first block that has it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -10,8 +10,6 @@ pub(crate) struct LaneBests {
 }
 
 const NONE: LaneBests = LaneBests { scores: [f32::NEG_INFINITY; BLOCK_CELLS], blocks: [0; BLOCK_CELLS] };
-/// Cells scored at a time, so that a batch's scores stay in the nearest cache.
-const PIECE_CELLS: usize = 256;
 
 impl Kernel {
     /// Scores are those of [`Self::cell_scores`].
@@ -21,37 +19,56 @@ impl Kernel {
         cells: &[CellQuads],
         scales: &[f32],
     ) -> [LaneBests; N] {
-        #[cfg(target_arch = "x86_64")]
-        if let super::Level::Vnni = self.0 {
+        match self.0 {
+            Level::Portable => plain(rows, cells, scales),
+            // SAFETY: the processor has AVX2.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => unsafe { avx2(rows, cells, scales) },
             // SAFETY: the processor has AVX-512 with VNNI.
-            return unsafe { vnni(rows, cells, scales) };
+            #[cfg(target_arch = "x86_64")]
+            Level::Vnni => unsafe { vnni(rows, cells, scales) },
         }
-        let (mut bests, mut scores) = ([NONE; N], [[0.0; PIECE_CELLS]; N]);
-        let pieces =
-            cells.chunks(PIECE_CELLS / BLOCK_CELLS * rows.quads.len()).zip(scales.chunks(PIECE_CELLS));
-        for (first, (cells, scales)) in (0..).step_by(PIECE_CELLS / BLOCK_CELLS).zip(pieces) {
-            let scores = &mut scores.as_flattened_mut()[..N * scales.len()];
-            self.cell_scores(rows, cells, scales, scores);
-            self.run(
-                #[inline(always)]
-                || {
-                    for (best, scores) in bests.iter_mut().zip(scores.chunks(scales.len())) {
-                        *best = (first..).zip(scores.as_chunks().0).fold(*best, raised);
-                    }
-                },
-            );
-        }
-        bests
     }
 }
 
+fn plain<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32]) -> [LaneBests; N] {
+    let mut bests = [NONE; N];
+    let mut scores = [[0.0; BLOCK_CELLS]; N];
+    for (block, (cells, scales)) in (0..).zip(cells.chunks(rows.quads.len()).zip(scales.chunks(BLOCK_CELLS)))
+    {
+        portable::cell_scores(rows, cells, scales, scores.as_flattened_mut());
+        bests.iter_mut().zip(&scores).for_each(|(best, scores)| *best = raised(*best, block, scores));
+    }
+    bests
+}
+
 #[inline(always)]
-fn raised(best: LaneBests, (block, scores): (u32, &[f32; BLOCK_CELLS])) -> LaneBests {
+fn raised(best: LaneBests, block: u32, scores: &[f32; BLOCK_CELLS]) -> LaneBests {
     let is_higher = |lane: usize| scores[lane] > best.scores[lane];
     LaneBests {
         scores: std::array::from_fn(|lane| if is_higher(lane) { scores[lane] } else { best.scores[lane] }),
         blocks: std::array::from_fn(|lane| if is_higher(lane) { block } else { best.blocks[lane] }),
     }
+}
+
+/// The compiler leaves [`raised`] one lane at a time, which takes longer than the scoring.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn avx2<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32]) -> [LaneBests; N] {
+    use std::arch::x86_64::*;
+
+    use zerocopy::transmute;
+
+    let mut scores = [[_mm256_set1_ps(f32::NEG_INFINITY); 2]; N];
+    let mut blocks = [[_mm256_setzero_si256(); 2]; N];
+    super::x86::each_half_score(rows, cells, scales, |row, half, score| {
+        let best = &mut scores[row][half % 2];
+        let higher = _mm256_castps_si256(_mm256_cmp_ps::<_CMP_GT_OQ>(score, *best));
+        *best = _mm256_max_ps(score, *best);
+        let block = &mut blocks[row][half % 2];
+        *block = _mm256_blendv_epi8(*block, _mm256_set1_epi32(half as i32 / 2), higher);
+    });
+    std::array::from_fn(|row| LaneBests { scores: transmute!(scores[row]), blocks: transmute!(blocks[row]) })
 }
 
 /// The scores never leave the registers.

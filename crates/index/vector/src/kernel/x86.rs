@@ -88,9 +88,26 @@ pub fn list_bits((firsts, masks): (&[u32], &[u32]), list: Option<&[u32]>, rows: 
     rows.truncate(length);
 }
 
+/// The centroids of half a block fill an AVX2 register.
+pub const HALF: usize = BLOCK_CELLS / 2;
+
 #[target_feature(enable = "avx2")]
 pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {
-    const HALF: usize = BLOCK_CELLS / 2;
+    each_half_score(rows, cells, scales, |row, half, scores| {
+        let scores: [f32; HALF] = transmute!(scores);
+        out[row * scales.len() + half * HALF..][..HALF].copy_from_slice(&scores);
+    });
+}
+
+/// Passes on each row's scores with each half of a block, after the places of those two. Halves come in order.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn each_half_score<const N: usize>(
+    rows: &RowBatch<N>,
+    cells: &[CellQuads],
+    scales: &[f32],
+    mut take: impl FnMut(usize, usize, __m256),
+) {
     let (steps, ones) = (rows.quads.len(), _mm256_set1_epi16(1));
     for (half, &half_scales) in scales.as_chunks::<HALF>().0.iter().enumerate() {
         let mut sums = [_mm256_setzero_si256(); N];
@@ -104,9 +121,7 @@ pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scal
             }
         }
         for (row, &sum) in sums.iter().enumerate() {
-            let scores: [f32; HALF] =
-                transmute!(_mm256_mul_ps(_mm256_cvtepi32_ps(sum), transmute!(half_scales)));
-            out[row * scales.len() + half * HALF..][..HALF].copy_from_slice(&scores);
+            take(row, half, _mm256_mul_ps(_mm256_cvtepi32_ps(sum), transmute!(half_scales)));
         }
     }
 }
