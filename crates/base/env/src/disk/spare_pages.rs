@@ -115,6 +115,14 @@ mod tests {
     }
 
     #[test]
+    fn a_hole_takes_no_room_on_tmpfs() {
+        let Ok(hole) = cached_hole(Path::new("/dev/shm"), 2 * PAGE_BYTES) else {
+            return eprintln!("skipped: there is no tmpfs");
+        };
+        assert_eq!(hole.metadata().unwrap().blocks(), 0);
+    }
+
+    #[test]
     fn holes_take_no_more_than_their_room() {
         let folder = tempfile::tempdir().unwrap();
         let spares = spares_in(folder.path(), || PAGE_BYTES);

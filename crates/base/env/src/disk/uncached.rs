@@ -53,7 +53,7 @@ impl Uncached {
         }
     }
 
-    /// Tells the system that these cached parts are in use, so that it evicts others first.
+    /// Tells the system that these cached huge pages are in use, so that it evicts others first.
     pub fn report_uses(&self, parts: impl Iterator<Item = Range<usize>>) {
         if let Some(file) = &self.0 {
             let _ = super::ranking::report_uses(file, parts);

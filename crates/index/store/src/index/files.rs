@@ -8,7 +8,10 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index};
-use tidemark_env::{Disk, File, disk::folder_of};
+use tidemark_env::{
+    Disk, File,
+    disk::{HUGE_PAGE_BYTES, folder_of},
+};
 use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Assignment, Generation};
 
@@ -155,7 +158,7 @@ fn verify_reads(
     file: &dyn File,
     read: impl Fn(u64, usize) -> io::Result<Bytes>,
 ) -> Result<(), StoreError> {
-    const CHUNK_BYTES: u64 = 1 << 20;
+    const CHUNK_BYTES: u64 = HUGE_PAGE_BYTES as u64;
     let matches = || -> io::Result<bool> {
         let Some(covered) = file.size()?.checked_sub(4) else { return Ok(false) };
         let mut checksum = crc32fast::Hasher::new();
