@@ -97,7 +97,9 @@ fn text(corpus: &Corpus, kind: &str, number: u64) -> String {
     // One filing's words, and then another's.
     let pasted = |words| {
         let texts = (0..).map(|next| corpus.text(Version::loaded(number * 100 + next)));
-        Vec::from_iter(texts.flat_map(|text| tidemark_text::words(&text)).take(words)).join(" ")
+        let is_plain = |word: &String| word.chars().all(char::is_alphabetic);
+        Vec::from_iter(texts.flat_map(|text| tidemark_text::words(&text)).filter(is_plain).take(words))
+            .join(" ")
     };
     let random = &mut StdRng::seed_from_u64(number);
     let mut shape =

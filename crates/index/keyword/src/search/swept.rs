@@ -149,6 +149,17 @@ impl<'a, K: Kernels> Swept<'a, K> {
             if ROUTED {
                 self.route.step(swept, probed);
             }
+            if !K::HOLDS_A_QUAD {
+                let mut prefetch = || _ = is_listed && prefetches.next().is_some();
+                let quad = Quad { place: quad, packed, full, task };
+                reaching += usize::from(
+                    quad.sweep_strip::<0, STREAMS>(kernels, alive, &mut prefetch)
+                        | quad.sweep_strip::<1, STREAMS>(kernels, alive, &mut prefetch)
+                        | quad.sweep_strip::<2, STREAMS>(kernels, alive, &mut prefetch)
+                        | quad.sweep_strip::<3, STREAMS>(kernels, alive, &mut prefetch),
+                );
+                continue;
+            }
             let mut sums = scattered[quad];
             for (table, stretch) in packed {
                 if is_listed {
@@ -183,6 +194,52 @@ impl<'a, K: Kernels> Swept<'a, K> {
             prefetches.for_each(drop);
         }
         reaching
+    }
+}
+
+/// One quad of a zone, for kernels that sweep it strip by strip.
+struct Quad<'a, K: Kernels> {
+    place: usize,
+    packed: &'a [(K::Adder, Stretch<'a>)],
+    full: &'a [(K::Adder, &'a [[Cells; QUAD]])],
+    task: &'a Task<'a>,
+}
+
+impl<K: Kernels> Quad<'_, K> {
+    /// Pushes the strip `AT` this place if it is alive, and returns whether it would be with no filter.
+    /// Each strip calls `prefetch` for a quarter of the sketches, since a burst of calls would stall.
+    #[inline(always)]
+    fn sweep_strip<const AT: usize, const STREAMS: bool>(
+        &self,
+        kernels: K,
+        alive: &mut Room<'_>,
+        prefetch: &mut impl FnMut(),
+    ) -> bool {
+        let Task { wanted, scattered, needs, passing } = *self.task;
+        let mut sums = scattered[self.place][AT];
+        for (sketch, (table, stretch)) in self.packed.iter().enumerate() {
+            if sketch % QUAD == AT {
+                prefetch();
+            }
+            if STREAMS && AT == 0 {
+                stretch.quad(self.place).prefetch_ahead();
+            }
+            kernels.add_strip(&mut sums, stretch.quad(self.place).strip(AT), table);
+        }
+        for (sketch, (table, quads)) in self.full.iter().enumerate() {
+            if sketch % QUAD == AT {
+                prefetch();
+            }
+            if STREAMS && AT == 0 {
+                prefetch_ahead(&quads[self.place]);
+            }
+            kernels.add(&mut sums, &quads[self.place][AT], table);
+        }
+        let strip = QUAD * self.place + AT;
+        let reaches = kernels.any_reaches(&sums, needs[self.place], None);
+        let passes = kernels.any_reaches(&sums, needs[self.place], passing.map(|all| &all[strip]));
+        alive.push_if(passes & (wanted >> strip & 1 == 1), strip, &sums);
+        reaches
     }
 }
 

@@ -4,7 +4,9 @@
 //! form; scores come from the same IEEE operations in all.
 
 #[cfg(target_arch = "x86_64")]
-mod x86;
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 
 use std::array;
 
@@ -37,6 +39,9 @@ impl Sums {
 pub(super) trait Kernels: Copy {
     /// A [`Table`] in the form that adding cells takes.
     type Adder: Copy;
+
+    /// Whether the registers have room for a quad's sums. If not, a sweep takes one strip at a time.
+    const HOLDS_A_QUAD: bool = false;
 
     fn adder(self, table: &Table) -> Self::Adder;
 
@@ -266,9 +271,9 @@ impl Instructions {
         let levels = [
             Some(Level::Portable),
             #[cfg(target_arch = "x86_64")]
-            x86::has_avx2().then_some(Level::Avx2),
+            avx2::has_avx2().then_some(Level::Avx2),
             #[cfg(target_arch = "x86_64")]
-            x86::has_avx512().then_some(Level::Avx512),
+            avx512::has_avx512().then_some(Level::Avx512),
         ];
         levels.into_iter().flatten().map(Self)
     }
@@ -281,9 +286,9 @@ impl Instructions {
         match self.0 {
             Level::Portable => run.all(Portable, plans),
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => run.all(x86::Avx2, plans),
+            Level::Avx2 => run.all(avx2::Avx2, plans),
             #[cfg(target_arch = "x86_64")]
-            Level::Avx512 => run.all(x86::Avx512, plans),
+            Level::Avx512 => run.all(avx512::Avx512, plans),
         }
     }
 }

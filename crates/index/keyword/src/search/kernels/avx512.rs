@@ -1,24 +1,20 @@
-//! The kernels for AVX2 and AVX-512.
+//! The kernels for AVX-512.
 
 use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::{Kernels, LANES, Sums};
+use super::{
+    Kernels, LANES, Sums,
+    avx2::{Avx2, has_avx2},
+};
 use crate::{
-    postings::{BYTES_AHEAD, INVERTED, LARGE_TF, PackedQuad, QUAD, STRETCH, STRIP_ROWS, Strip},
+    postings::{BYTES_AHEAD, LARGE_TF, PackedQuad, QUAD, STRETCH, STRIP_ROWS, Strip},
     search::{
         stream::{Entry, ROW_SHIFT},
         window::{Table, Window},
     },
 };
-
-pub fn has_avx2() -> bool {
-    is_x86_feature_detected!("avx2")
-        && is_x86_feature_detected!("bmi1")
-        && is_x86_feature_detected!("bmi2")
-        && is_x86_feature_detected!("popcnt")
-}
 
 pub fn has_avx512() -> bool {
     has_avx2()
@@ -29,160 +25,15 @@ pub fn has_avx512() -> bool {
         && is_x86_feature_detected!("avx512vpopcntdq")
 }
 
-/// Made only after its features have been found.
-#[derive(Clone, Copy)]
-pub struct Avx2;
-
-/// It too is made only after its features have been found. They include those of [`Avx2`].
+/// Made only after its features have been found. They include those of [`Avx2`].
 #[derive(Clone, Copy)]
 pub struct Avx512;
-
-/// For 8 bits, the shuffle that moves packed bytes to the places of the set bits and zeroes the others.
-static SPREAD: [u64; 256] = {
-    let mut shuffles = [0; 256];
-    let mut step = 0;
-    while step < 256 * 8 {
-        let (bits, place) = (step / 8, step % 8);
-        let source =
-            if bits >> place & 1 == 1 { (bits as u32 & ((1 << place) - 1)).count_ones() } else { 0x80 };
-        shuffles[bits] |= (source as u64) << (8 * place);
-        step += 1;
-    }
-    shuffles
-};
-
-impl Kernels for Avx2 {
-    type Adder = Table;
-
-    #[inline(always)]
-    fn adder(self, table: &Table) -> Table {
-        *table
-    }
-
-    #[inline(always)]
-    fn apart<T>(self, work: impl FnOnce() -> T) -> T {
-        #[inline(never)]
-        #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-        fn run<T>(work: impl FnOnce() -> T) -> T {
-            work()
-        }
-        // SAFETY: the features are present.
-        unsafe { run(work) }
-    }
-
-    #[inline(always)]
-    fn lessen(
-        self,
-        left: &mut [f32; STRETCH],
-        peaks: &[u8; STRETCH],
-        shares: &[f32; 16],
-        weight: f32,
-    ) -> [u8; STRETCH] {
-        let [low, high]: [__m256; 2] = transmute!(*shares);
-        let mut needs = [0_u64; 2];
-        let halves = left.as_chunks_mut::<8>().0.iter_mut().zip(peaks.as_chunks::<8>().0);
-        for ((left, peaks), needs) in halves.zip(&mut needs) {
-            // SAFETY: the features are present.
-            unsafe {
-                let peaks = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(transmute!(*peaks)));
-                let is_high = _mm256_castsi256_ps(_mm256_slli_epi32::<28>(peaks));
-                let [low, high] =
-                    [_mm256_permutevar8x32_ps(low, peaks), _mm256_permutevar8x32_ps(high, peaks)];
-                let bounds = _mm256_mul_ps(_mm256_blendv_ps(low, high, is_high), _mm256_set1_ps(weight));
-                let rest = _mm256_max_ps(_mm256_sub_ps(transmute!(*left), bounds), _mm256_setzero_ps());
-                *left = transmute!(rest);
-                let [low, high]: [__m128i; 2] = transmute!(_mm256_cvtps_epi32(_mm256_ceil_ps(rest)));
-                let words = _mm_packs_epi32(low, high);
-                *needs = _mm_cvtsi128_si64(_mm_packus_epi16(words, words)) as u64;
-            }
-        }
-        transmute!(needs)
-    }
-
-    #[inline(always)]
-    fn strips_of_zeros(self, needs: &[u8; STRETCH]) -> u64 {
-        // SAFETY: the features are present.
-        unsafe {
-            let quads = _mm_movemask_epi8(_mm_cmpeq_epi8(transmute!(*needs), _mm_setzero_si128()));
-            _pdep_u64(quads as u64, 0x1111_1111_1111_1111) * 0xf
-        }
-    }
-
-    #[inline(always)]
-    fn has_at_least(self, sums: &[u8; 64], need: u8) -> bool {
-        self.at_least(sums, need) != 0
-    }
-
-    #[inline(always)]
-    fn look_up(self, classes: &[u8; 64], table: &Table) -> [u8; 64] {
-        // SAFETY: the features are present.
-        unsafe {
-            let (table, low_bits) = (_mm256_broadcastsi128_si256(transmute!(*table)), _mm256_set1_epi8(15));
-            let [low, high]: [__m256i; 2] = transmute!(*classes);
-            transmute!([
-                _mm256_shuffle_epi8(table, _mm256_and_si256(low, low_bits)),
-                _mm256_shuffle_epi8(table, _mm256_and_si256(high, low_bits)),
-            ])
-        }
-    }
-
-    #[inline(always)]
-    fn spread(self, Strip { kept, cells: packed }: Strip<'_>) -> [u8; 64] {
-        let kept = kept.get();
-        // SAFETY: the features are present. The bits before a group of 16 number at most 48, so its 16 cells are
-        // within the 64.
-        unsafe {
-            let mut groups = [_mm_setzero_si128(); 4];
-            for (place, group) in groups.iter_mut().enumerate() {
-                let before = (kept & ((1 << (16 * place)) - 1)).count_ones() as usize;
-                let [low, high] = ((kept >> (16 * place)) as u16).to_le_bytes();
-                let shifted = SPREAD[usize::from(high)] + u64::from(low.count_ones()) * (u64::MAX / 255);
-                let spread = _mm_set_epi64x(shifted as i64, SPREAD[usize::from(low)] as i64);
-                *group = _mm_shuffle_epi8(_mm_loadu_si128(packed.as_ptr().add(before).cast()), spread);
-            }
-            transmute!(groups)
-        }
-    }
-
-    #[inline(always)]
-    fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Table) {
-        // SAFETY: the features are present.
-        unsafe {
-            let bounds: [__m256i; 2] = transmute!(self.look_up(cells, table));
-            let cells: [__m256i; 2] = transmute!(cells.map(|cell| cell ^ INVERTED));
-            for (quarter, sums) in sums.0.iter_mut().enumerate() {
-                let bit = _mm256_set1_epi8((0x10_u8 << quarter) as i8);
-                let mut halves: [__m256i; 2] = transmute!(*sums);
-                for (half, sums) in halves.iter_mut().enumerate() {
-                    let has = _mm256_cmpeq_epi8(_mm256_and_si256(cells[half], bit), bit);
-                    *sums = _mm256_adds_epu8(*sums, _mm256_and_si256(has, bounds[half]));
-                }
-                *sums = transmute!(halves);
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn at_least(self, sums: &[u8; 64], need: u8) -> u64 {
-        let mut bits = 0;
-        for (half, sums) in sums.as_chunks::<32>().0.iter().enumerate() {
-            // SAFETY: the features are present, and the load covers exactly an array.
-            let found = unsafe {
-                let sums = _mm256_loadu_si256(sums.as_ptr().cast());
-                _mm256_movemask_epi8(_mm256_cmpeq_epi8(
-                    _mm256_max_epu8(sums, _mm256_set1_epi8(need as i8)),
-                    sums,
-                ))
-            };
-            bits |= u64::from(found as u32) << (32 * half);
-        }
-        bits
-    }
-}
 
 impl Kernels for Avx512 {
     /// The table four times over, and the same with zeros where an index lacks bit 4, and where it lacks bit 5.
     type Adder = [__m512i; 3];
+
+    const HOLDS_A_QUAD: bool = true;
 
     #[inline(always)]
     fn adder(self, table: &Table) -> Self::Adder {
