@@ -45,6 +45,6 @@ pub use error::StoreError;
 pub use index::{Erasing, FOLDER, Replacement};
 pub use lending::Exported;
 pub use shelf::{Folders, Shelf};
-pub use store::{Layout, Store, Tier};
+pub use store::{Layout, RECOVERIES_FILE, Store, Tier};
 pub use tombstones::ColdLayout;
 pub use write::{Built, Decided, Resplit};

@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex};
-use tidemark_env::Disk;
+use tidemark_env::{Disk, state_file};
 use tidemark_keyword::Tally;
 use tidemark_requests::Progress;
 use tidemark_segment::Guard;
@@ -22,6 +22,10 @@ use crate::{
     stages::{Cards, Links},
     view::RecentViews,
 };
+
+/// The file in a store's folder in which its shard lists the forced recoveries that it has passed. Without that, the
+/// store's commit numbers can't be trusted, so damage to it is damage to the store.
+pub const RECOVERIES_FILE: &str = "recoveries";
 
 /// Runs the same code on whichever index is named.
 macro_rules! with_index {
@@ -97,6 +101,8 @@ impl Store {
     }
 
     fn read_files(disk: Arc<dyn Disk>, guard: Arc<Guard>, config: StoreConfig) -> Result<Self, StoreError> {
+        let recoveries = format!("{}/{RECOVERIES_FILE}", index::FOLDER);
+        state_file::load::<()>(&*disk, &recoveries, u32::MAX).map_err(StoreError::state_file(&recoveries))?;
         let shared =
             Shared { disk, guard, config, documents: Arc::default(), large_merge_turn: Arc::default() };
         let Reopened { keyword, dense, token, tally } = index::reopen(&shared)?;

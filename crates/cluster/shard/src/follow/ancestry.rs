@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, Index, Partition, PerIndex, WholeThrough};
 use tidemark_env::state_file::{self, StateFileError};
-use tidemark_store::StoreError;
+use tidemark_store::{FOLDER, RECOVERIES_FILE, StoreError};
 use tidemark_wire::recovery::{Lack, Recoveries};
 use tokio::time::sleep;
 
@@ -40,7 +40,7 @@ struct Passed {
 type Ancestry = PerIndex<Vec<Passed>>;
 
 fn path(folder: &str) -> String {
-    format!("{folder}/recoveries")
+    format!("{folder}/{RECOVERIES_FILE}")
 }
 
 /// How a store stands to the log.
@@ -66,7 +66,11 @@ impl Review {
         let file = path(folder);
         let ancestry = match shard.on_disk(move |disk| state_file::load(disk, &file, VERSION)).await {
             Ok(ancestry) => ancestry,
-            Err(StateFileError::Damaged { .. }) => None,
+            // A kept copy's damage is met when it is opened, and must not count against the shard's own store.
+            Err(StateFileError::Damaged { .. }) if folder != FOLDER => None,
+            Err(error @ StateFileError::Damaged { .. }) => {
+                return Err(StoreError::Damaged { file: path(folder), cause: error.to_string() });
+            }
             Err(StateFileError::Io(source)) => return Err(StoreError::Io { file: path(folder), source }),
             Err(StateFileError::Newer { path, found, .. }) => {
                 return Err(StoreError::Newer { file: path, version: found });
@@ -123,7 +127,7 @@ impl Review {
             all.retain(|passed| passed.resumed <= through[index]);
             all
         });
-        let file = || path(tidemark_store::FOLDER);
+        let file = || path(FOLDER);
         let saved = shard.on_disk(move |disk| state_file::save(disk, &file(), VERSION, &ancestry)).await;
         saved.map_err(|source| StoreError::Io { file: file(), source })
     }
