@@ -56,3 +56,5 @@ Small pieces save more, but leave the table of cells in small pages, so they sta
 - A smaller table of cells. It holds each entry in three orders.
 - Reading sketches in place where the table serves most searches: 45 bytes. The searches that read segments would get dearer.
 - Fewer threads for parked searches, at about 8 MB each.
+
+[a-smaller-heap.md](a-smaller-heap.md) has what came of these, and why the resident sizes above understate what purging costs.
