@@ -34,7 +34,7 @@ so it had the old one's id and trusted its stamps.
 | Widening an exported veil | 0 | |
 | Dropping the cache of sealed rows when vectors return | 0 | |
 
-So the last four rest on their own tests. The new cluster gets every put, which makes a widened veil needless. The check of erasures sampled four of all sealed puts,
+So the last four were missed, until [scenes](#scenes) were added. The new cluster got every put, which made a widened veil needless. The check of erasures sampled four of all sealed puts,
 of which few are under a veil alone. Those now get a sample of their own, but it was empty in the three seeds that were tried.
 
 ## The bug that it led to
@@ -65,3 +65,22 @@ Each older load passed 200 new seeds. No run has a restore, which needs HTTP, or
 After the fix for late copies, seeds 71000 to 72999 gave no wrong answer. In seed 72930 an erasure had not finished after 240 s, because the log nodes kept their batches.
 Both replicas of one partition had moved to new addresses, and were ready. Later commits changed that seed's course, but a story with those two moves stalled in the same way:
 trimming [counted the dead addresses' zones](bugs/zone-holds-both-copies.md), and waited for a copy in a second one.
+
+## Scenes
+More seeds would not have found the four that were missed, since each needs a long run of particular steps. [Scripted scenes](../crates/tools/sim/src/stories/scenes.rs) now take those steps amid the faults.
+The oracle did not change. The patch is up to date for this code, and these are seeds 1 to 10 again, or 10, 20 and 30 where an erasure is needed.
+
+| Left out | Seeds that fail | What finds it |
+| --- | --- | --- |
+| Ended orders bind receipts | 5 | Four filings are cited, replaced and left to expire before the seal. With one filing, only one or two seeds failed |
+| Erasing rows that only a veil seals | 2 of 3 | Two filings are veiled before the erasure, and one is corrected |
+| Widening an exported veil | 7 | The new cluster gets only the public texts of a filing that is wholly sealed |
+| Dropping the cache of sealed rows when vectors return | 2, the only two with a crowd | A veiled filing is corrected among 18,000 sealed vectors |
+| New: sparing vectors that a correction uses | 3 of 3 | The corrected one of those two. The ending now delivers again only the vectors that an erasure had a right to remove |
+| Ignoring a matching put that has already lost | 7 | Late copies are sent during a sweep. Without this scene, no seed found it any more |
+
+The other seven, in the first table's order, fail in 10, 10, 10, 8, 2, 5 and 2 seeds. A stranger's stamps now meet a second guard, against stamps from the future, so the patch takes out both.
+
+A wrong guess: the first crowd had 800 vectors, and found nothing. Only a search under a codebook fills that cache, and a codebook takes 16,384 rows.
+
+With every fix in, seeds 0 to 149 pass. The suite's six take 53 s of CPU, against 35 before.

@@ -12,6 +12,7 @@ use super::{
     oracle::{Case, EVERY_REVISION, NEVER, Order, Tick},
     readers::{everything, shown},
     sights::{Hits, Shown},
+    teller::PUBLIC_DOCKET,
 };
 use crate::{Client, Cluster, Secret, Shape, run::RECOVERY_PATIENCE, trace, within};
 
@@ -191,6 +192,8 @@ impl Stories {
     }
 
     /// Delivers every history to a new cluster, which imports the seals in their midst or after them. Returns what that shows.
+    ///
+    /// Of a filing that is wholly sealed it gets only the texts in the public docket, which nothing but the imported veils can hide.
     async fn refill(&self, seed: u64, mut file: Vec<SealImport>) -> Result<Hits, Failure> {
         let shape = Shape { voters: 1, replicas: 1, gateways: 1, ..Shape::default() };
         // The same seed would give it the old cluster's id.
@@ -203,7 +206,13 @@ impl Stories {
         let mut session = Session::default();
         for round in 0..rounds {
             for index in Index::ALL {
-                let next_put = |(id, case): (&&str, &Case)| Some(case.puts(index).nth(round)?.op(id));
+                let next_put = |(id, case): (&&str, &Case)| {
+                    let put = case.puts(index).nth(round)?;
+                    let is_kept_back = index == Index::Keyword
+                        && put.docket != PUBLIC_DOCKET
+                        && case.texts().all(|text| case.is_sealed(text, self.clock.get()));
+                    (!is_kept_back).then(|| put.op(id))
+                };
                 let ops = Vec::from_iter(self.history.borrow().cases().iter().filter_map(next_put));
                 session = session.merge(client.write(index, ops.into()).await?.session);
             }

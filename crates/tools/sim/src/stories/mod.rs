@@ -2,10 +2,12 @@
 //!
 //! Several [`teller`]s each draw one story after another, while [`readers`] look at all the filings in every way that a
 //! client can. The [`oracle`] judges what they saw, and the [`ending`] checks what needs a cluster at rest.
+//! A few [`scenes`] add the stories that the tellers would hardly ever draw.
 
 mod ending;
 mod oracle;
 mod readers;
+mod scenes;
 mod sights;
 mod teller;
 
@@ -85,11 +87,12 @@ impl Stories {
             Ok(())
         };
         let tellers = try_join_all((0..TELLERS).map(|_| self.tell_stories()));
-        let erasure =
-            async { if seed.is_multiple_of(ERASURES_ONE_IN) { self.erase().await } else { Ok(()) } };
+        let erasure = async {
+            if seed.is_multiple_of(ERASURES_ONE_IN) { Box::pin(self.erase()).await } else { Ok(()) }
+        };
         tokio::select! {
             biased;
-            outcome = async { futures::try_join!(faults, tellers, erasure) } => drop(outcome?),
+            outcome = async { futures::try_join!(faults, tellers, Box::pin(self.play_scenes()), erasure) } => drop(outcome?),
             _ = futures::future::join(self.keep_reading(), self.keep_reading()) => {}
         }
         Box::pin(self.check_the_end(seed)).await
@@ -111,6 +114,7 @@ impl Stories {
 
     async fn erase(&self) -> Result<(), Failure> {
         self.callers.pause(16_000).await;
+        self.veil_two_and_correct_one().await?;
         self.history.borrow_mut().erasure_begun = Some(self.tick());
         let erase = async |client: &crate::Client| client.call(|it| async move { it.erase().await }).await;
         self.callers.insist(erase).await.map(drop)

@@ -90,9 +90,14 @@ impl Stories {
     }
 
     pub(super) async fn search(&self, client: &Client, at: Option<Commits>) -> Result<Hits, Failure> {
+        self.send_search(client, SearchRequest { receipt: self.callers.one_in(6), ..self.any_search(at) })
+            .await
+    }
+
+    /// The search must be one that lists every filing.
+    pub(super) async fn send_search(&self, client: &Client, request: SearchRequest) -> Result<Hits, Failure> {
         let asked = self.tick();
-        let answer =
-            client.search(SearchRequest { receipt: self.callers.one_in(6), ..self.any_search(at) }).await?;
+        let answer = client.search(request).await?;
         let hits = shown(&answer.hits, asked);
         if answer.total.is_some_and(|total| total != hits.len() as u64) {
             self.fail(format!(

@@ -9,21 +9,21 @@ use tidemark_core::{Commit, Index, Revision};
 
 use super::{
     Stories,
-    oracle::{Delete, EVERY_REVISION, Filing, NEVER, Order, Put, Tick},
+    oracle::{Case, Delete, EVERY_REVISION, Filing, NEVER, Order, Put, Tick},
 };
 use crate::{Client, Secret, filings, rules::lift, trace};
 
 /// No order matches it.
-const PUBLIC_DOCKET: u64 = 0;
+pub(super) const PUBLIC_DOCKET: u64 = 0;
 /// This keeps a long run cheap.
 const MAX_FILINGS: usize = 100;
 
 /// One change at the writers' source.
 #[derive(Clone, Copy)]
-struct Edit {
-    revision: u64,
-    docket: u64,
-    has_vectors: bool,
+pub(super) struct Edit {
+    pub revision: u64,
+    pub docket: u64,
+    pub has_vectors: bool,
 }
 
 /// A rule that the story has yet to lift.
@@ -35,10 +35,10 @@ struct Rule {
     may_return: bool,
 }
 
-struct Story<'a> {
+pub(super) struct Story<'a> {
     stories: &'a Stories,
     /// No other story uses them.
-    dockets: [u64; 2],
+    pub dockets: [u64; 2],
     rules: RefCell<Vec<Rule>>,
 }
 
@@ -71,11 +71,13 @@ async fn send_order(client: &Client, request: SealOrderRequest) -> Result<SealOr
 impl Stories {
     pub(super) async fn tell_stories(&self) -> Result<(), Failure> {
         while self.callers.pause(300).await && self.history.borrow().filings.len() < MAX_FILINGS {
-            Story { stories: self, dockets: [self.tick(), self.tick()], rules: RefCell::default() }
-                .tell()
-                .await?;
+            self.new_story().tell().await?;
         }
         Ok(())
+    }
+
+    pub(super) fn new_story(&self) -> Story<'_> {
+        Story { stories: self, dockets: [self.tick(), self.tick()], rules: RefCell::default() }
     }
 
     fn filing(&self, id: &str) -> RefMut<'_, Filing> {
@@ -99,7 +101,7 @@ impl Stories {
     }
 
     /// Returns the commit, and the moment after which no attempt lands.
-    async fn write(&self, index: Index, request: WriteRequest) -> Result<(Commit, Tick), Failure> {
+    pub(super) async fn write(&self, index: Index, request: WriteRequest) -> Result<(Commit, Tick), Failure> {
         let (saved, may_land) =
             self.change(async |client| client.write(index, request.clone()).await).await?;
         self.session.set(self.session.get().merge(saved.session));
@@ -134,7 +136,7 @@ impl Stories {
     }
 
     /// Sends one of a filing's puts, for the first time or as a late copy.
-    async fn send(&self, id: &str, place: usize) -> Result<Commit, Failure> {
+    pub(super) async fn send(&self, id: &str, place: usize) -> Result<Commit, Failure> {
         let put = self.filing(id).puts[place];
         let request = WriteRequest { stamp: Some(put.stamp), ..vec![put.op(id)].into() };
         let (commit, settled) = self.write(put.index, request).await?;
@@ -142,20 +144,21 @@ impl Stories {
         Ok(commit)
     }
 
-    async fn deliver(&self, id: &str, edit: Edit) -> Result<(), Failure> {
+    pub(super) async fn deliver(&self, id: &str, edit: Edit) -> Result<(), Failure> {
         let indexes = Index::ALL.into_iter().filter(|&index| index == Index::Keyword || edit.has_vectors);
         futures::future::try_join_all(indexes.map(|index| self.put(id, index, edit))).await.map(drop)
     }
 
-    /// Sends every filing's last vectors again, as writers must for a correction that an erasure has overtaken.
+    /// Sends the vectors that the erasure had a right to remove, as writers must for a correction that it has overtaken.
+    /// Any others that it has lost stay lost, and so are missed.
     pub(super) async fn deliver_vectors_again(&self) -> Result<(), Failure> {
         for index in [Index::Dense, Index::Token] {
-            let last = |(id, filing): (&String, &Filing)| {
-                let put =
-                    filing.puts.iter().filter(|put| put.index == index).max_by_key(|put| put.version())?;
-                Some((id.clone(), Edit { revision: put.revision, docket: put.docket, has_vectors: true }))
+            let last = |(id, case): (&str, Case)| {
+                let &Put { revision, docket, .. } = case.puts(index).max_by_key(|put| put.version())?;
+                let may_be_erased = revision <= case.vectors_may_be_erased_through(self.tick());
+                may_be_erased.then(|| (id.to_owned(), Edit { revision, docket, has_vectors: true }))
             };
-            let edits = Vec::from_iter(self.history.borrow().filings.iter().filter_map(last));
+            let edits = Vec::from_iter(self.history.borrow().cases().into_iter().filter_map(last));
             futures::future::try_join_all(edits.iter().map(|(id, edit)| self.put(id, index, *edit))).await?;
         }
         Ok(())
@@ -265,6 +268,13 @@ impl Story<'_> {
         let docket = self.dockets[usize::from(callers.one_in(4))];
         let is_ruled = self.rules.borrow().iter().any(|rule| stories.order(rule.place).docket == docket);
         let through = (is_ruled || callers.one_in(2)).then(|| callers.draw(1..4));
+        self.seal_docket(docket, through).await
+    }
+
+    /// With no revision, it seals for ever.
+    pub(super) async fn seal_docket(&self, docket: u64, through: Option<u64>) -> Result<(), Failure> {
+        let Self { stories, .. } = self;
+        let callers = &stories.callers;
         let request = json!({"filter": {"docket": docket_name(docket)}, "through": through, "forever": through.is_none()});
         let request: SealOrderRequest = serde_json::from_value(request).expect("it is a request");
         let begun = stories.tick();
@@ -322,7 +332,7 @@ impl Story<'_> {
         let _ = futures::join!(send_order(client, request), cue);
     }
 
-    async fn lift(&self) -> Result<(), Failure> {
+    pub(super) async fn lift(&self) -> Result<(), Failure> {
         let Self { stories, .. } = self;
         let Some(rule) = self.rules.borrow_mut().pop() else { return Ok(()) };
         stories.order(rule.place).stands_until = stories.tick();

@@ -44,6 +44,7 @@ fn stories_of_seals_and_corrections_end_rightly() {
         "story replicas that lag",
         "story sweeps left to the cluster",
         "story imports of seals",
+        "story seals of a cited revision that had expired",
     ] {
         assert!(summary.contains(path), "no seed reached {path:?}:\n{summary}");
     }
