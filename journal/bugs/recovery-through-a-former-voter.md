@@ -28,4 +28,10 @@ voters work, because of [mandates](init-on-a-spare.md).
 The command takes up to 1 s more for each round of nodes that don't answer. Log nodes keep a small new file, `log-nodes`.
 
 ## What failed
-Nothing that was tried.
+The script that had found this later gave no verdict. It waited 20 s for a drained log node that was down to leave the map, which
+[now takes 30 s](pause-cancels-a-drain.md) so that a restart does not cancel a drain. A shorter wait in the product would gain nothing that
+`admin forget` does not give, so the script was wrong. `tests/bugs/fixed/force_recovery_not_refused.py` waits 60 s.
+
+Once it ran, it showed a second fault. The command forced nothing, but then looked for stranded shards by a barrier through the former voter. It waited out
+its timeout, and said that an index was still looking for its batches, as if a recovery had begun. The simulation's test calls only the guard, and the old
+script read only the exit code. The barrier now goes to the map's voters, and the script reads the message.
