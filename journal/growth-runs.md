@@ -1,6 +1,6 @@
 # Runs on many machines
 
-The first runs were on one-core machines, and [growth.md](growth.md) has what they taught. [The last section](#two-core-machines) has later ones.
+The first runs were on one-core machines, and [growth.md](growth.md) has what they taught. [Two-core machines](#two-core-machines) came next, and then [400 million documents](400-million.md).
 
 The machines were AMD EPYC virtual machines with 4 GiB for each core, whose speeds differ by up to two times. Their
 traffic passes through a tunnel on the same cores. Shards had **one core**, log nodes two, and most gateways two. Keys
@@ -86,7 +86,7 @@ no violation. Each fault came on top of the last.
 Version 0.1.0 answered 36,000 searches/s with a p99 of 163 ms, in one short run on 379 machines with 768 cores: 5 log nodes, 54 gateways, and 320 two-core shards in ten
 partitions. That is 47 for each core, and the aim for the next version was 100.
 
-The runs below had 48 virtual machines with 102 cores, in ten partitions of four replicas, and the same workload. [sizing.md](../docs/sizing.md#many-machines) describes them. The load, the cut of
+The runs below had 48 virtual machines with 102 cores, in ten partitions of four replicas, and the same workload. [The next section](#the-48-machines) describes them. The load, the cut of
 two shards and the first round of faults were at `060a9fd`, with five gateways. The rest were at `255d95b`, with eight. **It holds 29 searches/s for each core.**
 
 Version 0.1.0 was then loaded on the same machines, in 213 s, with eight gateways. In steps of 30 s it shed 4% at 2,400 searches/s, the lowest rate tried, and answered 2,650/s at most. So it holds under 24 for each core here,
@@ -123,3 +123,37 @@ An emptied shard copied at 30-60 MB/s, and the log nodes sent no more than befor
 
 During both cuts, some searches with a staleness limit of 5 s were refused (1,845 and 682), though the benchmark's own writes lagged by under 4 s. So it judged those refusals needless. Those that we read name a document
 that had been missing for 5 s. It may be one that `check` was writing through the gateway that was cut off, but that was not confirmed.
+
+## The 48 machines
+
+The largest cluster that 0.2.0 has run on is 48 AMD EPYC virtual machines with 102 cores: three log nodes of four cores, each with a gateway
+beside it, five more gateways of two cores, and 40 two-core shards in ten partitions. Keys and TLS were on, and the hosts took up to a sixth of some machines' CPU.
+Each figure is one run of the stand-in, with 20 million documents and 30,000 writes/s into each index.
+
+    tidemark bench run --searches 3000 --seconds 180 --checks 20
+
+| What | Result |
+| --- | --- |
+| Forming the cluster; loading it | 2.2 s; 167 s, or 120,000 puts/s into each index |
+| Searches | 3,000/s, or 29 for each core, with a p50 of 67 ms and a p99 of 154. It answers 4,600/s at most |
+| CPU for a search | 9.8 ms: dense 3.8, keyword 3.4, the shards' other work 1.8, the gateway 0.7 |
+| A gateway's packets for a search, beyond those of the writes | 8.7 |
+| CPU for a write to one index, on one replica | 42 µs, of which merges take 15 |
+| Memory that can't be paged out | 580 B a document, and 690 on shards that have run since a bulk load. [Cards](../docs/internals/cards.md) add 64 B, up to 64 dimensions, and the [table of cells](../docs/internals/cell-table.md) 200-250 B at 64 |
+| Two shards are cut off for 40 s, at 1,800 searches/s | Both are current 6 s after their return, and copy nothing. p99 is 115 ms |
+| At 2,500/s: two shards are killed, then the keyword leader, and then three shards and a gateway are cut off | p99 is under 200 ms in every second. Keyword writes pause for 1.4 s, and some searches with a staleness limit of 5 s are refused during the cut |
+| All seven return at once | All are current within 15 s. p99 is over 200 ms in seven of those seconds |
+| At 2,500/s, one replica of each partition is emptied | Each copies 4.5 GB from a peer, which takes two minutes or more. **The other three can't carry that rate**, and a fifth of the searches are shed |
+
+## Full-length filings
+
+These are from one busy machine, at `f41dc0c`. The opinions are 2,000 from US courts, by way of CourtListener, with a mean of
+15 kB and 2,400 words. Nearly half were cut at 20,000 characters, so whole ones are larger.
+
+| For each filing | | How |
+| --- | --- | --- |
+| Keyword index on disk | 13.4 kB | `tidemark import` of the opinions, ten times over |
+| Keyword put in the log | 6.1 kB | The same |
+| Token vectors of the default [model](../docs/models.md) | 727 | Distinct word pieces in an opinion, by its tokenizer |
+| A keyword write, on one shard | 0.28 ms, 7.5 times a short one | `--median-words 2000`, 160,000 documents |
+| The keyword stage of a search | 0.51 ms, 2.3 times that of short ones | The same; 0.33 ms at 40,000 |

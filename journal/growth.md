@@ -1,7 +1,7 @@
 # Does any node's work grow with the cluster?
 
 The aim is that no node's work grows with searches times machines. We counted calls in the simulator, then ran 247
-processes on one machine, then 36, 203 and 782 nodes on real machines. [sizing.md](../docs/sizing.md) has the figures
+processes on one machine, then 36, 203 and 782 nodes on real machines. [growth-runs.md](growth-runs.md) has the figures
 from the last two. Every figure here is from one run.
 
 ## Counting

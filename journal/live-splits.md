@@ -36,7 +36,7 @@ All of it is from one machine of 32 cores, with debug builds, while other work k
 | `--load splits`, seeds 0-39, before the fix for retiring | 33 pass. Five reached the limit of 600 s of real time, and two were stopped. None reported a broken promise |
 | Processes: 60,000 filings, 2 to 8 to 32 partitions of two replicas, under `tidemark check`. Three times in each split, a parent, a child and a log node were killed and one disk was wiped | The check passed. The splits took 43 and 76 s. Of 140 searches under a hold, 123 gave the same bits and 17 timed out. The run can't tell the kills' share in those from the load's |
 
-Not measured: the time and CPU of cutting a large partition, and searches' latency meanwhile.
+Large partitions were split [later, on many machines](400-million.md).
 
 ## Two faults that a second reader found
 
