@@ -3,35 +3,27 @@
 from collections.abc import Iterator
 
 import numpy as np
-from corpus import BUSY_EVERY, DENSE_DIMS, INDEXES, TOKEN_DIMS, Flags, Json, Scores, number, unpacked
+from corpus import (
+    BUSY_EVERY,
+    DENSE_DIMS,
+    DRAFTS,
+    INDEXES,
+    TOKEN_DIMS,
+    Flags,
+    Json,
+    Scores,
+    docket,
+    number,
+    unpacked,
+    version_of,
+)
 from language import Texts
 from listings import Matches
-from model import FOREVER, Seals, State, Verdict
+from model import Seals, State, Verdict
 
 TOKEN_ERROR, BM25_ERROR = 0.02, 1e-4
 # The bound in the internals' docs for a stored row and a query, which is ten times tighter than the promise.
 DENSE_ERROR = 0.002
-
-
-def read(record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
-    name, rows = "saved.read_back" if record.get("final") else "saved.read", record["answer"]["documents"]
-    yield name, [row[0] for row in rows] == record["request"]["ids"], "ids"
-    for id_, revision, deleted, is_right in rows:
-        doc = number(id_)
-        held = int(state.held[doc])
-        if record.get("key"):
-            allowed = {0} if held <= seals.must[doc] else {0, held} if held <= seals.may[doc] else {held}
-            yield "sealed.looks_unknown", revision in allowed and not deleted, (doc, revision, deleted)
-        else:
-            passed = (revision, min(deleted, FOREVER)) == (held, state.deletes[doc])
-            # A rule's sweep also deletes the vectors of what it seals, unless their index is slow to answer.
-            if record["index"] != "keyword" and seals.may_be_swept[doc]:
-                passed |= (revision, min(deleted, FOREVER)) == (0, FOREVER)
-            yield name, passed, (doc, revision, deleted, held, state.deletes[doc])
-        if revision <= seals.must[doc]:
-            yield "sealed.read", is_right is None, doc
-        elif is_right is not None or revision > seals.may[doc]:
-            yield "saved.content", is_right, doc
 
 
 class View:
@@ -49,8 +41,11 @@ class View:
         revisions = {index: int(self.held[index][doc]) for index in INDEXES}
         yield "intersection.held", hit["revisions"] == revisions, (hit, revisions)
         yield "intersection.not_deleted", min(hit["revisions"].values()) > self.deleted[doc], hit
-        yield from self.seals.shown(doc, hit["revisions"])
-        content = self.pool.content("keyword", doc, hit["revisions"]["keyword"])
+        yield from self.seals.shown(doc, hit)
+        draft = int(self.states["keyword"].versions[doc]) % DRAFTS
+        if draft:
+            yield "stamps.hit", version_of(hit) % DRAFTS == draft, (hit, draft)
+        content = self.pool.content("keyword", doc, hit["revisions"]["keyword"] * DRAFTS + draft)
         yield "saved.content", hit["fields"] == content["fields"], hit
         if self.request.get("snippets"):
             yield "saved.content", hit["snippet"]["text"] in content["text"], hit
@@ -64,26 +59,41 @@ class View:
         for hit in self.answer["hits"]:
             yield from self.shown(number(hit["id"]), hit)
 
-    def search(self) -> Iterator[Verdict]:
+    def search(self, news: tuple[Flags, Flags] | None = None) -> Iterator[Verdict]:
+        """With `since`, `news` has the documents that are surely new and those that may be."""
         yield from self.page()
         pool, request, docs = self.pool, self.request, np.arange(len(self.lowest))
-        places = {index: pool.place(docs, held) for index, held in self.held.items()}
+        places = {index: pool.place(docs, state.versions) for index, state in self.states.items()}
         meaning = self.texts.meaning(request.get("text", ""))
         matching = self.filtered(places["keyword"])
         if meaning.condition is not None:
             matching &= meaning.condition[places["keyword"]]
         is_level = np.maximum.reduce(list(self.held.values())) == self.lowest
         wanted = matching & is_level if request.get("same_revision") else matching
-        sure = wanted & (self.lowest > self.deleted) & (self.lowest > self.seals.may)
+        present = wanted & (self.lowest > self.deleted)
+        texts = self.states["keyword"].versions
+        sure = present & (self.lowest > self.seals.may) & (texts > self.seals.may_veil)
+        possible = (
+            present & (self.lowest > self.seals.must) & (texts > self.seals.must_veil) & ~self.seals.ruled
+        )
         if "text" in request:
             scores = self.texts.bm25(meaning, places["keyword"][self.held["keyword"] > 0])[places["keyword"]]
         counted = scores > 0 if "text" in request else wanted
-        possible = wanted & (self.lowest > self.deleted) & (self.lowest > self.seals.must) & ~self.seals.ruled
-        matches = Matches(pool, places["keyword"], sure & counted, possible & counted)
+        surely_new, possibly_new = news or (counted, counted)
+        matches = Matches(
+            pool, places["keyword"], sure & counted & surely_new, possible & counted & possibly_new
+        )
         yield from matches.counts(request, self.answer)
+        if news:
+            yield from matches.news(self.answer)
         if "sort" in request:
             yield from matches.order(request, self.answer)
+        if news or "sort" in request:
             return
+        if "text" not in request and len(self.answer["hits"]) < request["candidates"]:
+            shown = [number(hit["id"]) for hit in self.answer["hits"]]
+            for corrected in np.flatnonzero(sure & (self.seals.must_veil > 0)):
+                yield "veiled.spares_correction", corrected in shown, corrected
         rule = "citation" if meaning.only_in else "filter" if meaning.condition is None else "legal_syntax"
         for hit in self.answer["hits"]:
             doc = number(hit["id"])
@@ -112,7 +122,10 @@ class View:
         if "busy" in tests:
             passing &= docs % BUSY_EVERY == 0
         if "docket" in tests:
-            passing &= np.isin(docs, [int(docket.removeprefix("26-")) for docket in tests["docket"]])
+            drafts = self.states["keyword"].versions % DRAFTS
+            named = (int(value.split("-")[1]) for value in tests["docket"])
+            named = (doc for doc in named if doc < len(docs))
+            passing &= np.isin(docs, [doc for doc in named if docket(doc, drafts[doc]) in tests["docket"]])
         return passing
 
     def stage(self, name: str, scores: Scores, errors: Scores, sure: Flags) -> Iterator[Verdict]:
@@ -141,7 +154,7 @@ class View:
         """Counts the sure keyword candidates that one index alone holds back."""
         room = self.request["candidates"]
         floor = np.partition(scores, -room - 1)[-room - 1] * (1 + 2 * BM25_ERROR)
-        best = np.flatnonzero((scores > floor) & (self.seals.may == 0))
+        best = np.flatnonzero((scores > floor) & self.seals.surely_public(self.states["keyword"]))
         for index, other in (("token", "dense"), ("dense", "token")):
             own, newest = self.held[index][best], self.held["keyword"][best]
             if self.request.get("same_revision"):

@@ -1,6 +1,7 @@
-"""The documents of a run. Content follows from a document's number and revision, so a retry changes nothing.
+"""The documents of a run. Content follows from a document's number and version, so a retry changes nothing.
 
-A revision's content is one of a fixed pool. Documents sometimes share their content, which makes exact ties.
+A version is a revision and a draft: 32 is draft 2 of revision 3. A later draft always gets a higher stamp.
+A version's content is one of a fixed pool. Documents sometimes share their content, which makes exact ties.
 """
 
 import base64
@@ -23,6 +24,12 @@ BUSY_EVERY = 16
 # Citations, such as `3 U.S. 7`, have volumes and pages from 1 to this.
 VOLUMES = 4
 REPORTER = VOCABULARY
+DRAFTS = 10
+LAST_DRAFT = 3
+# The draft that is filed in a docket which will be sealed.
+MISFILED = 1
+# Stands for the draft of content that nobody sent.
+GARBLED = -1
 
 
 class Change(NamedTuple):
@@ -31,6 +38,20 @@ class Change(NamedTuple):
     doc: int
     put: int
     delete: int
+    draft: int = 0
+
+    @property
+    def version(self) -> int:
+        return self.put * DRAFTS + self.draft
+
+
+def docket(doc: int, draft: int) -> str:
+    return f"{99 if draft == MISFILED else 26}-{doc}"
+
+
+def version_of(hit: Json) -> int:
+    """The version of a hit's text, by its own fields."""
+    return int(hit["fields"]["mark"].split("-")[2])
 
 
 def name(doc: int) -> str:
@@ -86,46 +107,51 @@ class Pool:
         for places in (firsts, firsts + 2 * steps):
             self.words[places] = REPORTER + rng.integers(1, VOLUMES + 1, size=len(firsts))
 
-    def place(self, doc: Json, revision: Json) -> Json:
-        """Where the content of a revision is in the pool. It also takes arrays."""
-        return (doc * np.int64(2654435761) + revision * np.int64(40503001)) % 4294967291 % self.size
+    def place(self, doc: Json, version: Json) -> Json:
+        """Where the content of a version is in the pool. It also takes arrays."""
+        return (doc * np.int64(2654435761) + version * np.int64(40503001)) % 4294967291 % self.size
 
     def text(self, place: int) -> list[str]:
         return [self.names[word] for word in self.words[self.starts[place] : self.starts[place + 1]].tolist()]
 
-    def content(self, index: str, doc: int, revision: int) -> Json:
-        place = self.place(doc, revision)
+    def content(self, index: str, doc: int, version: int) -> Json:
+        place = self.place(doc, version)
         if index == "dense":
             return {"vector": packed(self.vectors[place])}
         if index == "token":
             return {"tokens": packed(self.tokens[place])}
-        # The last word and `mark` are this revision's alone, so that traces.py can find it in a file.
-        text = " ".join([*self.text(place), f"zq{doc}r{revision}z"])
+        # The last word and `mark` are this version's alone, so that traces.py can find it in a file.
+        text = " ".join([*self.text(place), f"zq{doc}r{version}z"])
         fields = {"court": f"c{self.courts[place]}", "year": int(self.years[place])}
-        fields["mark"] = f"mark-{doc}-{revision}-end"
+        fields["mark"] = f"mark-{doc}-{version}-end"
         return {
             "text": text.replace("U.S.", "U. S.") if place % 2 else text,
-            "fields": fields | {"docket": f"26-{doc}", "busy": doc % BUSY_EVERY == 0},
+            "fields": fields | {"docket": docket(doc, version % DRAFTS), "busy": doc % BUSY_EVERY == 0},
         }
 
     def ops(self, index: str, changes: list[Change]) -> list[Json]:
         ops = []
-        for doc, put, delete in changes:
-            if delete:
-                ops.append({"op": "delete", "id": name(doc), "revision": delete})
-            if put:
-                ops.append({"op": "put", "id": name(doc), "revision": put} | self.content(index, doc, put))
+        for change in changes:
+            if change.delete:
+                ops.append({"op": "delete", "id": name(change.doc), "revision": change.delete})
+            if change.put:
+                content = self.content(index, change.doc, change.version)
+                ops.append({"op": "put", "id": name(change.doc), "revision": change.put} | content)
         return ops
 
-    def is_content(self, index: str, doc: int, entry: Json) -> bool | None:
-        """Whether an entry of a read has the content of its revision, or None if it has no content."""
+    def draft_in(self, index: str, doc: int, entry: Json) -> int | None:
+        """Which draft of its revision an entry of a read has, or None if it has no content."""
         if not entry.keys() & {"text", "fields", "vector", "tokens"}:
             return None
-        revision = entry["revision"] or 0
+        first = (entry["revision"] or 0) * DRAFTS
+        drafts = (d for d in range(LAST_DRAFT + 1) if self.is_content(index, doc, first + d, entry))
+        return next(drafts, GARBLED)
+
+    def is_content(self, index: str, doc: int, version: int, entry: Json) -> bool:
         if index == "keyword":
             return bool(
-                {key: entry.get(key) for key in ("text", "fields")} == self.content(index, doc, revision)
+                {key: entry.get(key) for key in ("text", "fields")} == self.content(index, doc, version)
             )
         got = np.array(entry["vector" if index == "dense" else "tokens"])
-        sent = (self.vectors if index == "dense" else self.tokens)[self.place(doc, revision)]
+        sent = (self.vectors if index == "dense" else self.tokens)[self.place(doc, version)]
         return got.shape == sent.shape and bool(np.linalg.norm(got - sent, axis=-1).max() <= 0.02)

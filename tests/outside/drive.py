@@ -5,26 +5,31 @@ import itertools
 import random
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from clerks import amend
 from corpus import INDEXES, PREFIX, Json, Pool
 from eraser import Eraser
+from followers import SAVED, Follower
 from history import Client
 from run import Run, commits, merge, pinned
-from writers import BATCH_CHANGES, WRITERS_PER_INDEX, Writer, make_rules
+from writers import BATCH_CHANGES, WRITERS_PER_INDEX, Writer, canary, make_rules
 
 BUSY_CHANGES_A_SECOND = 15
-HOLD_SECONDS, HOLD_EVERY_SECONDS, CITED_SEARCHES = 3600, 20, 8
+HOLD_SECONDS, HOLD_EVERY_SECONDS = 3600, 20
 LAST_RECEIPTS = 200
+CLERKS = 2
 
 
 class Analysts:
     def __init__(self, run: Run, think: float) -> None:
         self.run, self.think = run, think
-        self.cited: list[tuple[Json, Json]] = []
+        self.has_cited = False
+        # Lists under holds whose first page has been read. The rest are read when the run ends.
+        self.unfinished: list[Iterator[None]] = []
 
     def work(self) -> None:
         run, session = self.run, "0.0.0"
@@ -42,16 +47,17 @@ class Analysts:
         if draw < 0.45 or not run.searches:
             record = run.search(run.query() | limit | ({"session": session} if draw > 0.1 else {}))
             if record["status"] == 200 and record["request"]["limit"] <= 30 and random.random() < 0.1:
-                self.page(record)
+                for _ in self.pages(record):
+                    time.sleep(random.uniform(0, 0.1))
             return record
         if draw < 0.62:
             return run.repeat(self.earlier(), limit)
         if draw < 0.66:
             mixed = {index: commits(self.earlier()["answer"])[index] for index in INDEXES}
             return run.search(run.query() | {"at": mixed})
-        if draw < 0.74 and self.cited:
-            hold, old = random.choice(self.cited)
-            return run.repeat(old, hold=hold["n"])
+        if draw < 0.74 and run.held:
+            old = random.choice(run.held)
+            return run.repeat(old, hold=old["hold"])
         if draw < 0.8 and run.receipts:
             return run.reopen(random.choice(run.receipts)) if draw < 0.795 else self.open_altered()
         if draw < 0.9:
@@ -65,16 +71,18 @@ class Analysts:
         searches = list(self.run.searches)
         return random.choice(searches[-random.choice((5, 50, len(searches))) :])
 
-    def page(self, whole: Json) -> None:
+    def pages(self, whole: Json) -> Iterator[None]:
+        """Reads an answer again by pages, and yields between them."""
         body, previous = pinned(whole) | {"limit": random.randint(2, 5)}, None
         for _ in range(30):
             notes = {"whole": whole["n"], "previous": previous}
+            notes |= {"hold": whole["hold"]} if "hold" in whole else {}
             record = self.run.client.call("page", "POST", "/v1/search", body, **notes)
             if record["status"] != 200 or not record["answer"]["cursor"]:
                 return
             body = {key: value for key, value in body.items() if key != "at"}
             body["cursor"], previous = record["answer"]["cursor"], record["n"]
-            time.sleep(random.uniform(0, 0.1))
+            yield
 
     def open_altered(self) -> Json:
         receipt = random.choice(self.run.receipts)["answer"]["receipt"]
@@ -83,10 +91,10 @@ class Analysts:
         body = {"receipt": random.choice((changed, receipt[:place]))}
         return self.run.client.call("bad_receipt", "POST", "/v1/receipts/open", body, request={})
 
-    def cite(self) -> None:
+    def cite(self, searches: int) -> None:
         """Places holds, which another analyst then tries to see and to end."""
         run, call = self.run, self.run.client.call
-        while not run.stop.wait(HOLD_EVERY_SECONDS if self.cited else 1):
+        while not run.stop.wait(HOLD_EVERY_SECONDS if self.has_cited else 1):
             owner, other = random.sample(run.analyst_keys, 2) if run.analyst_keys else (None, None)
             terms: Json = {"ttl_seconds": HOLD_SECONDS, "label": PREFIX}
             terms |= {"at": commits(run.searches[-1]["answer"])} if random.random() < 0.5 else {}
@@ -97,10 +105,20 @@ class Analysts:
                 call("bad_release", "DELETE", f"/v1/holds/{hold['answer']['id']}", key=other)
             for key in {None, owner, other}:
                 call("holds", "GET", "/v1/holds", key=key)
-            for _ in range(CITED_SEARCHES):
+            for _ in range(searches):
                 record = run.search(run.query() | {"at": hold["answer"]["at"]}, hold=hold["n"])
                 if record["status"] == 200:
-                    self.cited.append((hold, record))
+                    self.has_cited = True
+                    run.held.append(record)
+                    if record["request"]["limit"] <= 30:
+                        self.unfinished.append(self.pages(record))
+                        next(self.unfinished[-1], None)
+
+    def replay(self) -> None:
+        for old in self.run.held:
+            self.run.repeat(old, hold=old["hold"])
+        for pages in self.unfinished:
+            list(pages)
 
     def list_missing(self) -> None:
         while not self.run.stop.wait(1):
@@ -175,6 +193,10 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--documents", type=int, default=60_000, help="loaded before the run")
     parser.add_argument("--changes", type=float, default=1000, help="changes a second; a fifth are appends")
     parser.add_argument("--erase-after", type=float, help="seconds before each erasure; none by default")
+    parser.add_argument("--held", type=int, default=8, help="searches under each hold")
+    parser.add_argument("--clerks", action="store_true", help="also correct filings and seal by filter")
+    parser.add_argument("--followers", action="store_true", help="also run saved searches with `since`")
+    parser.add_argument("--canaries", action="store_true", help="time each gateway's pauses in service")
     parser.add_argument("--wrong-clocks", action="store_true", help="some node's clock may differ from this")
     return parser.parse_args()
 
@@ -185,6 +207,7 @@ def main() -> None:
     keys = {path.name: path for path in options.analyst_key_files} | {None: options.key_file}
     secrets = {key: path.read_text().strip() for key, path in keys.items() if path}
     header = {"pool": shape, "wrong_clocks": options.wrong_clocks}
+    header |= {"clerks": options.clerks, "followers": options.followers}
     run = Run(Client(options.url.split(","), secrets, options.ca, options.history, header), Pool(**shape))
     writers = [Writer(run, index, number) for number in range(WRITERS_PER_INDEX) for index in INDEXES]
     load(run, writers, options.documents)
@@ -193,14 +216,19 @@ def main() -> None:
         partial(change, run, run.source.change_busy, BUSY_CHANGES_A_SECOND),
         partial(change, run, run.source.change_bulk, options.changes),
         partial(make_rules, run),
+        *(partial(amend, run) for _ in range(CLERKS) if options.clerks),
+        *(Follower(run, search, pause).work for search, pause in SAVED if options.followers),
+        *(partial(canary, run, url) for url in run.client.urls if options.canaries),
         *(writer.follow for writer in writers),
-        *(analysts.cite, analysts.list_missing, *[analysts.work] * options.analysts),
+        partial(analysts.cite, options.held),
+        *(analysts.list_missing, *[analysts.work] * options.analysts),
         *([Eraser(run, options.erase_after).work] if options.erase_after else []),
     ]
     supervise(run, jobs, options.seconds, options.patience)
     # One index alone gets this document, so that the last lists of missing ones are never empty.
     writers[0].save(run.source.add_bulk(1))
     read_back(run)
+    analysts.replay()
     run.client.close()
 
 

@@ -1,12 +1,13 @@
 """Checks of erasures: the deletes that they commit, the holds that they end, and what stays in files."""
 
+import itertools
 import json
 import math
 from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 
-from corpus import Json, number
+from corpus import Change, Json, number
 from model import FOREVER, Model, Seals, Verdict
 
 # How long a batch that got no acknowledgement may still be on its way, as in a paused gateway.
@@ -46,15 +47,21 @@ class Erasures:
         """What was sealed before the erasure began, and not put again since, as traces.py names it."""
         began = self.asked[erasure]
         sealed = self.model.acknowledged.through(began).deletes
+        veiled = self.model.veils["acknowledged"].through(began).versions
         put: set[str] = set()
         kept: set[str] = set()
         for record in self.records:
             if record["kind"] == "write":
                 is_late = record["end"] + (0 if record["status"] == 200 else STRAY_SECONDS) > began
-                for doc, revision, _ in record["request"]["changes"]:
-                    if revision:
-                        is_kept = is_late or doc >= len(sealed) or revision > sealed[doc]
-                        (kept if is_kept else put).update((str(doc), f"{doc} {revision}"))
+                for change in itertools.starmap(
+                    Change, record["request"]["changes"] + record.get("veils", [])
+                ):
+                    if change.put:
+                        doc = change.doc
+                        is_public = doc >= len(sealed) or (
+                            change.put > sealed[doc] and change.version > veiled[doc]
+                        )
+                        (kept if is_late or is_public else put).update((str(doc), f"{doc} {change.version}"))
         return put - kept
 
     def traces(self, path: Path) -> Iterator[Verdict]:

@@ -1,5 +1,6 @@
 """The admin who erases. An erasure commits deletes that no client sent, so reads must find their commits."""
 
+import itertools
 import time
 from bisect import bisect_left
 
@@ -8,6 +9,8 @@ from model import FOREVER
 from run import Run, numbers
 
 READ_IDS = 1000
+# More commits than an index makes between two that the writers are told of.
+JUMP = 100_000
 
 
 class Eraser:
@@ -16,7 +19,8 @@ class Eraser:
 
     def work(self) -> None:
         while not self.run.stop.wait(self.pause):
-            self.erase()
+            with self.run.no_erasure:
+                self.erase()
 
     def erase(self) -> None:
         """Begins an erasure and follows it to its end. An unanswered attempt may begin another later."""
@@ -54,22 +58,44 @@ class Eraser:
             and run.delete_commits.get((index, doc, revision), last + 1) > last
             and (index != "keyword" or revision < FOREVER)
         }
+        commits = self.commits(index, since, last) if unexplained else []
         while unexplained:
             doc, revision = unexplained.popitem()
 
             def has_it(commit: int, doc: int = doc, revision: int = revision) -> bool:
                 return self.deletes(index, [doc], commit).get(doc, 0) >= revision
 
-            commit = bisect_left(range(last), True, lo=since, key=has_it)
-            before = self.deletes(index, docs, commit - 1)
+            place = bisect_left(commits, True, lo=1, hi=len(commits) - 1, key=has_it)
+            previous, commit = commits[place - 1 : place + 1]
+            before = self.deletes(index, docs, previous)
             # If the commit before has expired, the deletes may have come at any commit since.
-            after = self.deletes(index, docs, commit, spread_after=commit - 1 if before else since)
+            after = self.deletes(index, docs, commit, spread_after=previous if before else since)
             for doc, revision in after.items():
                 if before.get(doc, 0) < revision:
                     run.delete_commits[index, doc, revision] = commit
                     if unexplained.get(doc) == revision:
                         del unexplained[doc]
         return last
+
+    def commits(self, index: str, first: int, last: int) -> list[int]:
+        """Every commit from `first` to `last`. A restart of the log skips numbers, which then get 410."""
+        with self.run.lock:
+            known = sorted({first, last} | {c for c in self.run.commits[index] if first < c < last})
+
+        def exists(commit: int) -> bool:
+            return bool(self.deletes(index, [0], commit))
+
+        commits = [first]
+        for low, high in itertools.pairwise(known):
+            if high - low > 2 * JUMP:
+                above = range(low + 1, low + JUMP)
+                commits += above[: bisect_left(above, True, key=lambda commit: not exists(commit))]
+                below = range(high - JUMP, high)
+                commits += below[bisect_left(below, True, key=exists) :]
+            else:
+                commits += range(low + 1, high)
+            commits.append(high)
+        return commits
 
     def deletes(self, index: str, docs: list[int], commit: int, **notes: Json) -> dict[int, int]:
         """Each document's highest deleted revision at the commit, or nothing if that has expired."""

@@ -16,8 +16,10 @@ from pathlib import Path
 
 from corpus import INDEXES
 from judge import judge
-from nodes import STATUS_SECONDS, Cluster, Layout, Node, free_addresses
+from nodes import PORTS, STATUS_SECONDS, Cluster, Layout, Node
+from splits import SPLIT_FAULTS, split
 from traces import scan
+from zones import ZONE_FAULTS, lose_zone
 
 # Enough that a search soon reads one, and few enough that most reads before it are sound.
 ROTTEN_BITS = 40
@@ -53,16 +55,21 @@ class Ordeal(Cluster):
         if fault.endswith("_leader"):
             leaders = {index["leader"] for index in self.status()["indexes"].values()}
             return [node for node in self.nodes if node.address in leaders][:1]
+        if fault in DISK_FAULTS or fault.startswith("betray"):
+            # Gateways keep no data. A fault that comes twice strikes both other roles.
+            role = min(self.rng.sample(("log", "shard"), 2), key=lambda role: self.counts[f"{fault} {role}"])
+            return [self.rng.choice(self.having(role))]
         role = "shard" if fault == "rot" else self.rng.choice(("log", "shard") * 3 + ("gateway",))
         return [self.rng.choice(self.having(role))]
-
-    def having(self, role: str) -> list[Node]:
-        return [node for node in self.nodes if node.role == role]
 
     def partitions(self) -> dict[str, int | None]:
         return {entry["address"]: entry["partition"] for entry in self.status()["nodes"]}
 
     def inflict(self, fault: str) -> None:
+        if fault in ZONE_FAULTS + SPLIT_FAULTS:
+            (lose_zone if fault in ZONE_FAULTS else split)(self, fault)
+            self.recover()
+            return
         if fault in ("clone", "swap", "renew_logs", "rekey"):
             self.note(fault, "")
             getattr(self, fault)()
@@ -131,10 +138,9 @@ class Ordeal(Cluster):
         original = self.rng.choice(peers)
         for node in self.rng.choice((peers, [original])):
             node.kill()
-        folder, listen = self.folder / "clone", free_addresses(original.address.split(":")[0], 1)[0]
+        folder = self.folder / "clone"
         shutil.copytree(original.folder, folder)
-        kept = [word for word in original.command if not word.startswith(("--data=", "--listen="))]
-        clone = replace(original, folder=folder, command=[*kept, f"--data={folder}", f"--listen={listen}"])
+        clone = replace(original, folder=folder, options=original.options | {"listen": self.addresses[-1]})
         clone.set_clock(0)
         try:
             clone.start()
@@ -209,9 +215,11 @@ class Ordeal(Cluster):
         node.signal(signal.SIGSTOP)
         time.sleep(0.2)
         segments = (node.folder / "store" / self.rng.choice(INDEXES)).glob("*.segment")
-        path = max(segments, key=lambda path: path.stat().st_size)
-        for _ in range(ROTTEN_BITS):
-            self.flip(path, self.rng.randrange(path.stat().st_size))
+        if path := max(segments, key=lambda path: path.stat().st_size, default=None):
+            for _ in range(ROTTEN_BITS):
+                self.flip(path, self.rng.randrange(path.stat().st_size))
+        else:
+            self.note("nothing to rot", node.folder.name)
         node.signal(signal.SIGCONT)
         time.sleep(STATUS_SECONDS)
 
@@ -224,9 +232,7 @@ class Ordeal(Cluster):
 
     def damage(self, node: Node, fault: str) -> None:
         if fault in ("empty", "old"):
-            shutil.rmtree(node.folder)
-            if fault == "old":
-                shutil.copytree(node.folder.with_suffix(".old"), node.folder)
+            node.lose_disk(fault)
             return
         node.signal(signal.SIGSTOP)
         time.sleep(0.2)
@@ -245,7 +251,8 @@ class Ordeal(Cluster):
 def torment(cluster: Ordeal, options: argparse.Namespace) -> None:
     end = time.monotonic() + options.seconds
     faults = cluster.rng.sample(options.faults, len(options.faults))
-    while faults if options.once else time.monotonic() < end:
+    faults = options.faults[::-1] if options.in_order else faults
+    while faults if options.once or options.in_order else time.monotonic() < end:
         faults = faults or cluster.rng.sample(options.faults, len(options.faults))
         if options.faketime and cluster.rng.random() < 0.5:
             is_late = end - time.monotonic() < options.seconds / 5
@@ -263,15 +270,27 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new folder for data, logs and history.jsonl.gz")
     parser.add_argument("--host", default=Layout.host, help="a loopback address")
     parser.add_argument("--logs", type=int, choices=(3, 5), default=Layout.logs)
+    parser.add_argument("--spare-logs", type=int, default=0, help="log nodes that begin without a vote")
     parser.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks wrong")
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
-    parser.add_argument("--shards", type=int, default=Layout.shards, help="over 6 makes relay trees")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS + ZONE_FAULTS + SPLIT_FAULTS, default=FAULTS)
+    parser.add_argument("--partitions", type=int, default=Layout.partitions)
+    parser.add_argument("--shards", type=int, help="3 a partition by default; over 6 makes relay trees")
+    parser.add_argument("--first-port", type=int, help=f"of {PORTS} to use; any free ones by default")
+    parser.add_argument("--in-order", action="store_true", help="as --once, in the order of --faults")
     parser.add_argument("--once", action="store_true", help="each fault once, however long that takes")
     options, rest = parser.parse_known_args()
     options.folder.mkdir(parents=True)
-    layout = Layout(options.logs, options.shards, options.host, options.faketime)
+    layout = Layout(
+        options.logs,
+        options.spare_logs,
+        options.partitions,
+        options.shards,
+        options.first_port,
+        options.host,
+        options.faketime,
+    )
     cluster = Ordeal(os.path.abspath(options.binary), options.folder, layout, options.seed)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     history, driver = options.folder / "history.jsonl.gz", None
@@ -279,6 +298,7 @@ def main() -> None:
         cluster.start()
         program = [sys.executable, Path(__file__).with_name("drive.py"), history, "--seconds=inf"]
         rest += ["--wrong-clocks"] if options.faketime else []
+        rest += ["--canaries"] if any("zone" in fault for fault in options.faults) else []
         driver = subprocess.Popen([*program, *cluster.client_options(), *rest], stdout=subprocess.PIPE)
         assert driver.stdout
         driver.stdout.readline()

@@ -14,7 +14,9 @@ from urllib.parse import urlsplit
 
 from corpus import Json
 
-FORMAT = 3
+FORMAT = 4
+# The file beside a history in which faults.py notes lost zones and splits, by the same clock.
+EVENTS = "events.jsonl"
 # Statuses that stand for no answer: the request may have arrived, or it never left.
 LOST, UNSENT = 0, -1
 SOCKET_SECONDS = 6
@@ -114,6 +116,8 @@ def load(path: Path) -> tuple[Json, list[Json]]:
     header, *records = _lines(path)
     if header["format"] != FORMAT:
         raise SystemExit(f"{path} has format {header['format']}; this checker reads format {FORMAT}")
+    events = path.with_name(EVENTS)
+    header["events"] = list(map(json.loads, events.read_text().splitlines())) if events.exists() else []
     return header, sorted(records, key=lambda record: record["start"])
 
 

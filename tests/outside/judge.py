@@ -11,18 +11,21 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+import numpy as np
+import reads
 import repeats
-from answers import View, read
-from corpus import INDEXES, Json, Pool
+from answers import View
+from corpus import INDEXES, Flags, Json, Pool
 from erased import Erasures
+from events import Events
 from history import load
 from language import Texts
-from model import Model, Seals, Verdict, reported
-from run import numbers
+from model import RETENTION_SECONDS, Model, Seals, State, Verdict, reported
+from news import possibly_new, surely_new
+from run import commits, numbers
 from staleness import Staleness
 from traces import PATTERNS
 
-RETENTION_SECONDS = 60
 LEAST_RECALL = 0.95
 # What a valid request may be refused with.
 REFUSALS = {
@@ -37,6 +40,13 @@ NEEDED = (
     *("session.forward", "staleness.limit", "sealed.read", "full.keyword_best", "repeatable.identical"),
     *("citable.hits", "sealed.receipt", "listed.facets", "listed.order"),
 )
+NEEDED_OF_LOADS = {
+    "clerks": (
+        *("stamps.hit", "stamps.read", "stamps.late_copy", "stamps.superseded"),
+        *("veiled.shown", "veiled.receipt", "veiled.text", "veiled.vectors", "veiled.spares_correction"),
+    ),
+    "followers": ("since.complete",),
+}
 NEEDED_OF_SCANS = tuple(
     name for kind in PATTERNS for name in (f"erased.{kind}_was_there", f"erased.no_{kind}")
 )
@@ -49,6 +59,7 @@ class Judge:
         self.model, self.texts = Model(records), Texts(Pool(**header["pool"]))
         self.staleness = Staleness(self.model, None if header["wrong_clocks"] else header["wall_clock"])
         self.erasures = Erasures(self.model, records)
+        self.events = Events(header["events"], records)
         self.made_after: dict[tuple[str, int], float] = defaultdict(lambda: -math.inf)
         for record in records:
             for index, stage in reported(record).items():
@@ -76,11 +87,17 @@ class Judge:
             for earlier, later in itertools.pairwise(sorted(stamps.items())):
                 yield "commit.time_order", earlier[1] <= later[1], (earlier, later)
         yield from self.erasures.finishing()
+        yield from self.events.overall()
         last = {(r["final"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")}
         answered = bool(last) and all(record["status"] == 200 for record in last.values())
         yield "saved.recovers", answered, "the last reads did not all get an answer"
 
     def verdicts(self, record: Json) -> Iterator[Verdict]:
+        origins = (record.get(note) for note in ("repeats", "whole", "cites", "follows"))
+        origin = next((self.numbered[n] for n in origins if n is not None), record)
+        return self.events.across(origin, record, self.exchange(record))
+
+    def exchange(self, record: Json) -> Iterator[Verdict]:
         kind, status = record["kind"], record["status"]
         if status <= 0 or kind == "admin":
             return
@@ -97,43 +114,82 @@ class Judge:
         elif reported(record):
             yield from self.commits(record)
             yield from self.staleness.of_commits(record)
-            if kind != "write":
+            if kind not in ("write", "stamp"):
                 yield from self.answer(record, Seals(self.model, record))
+            elif "superseded" in record["answer"]:
+                yield from reads.superseded(self.model, record)
 
     def answer(self, record: Json, seals: Seals) -> Iterator[Verdict]:
         if any(self.model.is_unknown(index, stage["commit"]) for index, stage in reported(record).items()):
             yield "erased.left_unjudged", True, None
         else:
             yield from self.content(record, seals)
+            if record["kind"] == "since" and not record["answer"]["cursor"]:
+                yield from self.link(self.pages(record))
         if "spread_after" in record:
             yield from self.erasures.spread(record, seals)
         if "repeats" in record:
             yield from repeats.repeat(self.numbered[record["repeats"]], record, seals)
         if record["kind"] == "page" and ("sort" in record["request"] or not record["answer"]["cursor"]):
-            pages = [record]
-            while pages[0]["previous"] is not None:
-                pages.insert(0, self.numbered[pages[0]["previous"]])
+            pages = self.pages(record)
             yield from repeats.paging(
                 self.numbered[record["whole"]], pages, Seals(self.model, pages[0]), seals
             )
         if "at" in record["request"]:
             yield "repeatable.hold" if "hold" in record else "repeatable.retention", True, None
 
+    def pages(self, last: Json) -> list[Json]:
+        pages = [last]
+        while pages[0]["previous"] is not None:
+            pages.insert(0, self.numbered[pages[0]["previous"]])
+        return pages
+
+    def link(self, pages: list[Json]) -> Iterator[Verdict]:
+        """Judges the pages of a search with `since` as one answer, which took as long as they all did."""
+        first = pages[0]
+        yield (
+            "since.one_view",
+            all(commits(p["answer"]) == commits(first["answer"]) for p in pages),
+            first["n"],
+        )
+        warnings = [warning["code"] for warning in first["answer"].get("warnings", [])]
+        yield "since.known", "unknown_since" not in warnings, warnings
+        hits = [hit for page in pages for hit in page["answer"]["hits"]]
+        answer = first["answer"] | {"hits": hits, "cursor": None}
+        whole = first | {"kind": "link", "end": pages[-1]["end"], "answer": answer}
+        yield from self.content(whole, Seals(self.model, whole))
+
+    def news(self, record: Json, states: dict[str, State]) -> tuple[Flags, Flags]:
+        """A chain must leave no gap, so what is due counts from the commits that the last link searched."""
+        since, at = numbers(record["request"]["since"]), commits(record["answer"])
+        searched = since if record["follows"] is None else commits(self.numbered[record["follows"]]["answer"])
+        sure = [surely_new(self.model, i, searched[i], at[i], states[i]) for i in INDEXES]
+        possible = [possibly_new(self.model, i, since[i], at[i], states[i]) for i in INDEXES]
+        return np.logical_or.reduce(sure), np.logical_or.reduce(possible)
+
     def content(self, record: Json, seals: Seals) -> list[Verdict]:
         """The verdicts under the first state that explains the answer, or else under the nearest."""
-        stages, tried = reported(record), []
-        for chosen in itertools.product(
-            *(self.model.states(i, stage["commit"]) for i, stage in stages.items())
-        ):
-            if record["kind"] == "read":
-                tried.append(list(read(record, chosen[0], seals)))
-            else:
-                states = dict(zip(stages, chosen, strict=True))
-                verdicts = getattr(View(self.texts, record, states, seals), record["kind"])()
-                tried.append([*verdicts, *self.staleness.of_missing(record, states, seals)])
-            if all(passed for _, passed, _ in tried[-1]):
+        nearest: list[Verdict] = []
+        fewest = math.inf
+        for states in self.model.states({i: stage["commit"] for i, stage in reported(record).items()}):
+            verdicts = list(self.under(states, record, seals))
+            if (failed := sum(not passed for _, passed, _ in verdicts)) < fewest:
+                nearest, fewest = verdicts, failed
+            if not failed:
                 break
-        return min(tried, key=lambda verdicts: sum(not passed for _, passed, _ in verdicts))
+        return nearest
+
+    def under(self, states: dict[str, State], record: Json, seals: Seals) -> Iterator[Verdict]:
+        kind = record["kind"]
+        if kind == "read":
+            yield from reads.read(self.model, record, states[record["index"]], seals)
+            return
+        view = View(self.texts, record, states, seals)
+        if kind in ("search", "link"):
+            yield from view.search(self.news(record, states) if kind == "link" else None)
+        else:
+            yield from view.get() if kind == "get" else view.page()
+        yield from self.staleness.of_missing(record, states, seals)
 
     def commits(self, record: Json) -> Iterator[Verdict]:
         returned, at = numbers(record["answer"]["session"]), record["request"].get("at")
@@ -173,8 +229,10 @@ class Judge:
         error = record["answer"]["error"] if isinstance(record["answer"], dict) else {}
         if status == 404 and record["kind"] == "get":
             doc, session = record["doc"], numbers(request["session"])
-            lowest = min(self.model.saved[index].through(session[index]).held[doc] for index in INDEXES)
-            yield "full.found", lowest <= Seals(self.model, record).may[doc], doc
+            states = {index: self.model.saved[index].through(session[index]) for index in INDEXES}
+            seals = Seals(self.model, record)
+            may_be_deleted = min(state.held[doc] for state in states.values()) <= seals.may[doc]
+            yield "full.found", may_be_deleted or states["keyword"].versions[doc] <= seals.may_veil[doc], doc
             return
         proper = error.get("code") in REFUSALS.get(status, ()) and (status != 429 or record["retry_after"])
         yield "errors.code", proper and (error["code"] != "too_stale" or "stages" in error), error
@@ -188,8 +246,11 @@ class Judge:
                 has_expired or self.erasures.may_have_ended(hold["answer"], record),
                 error,
             )
-        elif status == 410 and isinstance(request.get("at"), dict):
-            oldest = min(self.made_after[pair] for pair in request["at"].items())
+        elif status == 410 and record["kind"] == "since" and "cursor" not in request:
+            yield "since.known", False, error
+        elif status == 410 and ("cursor" in request or isinstance(request.get("at"), dict)):
+            at = request.get("at") or commits(self.numbered[record["previous"]]["answer"])
+            oldest = min(self.made_after[pair] for pair in at.items())
             yield "repeatable.retention", record["end"] > oldest + RETENTION_SECONDS, error
 
 
@@ -229,10 +290,7 @@ def examine_scan(path: Path) -> Tally:
     return Tally().count(path.name, FORKED.erasures.traces(path))
 
 
-def assess(
-    header: Json, records: list[Json], processes: int, until: str | None = None, scans: Sequence[Path] = ()
-) -> Tally:
-    """Makes every check, or stops at the first violation of the one that `until` names."""
+def assess(header: Json, records: list[Json], processes: int, scans: Sequence[Path] = ()) -> Tally:
     global FORKED
     FORKED = Judge(header, records)
     tally = Tally().count("the run", FORKED.overall())
@@ -240,13 +298,12 @@ def assess(
         parts = pool.imap_unordered(examine, FORKED.numbered, 20), pool.imap_unordered(examine_scan, scans)
         for part in itertools.chain(*parts):
             tally.add(part)
-            if until in tally.violations:
-                return tally
     means = {name: statistics.mean(recalls) for name, recalls in tally.recalls.items()}
     tally.count(
         "the run", [("full.recall", mean >= LEAST_RECALL, (name, mean)) for name, mean in means.items()]
     )
-    needed = NEEDED + (NEEDED_OF_SCANS if scans else ())
+    needed = NEEDED + FORKED.events.needed() + (NEEDED_OF_SCANS if scans else ())
+    needed += tuple(name for load, names in NEEDED_OF_LOADS.items() if header[load] for name in names)
     return tally.count("the run", [("run.made_checks", tally.checks[name], name) for name in needed])
 
 
@@ -282,6 +339,8 @@ def judge(history: Path, scans: Sequence[Path]) -> bool:
     """Prints the report, and says whether the history passes."""
     header, records = load(history)
     tally = assess(header, records, default_processes(), scans=scans)
+    for outage in FORKED.events.outages:
+        print(f"{outage['fault']}: service paused for {FORKED.events.pause(outage):.1f} s")
     report(records, tally)
     return not tally.violations
 

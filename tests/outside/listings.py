@@ -1,4 +1,4 @@
-"""Checks of `total`, `facets` and `sort`, which cover every match."""
+"""Checks of `total`, `facets`, `sort` and `since`, which cover every match."""
 
 from collections.abc import Iterator
 
@@ -28,6 +28,15 @@ class Matches:
             yield "listed.facets", passed and not answer["facets_cut"], (field, listed)
             if request.get("total"):
                 yield "listed.adds_up", got.sum() == answer["total"], (field, got.sum(), answer["total"])
+
+    def news(self, answer: Json) -> Iterator[Verdict]:
+        """All the pages of a search with `since`, joined."""
+        docs = [number(hit["id"]) for hit in answer["hits"]]
+        yield "since.once", len(set(docs)) == len(docs), docs
+        yield "since.only_new", self.possible[docs].all(), [doc for doc in docs if not self.possible[doc]]
+        missed = self.sure.copy()
+        missed[docs] = False
+        yield "since.complete", not missed.any(), np.flatnonzero(missed)[:5]
 
     def order(self, request: Json, answer: Json) -> Iterator[Verdict]:
         """The first page of a sorted search."""

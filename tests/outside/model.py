@@ -1,8 +1,8 @@
 """What each index must hold at each commit, worked out from the recorded writes alone.
 
-Content depends on document and revision only, so an index's state is two numbers a document: its highest put
-and its highest delete. A batch is in every commit from the acknowledged one on. If an earlier attempt got a
-5xx or no answer, the batch may also be, whole, in any commit not yet seen when that attempt began.
+Content depends on document and version only, so an index's state is two numbers a document: its highest
+version and its highest delete. A batch is in every commit from the acknowledged one on. If an earlier attempt
+got a 5xx or no answer, the batch may also be, whole, in any commit not yet seen when that attempt began.
 """
 
 import itertools
@@ -15,7 +15,7 @@ from datetime import datetime
 from functools import cached_property
 
 import numpy as np
-from corpus import INDEXES, Json, Numbers, Scores, number
+from corpus import DRAFTS, INDEXES, Flags, Json, Numbers, Scores, number, version_of
 from history import LOST
 
 # The check's name, whether it passed, and the evidence.
@@ -23,26 +23,39 @@ Verdict = tuple[str, Json, object]
 # Stands for the revision that a seal rule deletes, which is the highest there is.
 FOREVER = 2**31 - 1
 CHECKPOINT_CHANGES = 20_000
+RETENTION_SECONDS = 60
 
 
 def seconds(timestamp: str) -> float:
     return datetime.fromisoformat(timestamp).timestamp()
 
 
+def versions(changes: Numbers) -> Numbers:
+    return changes[:, 1] * DRAFTS + changes[:, 3]
+
+
 @dataclass(frozen=True)
 class State:
-    puts: Numbers
+    versions: Numbers
     deletes: Numbers
+
+    @cached_property
+    def puts(self) -> Numbers:
+        return self.versions // DRAFTS
 
     @cached_property
     def held(self) -> Numbers:
         return np.where(self.puts > self.deletes, self.puts, 0)
 
     def plus(self, changes: Numbers) -> "State":
-        state = State(self.puts.copy(), self.deletes.copy())
-        np.maximum.at(state.puts, changes[:, 0], changes[:, 1])
+        state = State(self.versions.copy(), self.deletes.copy())
+        np.maximum.at(state.versions, changes[:, 0], versions(changes))
         np.maximum.at(state.deletes, changes[:, 0], changes[:, 2])
         return state
+
+    def is_changed_by(self, changes: Numbers) -> bool:
+        docs = changes[:, 0]
+        return bool(((versions(changes) > self.versions[docs]) | (changes[:, 2] > self.deletes[docs])).any())
 
 
 @dataclass
@@ -59,11 +72,11 @@ class Batch:
 
     @cached_property
     def changes(self) -> Numbers:
-        return np.array(self.request["changes"], np.int32).reshape(-1, 3)
+        return np.array(self.request["changes"], np.int32).reshape(-1, 4)
 
 
 def joined(batches: Iterable[Batch]) -> Numbers:
-    return np.concatenate([np.zeros((0, 3), np.int32), *(batch.changes for batch in batches)])
+    return np.concatenate([np.zeros((0, 4), np.int32), *(batch.changes for batch in batches)])
 
 
 class Ledger:
@@ -106,9 +119,13 @@ def reported(record: Json) -> dict[str, Json]:
     """For each index that a good answer speaks of, the object with its `commit` and `commit_time`."""
     if record["status"] != 200:
         return {}
-    if record["kind"] in ("read", "write"):
+    if record["kind"] in ("read", "write", "stamp"):
         return {record["index"]: record["answer"]}
-    return dict(record["answer"]["stages"]) if record["kind"] in ("search", "page", "get") else {}
+    return (
+        dict(record["answer"]["stages"])
+        if record["kind"] in ("search", "page", "since", "link", "get")
+        else {}
+    )
 
 
 def gather(records: list[Json]) -> list[Batch]:
@@ -132,10 +149,33 @@ def deletes_by_erasures(records: list[Json]) -> Iterator[Batch]:
     for record in records:
         if "spread_after" in record and record["status"] == 200:
             rows, commit = record["answer"]["documents"], record["answer"]["commit"]
-            changes = [[number(id_), 0, min(deleted, FOREVER)] for id_, _, deleted, _ in rows]
+            changes = [[number(id_), 0, min(deleted, FOREVER), 0] for id_, _, deleted, _ in rows]
             yield Batch(
                 record["index"], {"changes": changes}, math.inf, commit=commit, after=record["spread_after"]
             )
+
+
+def sweeps(records: list[Json], having: str) -> Iterator[tuple[Json, float]]:
+    """The first request of each seal that has this note, and the time from which that seal holds."""
+    attempts = defaultdict(list)
+    for record in records:
+        if having in record:
+            attempts[record.get("sweep", record["batch"])].append(record)
+    for tries in attempts.values():
+        last = tries[-1]
+        has_ended = last["status"] == 200 and (
+            last["answer"]["rule"]["swept"] if last["kind"] == "rule" else not last["answer"].get("cursor")
+        )
+        yield tries[0], last["end"] if has_ended else math.inf
+
+
+def veils(records: list[Json]) -> Iterator[Batch]:
+    """Each names the highest version that it hides. A sweep leaves none if that version has expired."""
+    for first, made in sweeps(records, "veils"):
+        is_sure = made < first.get("replaced", math.inf) + RETENTION_SECONDS
+        yield Batch(
+            "keyword", {"changes": first["veils"]}, first["start"], acknowledged=made if is_sure else math.inf
+        )
 
 
 class Model:
@@ -152,13 +192,17 @@ class Model:
         named += [number(id_) for record in records for id_ in record["request"].get("ids", [])]
         self.documents = 1 + max(int(joined(batches)[:, 0].max()), *named)
         self.batches = {index: [batch for batch in batches if batch.index == index] for index in INDEXES}
+        veiling = list(veils(records))
+        self.veils = {key: Ledger(self.documents, veiling, key) for key in ("sent", "acknowledged")}
+        self.last_veils = self.veils["sent"].through(math.inf).versions
         self.first = {
             key: {index: self.first_puts(index, key) for index in INDEXES}
             for key in ("sent", "acknowledged", "commit", "commit_time")
         }
         self.ruled_at = np.full(self.documents, math.inf)
         self.sweepable_at = np.full(self.documents, math.inf)
-        for batch in self.deletes_by_rules(records):
+        self.swept_through = np.zeros(self.documents, np.int32)
+        for batch in self.deletes_by_filters(records):
             batches.append(batch)
             self.batches["keyword"].append(batch)
         for batch in batches:
@@ -176,32 +220,35 @@ class Model:
             self.delete_commits[index] = Sightings((b.acknowledged, int(b.commit)) for b in deleting)
 
     def first_puts(self, index: str, key: str) -> Scores:
-        """For each document, the least value of `key` among the batches that put it."""
+        """For each document, the least value of `key` among the batches that put it, veiled ones aside."""
         least = np.full(self.documents, math.inf)
         for batch in self.batches[index]:
-            np.minimum.at(least, batch.changes[batch.changes[:, 1] > 0, 0], getattr(batch, key))
+            docs = batch.changes[:, 0]
+            put = docs[self.outlasts_veils(index, docs, versions(batch.changes))]
+            np.minimum.at(least, put, getattr(batch, key))
         return least
 
-    def deletes_by_rules(self, records: list[Json]) -> Iterator[Batch]:
-        """A rule deletes a filing once both exist, at a commit that nobody is told."""
-        attempts = defaultdict(list)
-        for record in records:
-            if record["kind"] == "rule":
-                attempts[record["batch"]].append(record)
+    def outlasts_veils(self, index: str, docs: Numbers, puts: Numbers) -> Flags:
+        """Which of these versions no veil of the run covers. A veil takes all the vectors of its revision."""
+        return (puts if index == "keyword" else puts - puts % DRAFTS) > self.last_veils[docs]
+
+    def deletes_by_filters(self, records: list[Json]) -> Iterator[Batch]:
+        """A seal by filter deletes a filing that matches once both exist, at a commit that nobody is told."""
         first = {key: times["keyword"] for key, times in self.first.items()}
-        for tries in attempts.values():
-            made = tries[-1]["end"] if tries[-1]["status"] == 200 else math.inf
+        for seal, made in sweeps(records, "docs"):
+            through = seal["request"].get("through", FOREVER)
             later = (reported(record).get("keyword", {}) for record in records if record["start"] > made)
             swept_by = next(
                 (stage["deletes_through"] for stage in later if "deletes_through" in stage), math.inf
             )
-            for doc in tries[0]["docs"]:
-                self.ruled_at[doc] = made
-                both_sent = max(tries[0]["start"], first["sent"][doc])
+            for doc in seal["docs"]:
+                self.ruled_at[doc] = made if through == FOREVER else math.inf
+                self.swept_through[doc] = through
+                both_sent = max(seal["start"], first["sent"][doc])
                 self.sweepable_at[doc] = min(self.sweepable_at[doc], both_sent)
                 yield Batch(
                     "keyword",
-                    {"changes": [[doc, 0, FOREVER]]},
+                    {"changes": [[doc, 0, through, 0]]},
                     sent=both_sent,
                     in_doubt=True,
                     acknowledged=max(made, first["acknowledged"][doc]),
@@ -212,28 +259,46 @@ class Model:
         """Whether an erasure's deletes may be in a commit that expired before it could be read."""
         return any(batch.index == index and batch.after < commit < batch.commit for batch in self.spread)
 
-    def states(self, index: str, commit: int) -> list[State]:
-        """Every state that the index may have at the commit."""
-        certain = self.saved[index].through(commit)
-        unsure = [batch for batch in self.doubts[index] if batch.after < commit < batch.commit]
-        subsets = (
-            landed for count in range(len(unsure)) for landed in itertools.combinations(unsure, count + 1)
-        )
-        return [certain, *(certain.plus(joined(landed)) for landed in subsets)]
+    def unsure(self, index: str, commit: int) -> list[Batch]:
+        return [batch for batch in self.doubts[index] if batch.after < commit < batch.commit]
+
+    def states(self, commits: dict[str, int]) -> Iterator[dict[str, State]]:
+        """Every state that the indexes may have at these commits, one at a time, the likeliest first."""
+        certain = {index: self.saved[index].through(commit) for index, commit in commits.items()}
+        yield certain
+        unsure = [batch for index, commit in commits.items() for batch in self.unsure(index, commit)]
+        unsure = [batch for batch in unsure if certain[batch.index].is_changed_by(batch.changes)]
+        for count in range(len(unsure)):
+            for landed in itertools.combinations(unsure, count + 1):
+                yield {
+                    index: state.plus(joined(batch for batch in landed if batch.index == index))
+                    for index, state in certain.items()
+                }
 
 
 class Seals:
-    """Each document's highest revision that a request must treat as sealed, and the highest that it may."""
+    """Each document's highest revision that a request must treat as deleted, and the highest that it may.
+
+    `must_veil` and `may_veil` are the same for veils, but have versions of the text.
+    """
 
     def __init__(self, model: Model, record: Json) -> None:
         self.must = model.acknowledged.through(record["start"]).deletes
         self.may = model.sent.through(record["end"]).deletes
+        self.must_veil = model.veils["acknowledged"].through(record["start"]).versions
+        self.may_veil = model.veils["sent"].through(record["end"]).versions
         self.ruled = model.ruled_at < record["start"]
         self.may_be_swept = model.sweepable_at < record["end"]
 
-    def shown(self, doc: int, revisions: Json) -> Iterator[Verdict]:
-        yield "sealed.shown", min(revisions.values()) > self.must[doc], (doc, revisions)
+    def shown(self, doc: int, hit: Json) -> Iterator[Verdict]:
+        yield "sealed.shown", min(hit["revisions"].values()) > self.must[doc], (doc, hit["revisions"])
         yield "sealed.rule", not self.ruled[doc], doc
+        if self.must_veil[doc]:
+            yield "veiled.shown", version_of(hit) > self.must_veil[doc], hit
 
-    def may_cover(self, doc: int, revisions: Json) -> bool:
-        return bool(min(revisions.values()) <= self.may[doc])
+    def may_cover(self, doc: int, hit: Json) -> bool:
+        return bool(min(hit["revisions"].values()) <= self.may[doc] or version_of(hit) <= self.may_veil[doc])
+
+    def surely_public(self, keyword: State) -> Flags:
+        """The documents with no delete at all, and no veil over the text that this state has."""
+        return np.asarray((self.may == 0) & ((self.may_veil == 0) | (keyword.versions > self.may_veil)))

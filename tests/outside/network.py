@@ -33,27 +33,40 @@ def callers(processes: dict[str, int]) -> dict[End, str]:
 
 
 class Network:
-    """`routes` leads from each node's advertised address to the one that it listens on."""
-
-    def __init__(self, routes: dict[str, str], processes: Callable[[], dict[str, int]]) -> None:
-        self.routes, self.processes = routes, processes
+    def __init__(self, processes: Callable[[], dict[str, int]]) -> None:
+        self.processes = processes
+        # From each node's advertised address to the one that it listens on.
+        self.routes: dict[str, str] = {}
         self.cut: set[tuple[str, str]] = set()
         self.slow: set[str] = set()
         self.owners: dict[End, str] = {}
-        threading.Thread(target=asyncio.run, args=(self.serve(),), daemon=True).start()
+        self.severings = 0
+        self.loop = asyncio.new_event_loop()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+    def add(self, advertised: str, listening: str) -> None:
+        self.routes[advertised] = listening
+        server = asyncio.start_server(self.relay, *host_and_port(advertised))
+        asyncio.run_coroutine_threadsafe(server, self.loop).result()
 
     def disturb(self, cut: set[tuple[str, str]], slow: set[str], seconds: float) -> None:
         """`cut` has pairs of sender and receiver. Their bytes wait, as TCP's do while packets are dropped."""
+        self.hold(cut, slow, seconds)
+        self.cut, self.slow = set(), set()
+
+    def sever(self, cut: set[tuple[str, str]], seconds: float, kill: Callable[[], None]) -> None:
+        """A cut that ends in the death of one side, so that the bytes which were waiting never arrive."""
+        self.hold(cut, set(), seconds)
+        kill()
+        self.severings += 1
+        self.cut = set()
+
+    def hold(self, cut: set[tuple[str, str]], slow: set[str], seconds: float) -> None:
         end = time.monotonic() + seconds
         while time.monotonic() < end:
             self.owners = callers(self.processes())
             self.cut, self.slow = cut, slow
             time.sleep(0.2)
-        self.cut, self.slow = set(), set()
-
-    async def serve(self) -> None:
-        servers = [await asyncio.start_server(self.relay, *host_and_port(address)) for address in self.routes]
-        await asyncio.gather(*(server.serve_forever() for server in servers))
 
     async def relay(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         target = "{}:{}".format(*writer.get_extra_info("sockname"))
@@ -73,8 +86,11 @@ class Network:
     async def pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, *ends: End) -> None:
         with suppress(OSError):
             while data := await reader.read(CHUNK_BYTES):
+                severings = self.severings
                 while self.is_held(ends):
                     await asyncio.sleep(0.1)
+                if severings != self.severings:
+                    break
                 if any(self.owners.get(end, end) in self.slow for end in ends):
                     await asyncio.sleep(random.expovariate(1 / MEAN_DELAY_SECONDS))
                 writer.write(data)

@@ -1,5 +1,6 @@
 """A cluster of local processes, with keys and TLS, whose network and clocks can be made to go wrong."""
 
+import itertools
 import json
 import os
 import random
@@ -11,31 +12,39 @@ import subprocess
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 from corpus import Json
+from history import EVENTS
 from network import Network
 
-PARTITIONS, REPLICAS, GATEWAYS = 2, 3, 2
+REPLICAS = 3
+ZONES = "abc"
+# How many a cluster may use, with the nodes that splits and lost zones add.
+PORTS = 100
 RECOVERY_SECONDS = 120
 # Long enough that the status no longer shows what a node was before its fault.
 STATUS_SECONDS = 4
 KEYS = {"admin": "admin", "ann": "search", "bob": "search"}
 
 
-def free_addresses(host: str, count: int) -> list[str]:
-    listeners = [socket.create_server((host, 0)) for _ in range(count)]
-    addresses = [f"{host}:{listener.getsockname()[1]}" for listener in listeners]
+def free_ports(host: str) -> list[int]:
+    listeners = [socket.create_server((host, 0)) for _ in range(PORTS)]
+    ports = [listener.getsockname()[1] for listener in listeners]
     for listener in listeners:
         listener.close()
-    return addresses
+    return ports
 
 
 @dataclass(frozen=True)
 class Layout:
     logs: int = 3
-    shards: int = PARTITIONS * REPLICAS
+    spare_logs: int = 0
+    partitions: int = 2
+    shards: int | None = None
+    first_port: int | None = None
     # Not 127.0.0.1, where an outgoing connection may take the port of a node that is down.
     host: str = "127.0.0.2"
     faketime: str | None = None
@@ -43,10 +52,14 @@ class Layout:
 
 @dataclass
 class Node:
+    binary: str
     role: str
     address: str
+    zone: str
+    url: str | None
     folder: Path
-    command: list[str]
+    # The rest of its command line. A switch has the value None.
+    options: Json
     faketime: str | None
     process: subprocess.Popen[bytes] | None = None
 
@@ -64,8 +77,14 @@ class Node:
             "NO_FAKE_STAT": "1",
         }
         environment = os.environ | faked if self.faketime else None
+        options = {"role": self.role, "advertise": self.address, "zone": self.zone, "data": self.folder}
+        words = [
+            f"--{key}={value}" if value else f"--{key}" for key, value in (options | self.options).items()
+        ]
         with self.folder.with_suffix(".log").open("a") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, env=environment)
+            self.process = subprocess.Popen(
+                [self.binary, "node", *words], stdout=log, stderr=log, env=environment
+            )
 
     def signal(self, number: int) -> None:
         if self.process:
@@ -76,6 +95,12 @@ class Node:
             self.process.kill()
             self.process.wait()
             self.process = None
+
+    def lose_disk(self, leaving: str) -> None:
+        """Leaves an `empty` disk, or the `old` one of the last copy if there is one."""
+        shutil.rmtree(self.folder)
+        if leaving == "old" and self.folder.with_suffix(".old").exists():
+            shutil.copytree(self.folder.with_suffix(".old"), self.folder)
 
     def back_up(self) -> None:
         """Copies the folder as a power cut would leave it."""
@@ -90,25 +115,41 @@ class Cluster:
     def __init__(self, binary: str, folder: Path, layout: Layout, seed: int) -> None:
         self.binary, self.folder, self.rng = binary, folder, random.Random(seed)
         self.nodes: list[Node] = []
-        self.urls: list[str] = []
+        self.layout = layout
         self.counts: Counter[str] = Counter()
+        self.numbers = itertools.count()
+        first = layout.first_port
+        ports = range(first, first + PORTS) if first else free_ports(layout.host)
+        self.addresses = [f"{layout.host}:{port}" for port in ports]
+        # The log nodes are added first, and each node takes its advertised address from this end.
+        self.join = self.addresses[: layout.logs]
+        self.network = Network(lambda: {n.address: p.pid for n in self.nodes if (p := n.process)})
         self.make_keys(layout.host)
-        roles = ["log"] * layout.logs + ["shard"] * layout.shards + ["gateway"] * GATEWAYS
-        spare = free_addresses(layout.host, 2 * len(roles) + GATEWAYS)
-        routes = {spare.pop(): spare.pop() for _ in roles}
-        self.join = ",".join(list(routes)[: layout.logs])
-        for number, (role, address) in enumerate(zip(roles, routes, strict=True)):
-            data = folder / f"{role}-{number}"
-            options = {"role": role, "data": data, "listen": routes[address], "advertise": address}
-            options |= {"join": self.join, "cluster-key": folder / "cluster.pem", "zone": "abc"[number % 3]}
-            if role == "gateway":
-                options |= {"http": spare.pop(), "api-keys": folder / "keys.json"}
-                options |= {"tls-cert": folder / "cert.pem", "tls-key": folder / "key.pem"}
-                self.urls.append(f"https://{options['http']}")
-            command = [binary, "node", *(f"--{name}={value}" for name, value in options.items())]
-            self.nodes.append(Node(role, address, data, command, layout.faketime))
-            self.nodes[-1].set_clock(0)
-        self.network = Network(routes, lambda: {n.address: p.pid for n in self.nodes if (p := n.process)})
+        shards = layout.shards or layout.partitions * REPLICAS
+        for number, role in enumerate(["log"] * (layout.logs + layout.spare_logs) + ["shard"] * shards):
+            self.add(role, ZONES[number % len(ZONES)])
+        self.urls = [f"https://{self.addresses.pop()}" for _ in ZONES]
+        for zone, url in zip(ZONES, self.urls, strict=True):
+            self.add("gateway", zone, url)
+
+    def add(self, role: str, zone: str, url: str | None = None) -> Node:
+        """A new node, which is not yet started. Only a gateway has a `url`."""
+        folder = self.folder
+        address = self.addresses.pop(0)
+        options: Json = {"listen": self.addresses.pop(), "join": ",".join(self.join)}
+        options["cluster-key"] = folder / "cluster.pem"
+        if url:
+            options |= {"http": url.removeprefix("https://"), "api-keys": folder / "keys.json"}
+            options |= {"tls-cert": folder / "cert.pem", "tls-key": folder / "key.pem"}
+        data = folder / f"{role}-{next(self.numbers)}"
+        node = Node(self.binary, role, address, zone, url, data, options, self.layout.faketime)
+        node.set_clock(0)
+        self.network.add(address, options["listen"])
+        self.nodes.append(node)
+        return node
+
+    def having(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
 
     def make_keys(self, host: str) -> None:
         def run(program: str, words: str) -> bytes:
@@ -134,14 +175,15 @@ class Cluster:
 
     def start(self) -> None:
         self.start_stopped()
-        sizes = ["--partitions", str(PARTITIONS), "--replicas", str(REPLICAS)]
-        subprocess.run(
-            [self.binary, "init", "--join", self.join, *sizes, f"--cluster-key={self.folder}/cluster.pem"],
-            check=True,
-        )
+        sizes = f"--partitions={self.layout.partitions}", f"--replicas={REPLICAS}"
+        self.command("init", *sizes).check_returncode()
         self.recover()
         for node in self.nodes:
             node.back_up()
+
+    def command(self, *words: str) -> subprocess.CompletedProcess[bytes]:
+        access = f"--join={','.join(self.join)}", f"--cluster-key={self.folder}/cluster.pem"
+        return subprocess.run([self.binary, *words, *access], stdin=subprocess.DEVNULL)
 
     def start_stopped(self, nodes: list[Node] | None = None) -> None:
         for node in nodes or self.nodes:
@@ -168,16 +210,31 @@ class Cluster:
 
     def recover(self, nodes: list[Node] | None = None) -> None:
         """Waits until these nodes, or all, are ready, since the promises allow one lost disk at a time."""
-        deadline = time.monotonic() + RECOVERY_SECONDS
+        wanted = {node.address for node in nodes or self.nodes}
+
+        def is_ready(status: Json) -> bool:
+            return wanted <= {entry["address"] for entry in status["nodes"] if entry["state"] == "ready"}
+
         self.start_stopped(nodes)
         time.sleep(STATUS_SECONDS)
+        self.wait_for("recover", is_ready, nodes)
+
+    def wait_for(
+        self, what: str, has_happened: Callable[[Json], object], nodes: list[Node] | None = None
+    ) -> Json:
+        """Returns the first status that passes, and meanwhile keeps these nodes, or all, running."""
+        deadline = time.monotonic() + RECOVERY_SECONDS
         while time.monotonic() < deadline:
-            ready = {entry["address"] for entry in self.status()["nodes"] if entry["state"] == "ready"}
-            if ready >= {node.address for node in nodes or self.nodes}:
-                return
+            if (status := self.get("status")) and has_happened(status):
+                return status
             self.start_stopped(nodes)
-            time.sleep(0.5)
-        raise SystemExit(f"the cluster did not recover: {self.status()}")
+            time.sleep(0.2)
+        raise SystemExit(f"the cluster did not {what}: {self.status()}")
+
+    def record(self, kind: str, start: float, **facts: Json) -> None:
+        """Tells the judge of an event that ends now."""
+        with (self.folder / EVENTS).open("a") as file:
+            print(json.dumps({"kind": kind, "start": start, "end": time.monotonic()} | facts), file=file)
 
     def note(self, kind: str, detail: str) -> None:
         self.counts[kind] += 1

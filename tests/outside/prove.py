@@ -1,19 +1,23 @@
 """Shows that every check can fail: plants one kind of lie at a time in a short history that passes."""
 
 import argparse
-import copy
+import itertools
+import multiprocessing
 import random
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from corpus import INDEXES, VOLUMES, Json, name
+from corpus import DRAFTS, INDEXES, VOLUMES, Json, name, number, version_of
 from history import load
-from judge import assess, default_processes
+from judge import Judge, assess, default_processes
 
 # Changes one record in place. Records that lack what it changes are left as they were.
 Lie = Callable[[Json], object]
 OLD = "2000-01-01T00:00:00.000Z"
+# The history. Each lie is planted in a process of its own, which inherits these.
+HEADER: Json = {}
+NUMBERED: dict[int, Json] = {}
 
 
 def in_answer(kind: str, **changes: Json) -> Lie:
@@ -63,7 +67,7 @@ def drop_best(stage: str) -> Lie:
 def seal_everything(record: Json) -> None:
     """As if every batch had also deleted what it put, and the cluster had ignored that."""
     record["request"]["changes"] = [
-        [doc, put, max(put, old)] for doc, put, old in record["request"]["changes"]
+        [doc, put, max(put, old), draft] for doc, put, old, draft in record["request"]["changes"]
     ]
 
 
@@ -78,6 +82,53 @@ def cite_another_page(record: Json) -> None:
 
 def lower_dense_staleness(record: Json) -> None:
     record["answer"]["stages"]["dense"]["staleness_ms"] -= 200
+
+
+def first_draft_wins(hits: list[Json]) -> None:
+    for hit in hits:
+        hit["fields"]["mark"] = f"mark-{number(hit['id'])}-{version_of(hit) // DRAFTS * DRAFTS}-end"
+
+
+def read_drafts(marked: str, change: Callable[[int | None], int | None]) -> Lie:
+    return lambda record: (
+        marked in record and [row.append(change(row.pop())) for row in record["answer"]["documents"]]
+    )
+
+
+def as_before(note: str) -> Lie:
+    """Gives the hits of the earlier answer that the note names, whatever has been sealed since."""
+    return lambda record: record["answer"].update(hits=NUMBERED[record[note]]["answer"]["hits"])
+
+
+def hide_corrections(hits: list[Json]) -> None:
+    hits[:] = [hit for hit in hits if version_of(hit) % DRAFTS == 0]
+
+
+def in_last_page(change: Callable[[list[Json]], object]) -> Lie:
+    return lambda record: not record["answer"]["cursor"] and in_hits(change, "follows")(record)
+
+
+def skip_commits(record: Json) -> None:
+    """Each link is right by itself, but its `since` is later than the commits that the last one searched."""
+    earlier = NUMBERED[record["follows"]]["follows"]
+    record["follows"] = record["follows"] if earlier is None else earlier
+
+
+def stall_without_zone(record: Json) -> None:
+    """One surviving gateway answers no search for eleven seconds."""
+    for event in HEADER["events"]:
+        if (
+            event["kind"] == "zone"
+            and record["url"] == event["urls"][0]
+            and 0 < record["end"] - event["start"] < 11
+        ):
+            refused("canary", 503, "unavailable")(record)
+
+
+def lose_with_zone(record: Json) -> None:
+    """As if each batch of a zone's last second had had one more put, which went with the zone."""
+    if any(event["kind"] == "zone" and 0 < event["start"] - record["end"] < 1 for event in HEADER["events"]):
+        record["request"]["changes"].append([1, 10**4, 0, 0])
 
 
 ALL_MISSING = in_answer("missing", documents=[{"id": name(doc), "since": OLD} for doc in range(900)])
@@ -99,7 +150,7 @@ LIES: dict[str, Lie] = {
     "commit.at": in_request("at", 1),
     "commit.one_time": in_answer("read", commit_time=OLD),
     "commit.time_order": in_answer("write", commit_time=OLD),
-    "session.forward": in_request("session", ".".join(["999999999"] * len(INDEXES))),
+    "session.forward": in_request("session", ".".join([str(2**53)] * len(INDEXES))),
     "session.returned": in_answer("search", session="0.0.0"),
     "staleness.limit": in_request("max_staleness_ms", 1),
     "staleness.not_understated": in_stages(staleness_ms=0),
@@ -118,7 +169,7 @@ LIES: dict[str, Lie] = {
     "sealed.shown": seal_everything,
     "sealed.receipt": seal_everything,
     "sealed.rule": rule_more,
-    "sealed.read": in_rows(3, True),
+    "sealed.read": in_rows(3, 0),
     "sealed.looks_unknown": in_rows(2, 1),
     "sealed.missing": ALL_MISSING,
     "sealed.deletes_through": in_stages(deletes_through=1),
@@ -155,37 +206,84 @@ LIES: dict[str, Lie] = {
     "holds.private": lambda record: [hold.update(owner="another") for hold in record["answer"]["holds"]],
     "holds.listed": in_answer("holds", holds=[]),
     "holds.release": accepted("bad_release"),
+    "stamps.hit": in_hits(first_draft_wins),
+    "stamps.read": read_drafts("final", lambda draft: draft and draft - 1),
+    "stamps.late_copy": read_drafts("after_copy", lambda draft: draft and 0),
+    "stamps.superseded": lambda record: record["answer"]["superseded"].clear(),
+    "veiled.shown": as_before("repeats"),
+    "veiled.receipt": as_before("cites"),
+    "veiled.text": read_drafts("index", lambda draft: draft or 0),
+    "veiled.vectors": read_drafts("index", lambda draft: draft or 0),
+    "veiled.spares_correction": in_hits(hide_corrections),
+    "since.complete": in_last_page(list.pop),
+    "since.complete, over a gap": skip_commits,
+    "since.once": in_last_page(lambda hits: hits.append(hits[0])),
+    "since.only_new": as_before("follows"),
+    "since.one_view": lambda record: record["previous"] and in_stages(commit=1)(record),
+    "since.known": in_answer("since", warnings=[{"code": "unknown_since"}]),
+    "zones.goes_on": stall_without_zone,
+    "saved.read_back, after a lost zone": lose_with_zone,
+    "split.ends": lambda _: [event.update(partitions=0) for event in HEADER["events"]],
+    "split.repeat": NUDGED,
+    "split.repeat_approximate": NUDGED,
+    "split.cursor": in_hits(list.pop, "whole"),
+    "split.receipt": in_hits(list.pop, "cites"),
+    "split.since": in_last_page(list.pop),
+    "erased.only_sealed": in_rows(2, 10**6),
+    "erased.finishes": in_answer("erasure", phase="cleaning"),
     "errors.code": refused("repeats", 500, "internal"),
     "run.made_checks": refused("cites", 503, "unavailable"),
 }
+# These judge the sum of many answers.
+TALLIED = ("full.recall", "run.made_checks")
 
 
-# Only a history with an erasure can show these.
-ERASURE_LIES: dict[str, Lie] = {
-    "erased.only_sealed": in_rows(2, 10**6),
-    "erased.finishes": in_answer("erasure", phase="cleaning"),
-}
+def check_of(lie: str) -> str:
+    return lie.split(",")[0]
+
+
+def plant(lie: str) -> None:
+    """Exits with 0 if the lie's check then fails."""
+    check, records = check_of(lie), list(NUMBERED.values())
+    for record in records:
+        with suppress(AttributeError, LookupError, TypeError, ValueError):
+            LIES[lie](record)
+    if check in TALLIED:
+        raise SystemExit(check not in assess(HEADER, records, 2).violations)
+    judge = Judge(HEADER, records)
+    answers = (judge.verdicts(record) for record in random.sample(records, len(records)))
+    verdicts = itertools.chain(judge.overall(), itertools.chain.from_iterable(answers))
+    raise SystemExit(all(passed for name, passed, _ in verdicts if name == check))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("history", type=Path, help="about a minute of drive.py, with 2,000 documents")
-    header, records = load(parser.parse_args().history)
+    parser.add_argument("history", type=Path, help="a minute or two of drive.py, with 2,000 documents")
+    parser.add_argument("--only", default="", help="how the names of the checks to prove begin")
+    options = parser.parse_args()
+    header, records = load(options.history)
     honest = assess(header, records, default_processes())
     if honest.violations:
         raise SystemExit("this history fails already; give one that passes")
-    lies = LIES | (ERASURE_LIES if "erased.finishes" in honest.checks else {})
-    missed = sorted(honest.checks.keys() - lies.keys())
-    for check, lie in lies.items():
-        planted = copy.deepcopy(records)
-        for record in planted:
-            with suppress(AttributeError, LookupError, TypeError, ValueError):
-                lie(record)
-        is_caught = check in assess(header, planted, default_processes(), until=check).violations
-        print(f"{check:34} {'caught' if is_caught else 'MISSED'}", flush=True)
-        if not is_caught:
-            missed.append(check)
-    raise SystemExit(f"not shown to fail: {', '.join(missed)}" if missed else 0)
+    HEADER.update(header)
+    NUMBERED.update((record["n"], record) for record in records)
+    made = {check for check in honest.checks if check.startswith(options.only)}
+    missed = sorted(made - LIES.keys())
+    lies = [lie for lie in LIES if check_of(lie) in made]
+    for first in range(0, len(lies), default_processes()):
+        group = lies[first : first + default_processes()]
+        trials = {
+            lie: multiprocessing.get_context("fork").Process(target=plant, args=(lie,)) for lie in group
+        }
+        for trial in trials.values():
+            trial.start()
+        for lie, trial in trials.items():
+            trial.join()
+            print(f"{lie:38} {'MISSED' if trial.exitcode else 'caught'}", flush=True)
+            missed += [lie] if trial.exitcode else []
+    if missed or not lies:
+        raise SystemExit(f"not shown to fail: {', '.join(missed) or 'any check'}")
+    print(f"{len(lies)} lies planted, and all caught")
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ from model import Seals, Verdict
 
 
 def maybe_sealed(hit: Json, seals: Seals) -> bool:
-    return seals.may_cover(number(hit["id"]), hit["revisions"])
+    return seals.may_cover(number(hit["id"]), hit)
 
 
 def repeat(first: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
@@ -48,5 +48,5 @@ def receipt(cited: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
         if rank in answer["withheld"]:
             yield "citable.withheld", maybe_sealed(hit, seals), (rank, cited["n"])
     for hit in answer["hits"]:
-        for _, passed, evidence in seals.shown(number(hit["id"]), hit["revisions"]):
-            yield "sealed.receipt", passed, evidence
+        for name, passed, evidence in seals.shown(number(hit["id"]), hit):
+            yield f"{name.split('.')[0]}.receipt", passed, evidence

@@ -64,14 +64,19 @@ class Run:
         self.saved = "0.0.0"
         self.searches: deque[Json] = deque(maxlen=1500)
         self.receipts: list[Json] = []
-        # As acknowledged: each index's highest put and delete of each document, and each delete's commit.
+        # The searches that were made under holds.
+        self.held: list[Json] = []
+        self.no_erasure = threading.Lock()
+        # As acknowledged: an index's highest put and delete of each document, its commits, and each delete's.
         self.newest: dict[str, dict[int, tuple[int, int]]] = {index: {} for index in INDEXES}
+        self.commits: dict[str, set[int]] = {index: set() for index in INDEXES}
         self.delete_commits: dict[tuple[str, int, int], int] = {}
 
     def note_saved(self, index: str, changes: list[Change], answer: Json) -> None:
         with self.lock:
             self.saved = merge(self.saved, answer["session"])
-            for doc, put, delete in changes:
+            self.commits[index].add(answer["commit"])
+            for doc, put, delete, _ in changes:
                 old_put, old_delete = self.newest[index].get(doc, (0, 0))
                 self.newest[index][doc] = max(put, old_put), max(delete, old_delete)
                 if delete:
@@ -85,6 +90,19 @@ class Run:
             if record["status"] == 200 or time.monotonic() > self.give_up:
                 return record
             time.sleep(0.2)
+
+    def stamp(self, index: str) -> Json:
+        """What to add to a batch whose content is fixed. It is empty only if the run has given up."""
+        record = self.insist("stamp", "POST", f"/v1/indexes/{index}/write", {"ops": []}, index=index)
+        return {"stamp": record["answer"]["commit"]} if record["status"] == 200 else {}
+
+    def write(self, index: str, body: Json, summary: Json, **notes: Json) -> Json:
+        """Sends a batch until it is saved. The history has `summary` in its place."""
+        path = f"/v1/indexes/{index}/write"
+        record = self.insist("write", "POST", path, body, index=index, request=summary, **notes)
+        if record["status"] == 200:
+            self.note_saved(index, summary["changes"], record["answer"])
+        return record
 
     def query(self) -> Json:
         """A search whose hits are all of its candidates, so that each stage can be judged whole."""
@@ -140,7 +158,7 @@ class Run:
         def summarise(answer: Json) -> Json:
             """Content is too large to record, so each entry keeps only whether it is right."""
             rows = [
-                [e["id"], e["revision"] or 0, e["deleted_revision"] or 0, self.pool.is_content(index, doc, e)]
+                [e["id"], e["revision"] or 0, e["deleted_revision"] or 0, self.pool.draft_in(index, doc, e)]
                 for doc, e in zip(docs, answer["documents"], strict=True)
             ]
             return answer | {"documents": rows}

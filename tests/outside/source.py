@@ -29,14 +29,26 @@ class Source:
         self.bulk_numbers = (doc for doc in itertools.count() if doc % BUSY_EVERY)
         self.busy: deque[int] = deque()
         self.bulk: list[int] = []
+        self.amended: list[int] = []
         self.pending: dict[str, list[tuple[float, Change]]] = {index: [] for index in INDEXES}
 
     def add_bulk(self, count: int) -> list[Change]:
         """New documents that the caller is to deliver."""
-        docs = list(itertools.islice(self.bulk_numbers, count))
+        docs = self.reserve(count)
         self.bulk += docs
-        self.revisions |= dict.fromkeys(docs, 1)
         return [Change(doc, 1, 0) for doc in docs]
+
+    def add_amended(self) -> int:
+        [doc] = self.reserve(1)
+        self.amended.append(doc)
+        return doc
+
+    def reserve(self, count: int) -> list[int]:
+        """Numbers for documents that the source itself does not change."""
+        with self.lock:
+            docs = list(itertools.islice(self.bulk_numbers, count))
+        self.revisions |= dict.fromkeys(docs, 1)
+        return docs
 
     def change_bulk(self) -> None:
         draw = random.random()

@@ -76,16 +76,17 @@ class Staleness:
     def most_missing(self, record: Json, index: str) -> int:
         own = self.model.saved[index].through(record["answer"]["stages"][index]["commit"])
         sent = self.model.sent.through(record["end"])
+        sealed = np.maximum(sent.deletes, self.model.veils["sent"].through(record["end"]).puts)
         return int(
-            np.count_nonzero((sent.puts > own.deletes) & (own.puts <= sent.deletes) & (own.puts < sent.puts))
+            np.count_nonzero((sent.puts > own.deletes) & (own.puts <= sealed) & (own.puts < sent.puts))
         )
 
     def of_missing(self, record: Json, states: dict[str, State], seals: Seals) -> Iterator[Verdict]:
         tolerated, stages = record["request"].get("tolerate_missing", 0), record["answer"]["stages"]
         first = self.model.first
         for index, stage in stages.items():
-            lacking = np.flatnonzero((states[index].puts == 0) & (seals.may == 0))
-            pinned = {other: states[other].puts[lacking] > 0 for other in INDEXES}
+            lacking = np.flatnonzero((states[index].puts == 0) & seals.surely_public(states["keyword"]))
+            pinned = {i: self.model.outlasts_veils(i, lacking, states[i].versions[lacking]) for i in INDEXES}
             got, stamped = (
                 np.min([np.where(pinned[i], first[key][i][lacking], math.inf) for i in INDEXES], axis=0)
                 for key in ("acknowledged", "commit_time")

@@ -6,12 +6,12 @@ import re
 from contextlib import suppress
 from pathlib import Path
 
-# What corpus.py puts in each id, and in a field and a word of each revision.
+# What corpus.py puts in each id, and in a field and a word of each version.
 PATTERNS = {"id": rb"outside-(\d+)-id", "field": rb"mark-(\d+)-(\d+)-end", "word": rb"zq(\d+)r(\d+)z"}
 
 
 def scan(folder: Path, erasure: int) -> str:
-    """Each file's traces by their kind: the document's number, and its revision unless the trace is an id."""
+    """Each file's traces by their kind: the document's number, and its version unless the trace is an id."""
     files = {}
     for path in folder.rglob("*"):
         with suppress(FileNotFoundError, IsADirectoryError):

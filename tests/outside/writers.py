@@ -5,7 +5,7 @@ import random
 import time
 from datetime import UTC, datetime
 
-from corpus import BUSY_EVERY, INDEXES, PREFIX, Change, Json, name
+from corpus import BUSY_EVERY, INDEXES, PREFIX, Change, Json, docket, name
 from model import FOREVER
 from run import Run, commits, hit_ids, numbers
 
@@ -51,11 +51,12 @@ class Writer:
         elif not changes:
             return False
         body |= {"wait": "searchable"} if random.random() < 0.1 else {}
-        record = run.insist("write", "POST", self.path, body, index=self.index, request=summary)
+        # Both kinds of writer may share a filing here, since they send the same content for a revision.
+        stamp = run.stamp(self.index) if self.number and changes else {}
+        record = run.write(self.index, body | stamp, summary | stamp)
         if record["status"] == 200:
             made = datetime.fromisoformat(record["answer"]["commit_time"]).timestamp()
             self.cluster_clock = made - record["end"]
-            run.note_saved(self.index, changes, record["answer"])
         return bool(record["status"] == 200)
 
     def probe(self, changes: list[Change]) -> None:
@@ -89,6 +90,24 @@ def look_for(run: Run, sealed: list[int]) -> None:
             run.get(sealed[0], "0.0.0")
 
 
+def canary(run: Run, url: str) -> None:
+    """Shows when one gateway serves: puts a document into each index again, and searches at those commits."""
+    changes = [Change(doc, 1, 0) for doc in run.source.reserve(1)]
+    while not run.stop.wait(0.2):
+        for index in INDEXES:
+            run.write(index, {"ops": run.pool.ops(index, changes)}, {"changes": changes}, url=url)
+        run.search(run.query() | {"session": run.saved}, url=url, canary=True)
+
+
+def make_rule(run: Run, body: Json, docs: list[int]) -> None:
+    sweep = next(run.serial)
+    while True:
+        record = run.insist("rule", "POST", "/v1/seal-rules", body, docs=docs, sweep=sweep)
+        if record["status"] != 200 or record["answer"]["rule"]["swept"]:
+            return
+        body = body | {"created": record["answer"]["rule"]["created"]}
+
+
 def make_rules(run: Run) -> None:
     """Each rule covers a filing that has arrived, one that is on its way, and one that comes later."""
     while not run.stop.is_set():
@@ -96,13 +115,13 @@ def make_rules(run: Run) -> None:
         run.source.edit(docs[0])
         if run.stop.wait(random.uniform(1, 4)):
             return
-        dockets = {"docket": [f"26-{doc}" for doc in docs]}
+        dockets = {"docket": [docket(doc, 0) for doc in docs]}
         run.source.edit(docs[0])
         run.source.edit(docs[1])
         found = run.search(run.query() | {"filter": dockets, "receipt": True})
         time.sleep(random.uniform(0, 0.4))
         run.source.sealed |= dict.fromkeys(docs, FOREVER)
-        run.insist("rule", "POST", "/v1/seal-rules", {"filter": dockets}, docs=docs)
+        make_rule(run, {"filter": dockets}, docs)
         look_for(run, docs)
         run.source.edit(docs[2])
         if found["status"] == 200:

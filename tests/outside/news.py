@@ -1,0 +1,33 @@
+"""Which documents a search with `since` must count as new, and which it may."""
+
+import numpy as np
+from corpus import Flags
+from model import Batch, Model, State, joined, versions
+
+
+def surely_new(model: Model, index: str, since: int, commit: int, state: State) -> Flags:
+    """Those whose version the index can't have had at `since`, or that a later stamp has put again."""
+    had = model.saved[index].through(since).plus(joined(model.unsure(index, since)))
+    again = [b for b in model.batches[index] if b.request.get("stamp", 0) > since and b.commit <= commit]
+    return np.asarray((state.versions > had.versions) | put_by(again, state))
+
+
+def possibly_new(model: Model, index: str, since: int, commit: int, state: State) -> Flags:
+    def may_have_won(batch: Batch) -> bool:
+        if batch.request.get("is_copy"):
+            return False
+        if not batch.in_doubt:
+            return since < batch.commit <= commit
+        # An unanswered attempt may land at any later time, but with a stamp it loses to its own retry.
+        return batch.after < commit and (since < batch.commit or "stamp" not in batch.request)
+
+    return put_by(list(filter(may_have_won, model.batches[index])), state)
+
+
+def put_by(batches: list[Batch], state: State) -> Flags:
+    """The documents of which one of the batches put the very version that the state has."""
+    changes = joined(batches)
+    docs = changes[:, 0]
+    flags = np.zeros(len(state.versions), bool)
+    flags[docs[versions(changes) == state.versions[docs]]] = True
+    return flags

@@ -1,0 +1,70 @@
+"""Checks of what one index says of given ids: a read's entries, and a write's `superseded`."""
+
+from collections.abc import Iterator
+
+from corpus import DRAFTS, Change, Json, name, number
+from model import FOREVER, Model, Seals, State, Verdict
+from run import numbers
+
+
+def read(model: Model, record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
+    check = "saved.read_back" if record.get("final") else "saved.read"
+    rows = record["answer"]["documents"]
+    yield check, [row[0] for row in rows] == record["request"]["ids"], "ids"
+    for id_, revision, deleted, draft in rows:
+        doc = number(id_)
+        held = int(state.held[doc])
+        must_veil, may_veil = veiling(model, record, doc, state, seals)
+        if record.get("key"):
+            must_hide = held <= seals.must[doc] or must_veil
+            allowed = {0} if must_hide else {0, held} if held <= seals.may[doc] or may_veil else {held}
+            yield "sealed.looks_unknown", revision in allowed and not deleted, (doc, revision, deleted)
+        else:
+            got = revision, min(deleted, FOREVER)
+            passed = got == (held, state.deletes[doc])
+            # A sweep also deletes the vectors of what it seals, unless their index is slow to answer.
+            if record["index"] != "keyword" and seals.may_be_swept[doc]:
+                through = model.swept_through[doc]
+                passed |= got == (held if held > through else 0, through)
+            yield check, passed, (doc, revision, deleted, held, state.deletes[doc])
+        if revision <= seals.must[doc]:
+            yield "sealed.read", draft is None, doc
+        elif must_veil:
+            yield "veiled.text" if record["index"] == "keyword" else "veiled.vectors", draft is None, doc
+        elif draft is not None or not (revision <= seals.may[doc] or may_veil):
+            due = state.versions[doc] % DRAFTS
+            stamps = "stamps.late_copy" if "after_copy" in record else "stamps.read"
+            yield stamps if due else "saved.content", draft == due, (doc, draft, due)
+
+
+def veiling(model: Model, record: Json, doc: int, state: State, seals: Seals) -> tuple[bool, bool]:
+    """Whether a veil must keep the content back, and whether it may. Vectors go by the text of their time."""
+    index, request = record["index"], record["request"]
+    if not seals.may_veil[doc]:
+        return False, False
+    if index == "keyword":
+        return state.versions[doc] <= seals.must_veil[doc], state.versions[doc] <= seals.may_veil[doc]
+    latest = (
+        min(record["end"], model.seen[index].first_seen(request["at"] + 1))
+        if "at" in request
+        else record["end"]
+    )
+    newest_text = model.received["keyword"].through(latest).versions[doc]
+    oldest_text = (
+        model.saved["keyword"].through(numbers(request.get("session", "0.0.0"))["keyword"]).versions[doc]
+    )
+    vectors = state.puts[doc] * DRAFTS
+    return max(vectors, newest_text) <= seals.must_veil[doc], max(vectors, oldest_text) <= seals.may_veil[doc]
+
+
+def superseded(model: Model, record: Json) -> Iterator[Verdict]:
+    """Judges only a clerk's stamped batch, which has one put of a filing that nobody else writes."""
+    if not record["request"].keys() >= {"is_copy", "stamp"} or "veils" in record:
+        return
+    change = Change(*record["request"]["changes"][0])
+    state = model.saved[record["index"]].through(record["answer"]["commit"])
+    seals = Seals(model, record)
+    has_lost = state.versions[change.doc] > change.version
+    if has_lost or (change.put > seals.may[change.doc] and change.version > seals.may_veil[change.doc]):
+        listed = record["answer"]["superseded"]
+        yield "stamps.superseded", listed == ([name(change.doc)] if has_lost else []), (change, listed)
