@@ -22,6 +22,7 @@ BUSY_CHANGES_A_SECOND = 15
 HOLD_SECONDS, HOLD_EVERY_SECONDS = 3600, 20
 LAST_RECEIPTS = 200
 CLERKS = 2
+STALENESS_LIMITS_MS = (150, 500, 1000, 5000)
 
 
 class Analysts:
@@ -42,7 +43,7 @@ class Analysts:
 
     def act(self, session: str) -> Json:
         run, draw = self.run, random.random()
-        limit = {"max_staleness_ms": random.choice((150, 500, 1000, 5000))} if random.random() < 0.3 else {}
+        limit = {"max_staleness_ms": random.choice(STALENESS_LIMITS_MS)} if random.random() < 0.3 else {}
         docs = [*list(run.source.busy), *random.choices(run.source.bulk, k=30)]
         if draw < 0.45 or not run.searches:
             record = run.search(run.query() | limit | ({"session": session} if draw > 0.1 else {}))
@@ -144,6 +145,16 @@ def change(run: Run, once: Callable[[], None], rate: float) -> None:
             due += random.expovariate(rate)
 
 
+def catch_up(run: Run, writers: list[Writer]) -> None:
+    """Advances the watermarks until a staleness limit is met, which on a busy machine none may have been."""
+    fresh = {"max_staleness_ms": max(STALENESS_LIMITS_MS), "tolerate_missing": 100}
+    while time.monotonic() < run.give_up:
+        for writer in writers:
+            writer.save(run.source.take(writer.index, BATCH_CHANGES), time.monotonic())
+        if run.search(run.query() | fresh | {"session": run.saved})["status"] == 200:
+            return
+
+
 def read_back(run: Run) -> None:
     """Lifts the rules, which must unseal nothing. Then asks every gateway for every document and gap."""
     listing = run.insist("admin", "GET", "/v1/seal-rules", None)
@@ -225,6 +236,7 @@ def main() -> None:
         *([Eraser(run, options.erase_after).work] if options.erase_after else []),
     ]
     supervise(run, jobs, options.seconds, options.patience)
+    catch_up(run, writers)
     # One index alone gets this document, so that the last lists of missing ones are never empty.
     writers[0].save(run.source.add_bulk(1))
     read_back(run)
