@@ -12,8 +12,13 @@ ZONE_FAULTS = ("zone_kill", "zone_pause", "zone_cut", "zone_empty", "zone_old", 
 OUTAGE_SECONDS = (15, 40)
 
 
+def spread(cluster: Cluster) -> Json:
+    """Waits for what the promise on zones needs, and returns the status."""
+    return cluster.wait_for("spread over its zones", lambda status: not status["zone_shortfalls"])
+
+
 def lose_zone(cluster: Cluster, fault: str) -> None:
-    status = cluster.wait_for("spread over its zones", lambda status: not status["zone_shortfalls"])
+    status = spread(cluster)
     leaders = [index["leader"] for index in status["indexes"].values()]
     leading = [node for node in cluster.nodes if node.address in leaders]
     zone = cluster.rng.choice(leading if leading and cluster.rng.random() < 0.7 else cluster.nodes).zone
@@ -57,13 +62,13 @@ def replace(cluster: Cluster, lost: list[Node]) -> None:
     cluster.recover()
 
     def has_handed_over(status: Json) -> bool:
-        votes = (entry["voter"] for entry in status["nodes"] if entry["address"] in heirs)
-        return not any(votes) and not status["zone_shortfalls"]
+        return not any(entry["voter"] for entry in status["nodes"] if entry["address"] in heirs)
 
-    cluster.wait_for("hand over the lost zone's work", has_handed_over)
+    cluster.wait_for("hand over the lost zone's votes", has_handed_over)
     for node in lost:
         if node.role != "gateway":
             cluster.command("admin", "forget", node.address).check_returncode()
+    spread(cluster)
     cluster.join = [heirs.get(address, address) for address in cluster.join]
     for node in cluster.nodes:
         node.options["join"] = ",".join(cluster.join)
