@@ -15,6 +15,7 @@ from corpus import INDEXES, PREFIX, Json, Pool
 from eraser import Eraser
 from followers import SAVED, Follower
 from history import Client
+from model import FOREVER
 from run import Run, commits, merge, pinned
 from writers import BATCH_CHANGES, WRITERS_PER_INDEX, Writer, canary, make_rules
 
@@ -150,7 +151,9 @@ def catch_up(run: Run, writers: list[Writer]) -> None:
     fresh = {"max_staleness_ms": max(STALENESS_LIMITS_MS), "tolerate_missing": 100}
     while time.monotonic() < run.give_up:
         for writer in writers:
-            writer.save(run.source.take(writer.index, BATCH_CHANGES), time.monotonic())
+            changes = run.source.take(writer.index, BATCH_CHANGES)
+            # The rules have been lifted by now, which the model does not know, so their filings are dropped.
+            writer.save([c for c in changes if run.source.sealed.get(c.doc) != FOREVER], time.monotonic())
         if run.search(run.query() | fresh | {"session": run.saved})["status"] == 200:
             return
 
@@ -236,10 +239,10 @@ def main() -> None:
         *([Eraser(run, options.erase_after).work] if options.erase_after else []),
     ]
     supervise(run, jobs, options.seconds, options.patience)
-    catch_up(run, writers)
     # One index alone gets this document, so that the last lists of missing ones are never empty.
     writers[0].save(run.source.add_bulk(1))
     read_back(run)
+    catch_up(run, writers)
     analysts.replay()
     run.client.close()
 

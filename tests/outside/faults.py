@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
+from dataclasses import fields, replace
 from pathlib import Path
 
 from corpus import INDEXES
@@ -277,20 +277,13 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULTS + ZONE_FAULTS + SPLIT_FAULTS, default=FAULTS)
     parser.add_argument("--partitions", type=int, default=Layout.partitions)
     parser.add_argument("--shards", type=int, help="3 a partition by default; over 6 makes relay trees")
+    parser.add_argument("--gateways", type=int, default=Layout.gateways)
     parser.add_argument("--first-port", type=int, help=f"of {PORTS} to use; any free ones by default")
     parser.add_argument("--in-order", action="store_true", help="as --once, in the order of --faults")
     parser.add_argument("--once", action="store_true", help="each fault once, however long that takes")
     options, rest = parser.parse_known_args()
     options.folder.mkdir(parents=True)
-    layout = Layout(
-        options.logs,
-        options.spare_logs,
-        options.partitions,
-        options.shards,
-        options.first_port,
-        options.host,
-        options.faketime,
-    )
+    layout = Layout(**{field.name: getattr(options, field.name) for field in fields(Layout)})
     cluster = Ordeal(os.path.abspath(options.binary), options.folder, layout, options.seed)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     history, driver = options.folder / "history.jsonl.gz", None

@@ -44,6 +44,7 @@ class Layout:
     spare_logs: int = 0
     partitions: int = 2
     shards: int | None = None
+    gateways: int = 2
     first_port: int | None = None
     # Not 127.0.0.1, where an outgoing connection may take the port of a node that is down.
     host: str = "127.0.0.2"
@@ -128,8 +129,8 @@ class Cluster:
         shards = layout.shards or layout.partitions * REPLICAS
         for number, role in enumerate(["log"] * (layout.logs + layout.spare_logs) + ["shard"] * shards):
             self.add(role, ZONES[number % len(ZONES)])
-        self.urls = [f"https://{self.addresses.pop()}" for _ in ZONES]
-        for zone, url in zip(ZONES, self.urls, strict=True):
+        self.urls = [f"https://{self.addresses.pop()}" for _ in range(layout.gateways)]
+        for zone, url in zip(itertools.cycle(ZONES), self.urls):
             self.add("gateway", zone, url)
 
     def add(self, role: str, zone: str, url: str | None = None) -> Node:

@@ -38,7 +38,13 @@ SCENARIOS = {
 def play(name: str, place: int, options: argparse.Namespace) -> bool:
     here = Path(__file__).parent
     folder = options.folder / name
-    words = [*SCENARIOS[name].split(), "--clerks", "--followers", f"--seed={options.seed + place}"]
+    words = [
+        *SCENARIOS[name].split(),
+        "--gateways=3",
+        "--clerks",
+        "--followers",
+        f"--seed={options.seed + place}",
+    ]
     # Each has a loopback address of its own, so that none takes a port which another has set aside.
     words.append(f"--host=127.0.0.{2 + place}")
     words += [f"--first-port={options.first_port + place * PORTS}"] if options.first_port else []
