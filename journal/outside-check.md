@@ -148,3 +148,72 @@ These runs did not check:
 - throughput, the console, S3, HTTPS or HTTP/2 from clients, or import's formats;
 - vectors and words in files after an erasure, or the data of 0.1.0, which the [project's tests](../docs/testing.md) do;
 - scores and order at commits whose contents the model could not know, which under wrong clocks was a third of the answers.
+
+## Teaching it the newest promises
+
+The model behind the runs of 0.3.0 knew no veils, and counted commits one by one, so it filled memory when their numbers jumped. [A patch](history-model.patch) had begun to mend it.
+`tests/outside` was extended instead, since it is in this repository and only ever compares commit numbers. A model that wrote none of Tidemark's code did that, from the documents.
+It read the product's code only to trace a flag or a message, and for the shape of one answer.
+
+### The promises, and what checks each
+
+| Promise | Stated in | Checks |
+| --- | --- | --- |
+| A batch lands whole or not at all, survives any crash once acknowledged, and is not saved after a 4xx | Promise 1 | `saved.*` |
+| Hits are held by all three views, and not deleted by their commits | 2 | `intersection.*` |
+| A stage's scores and statistics are of its reported commit. Commit times never go back | 3 | `commit.*` |
+| No stage goes back within a session, on any gateway | 4 | `session.*` |
+| A limit on staleness is kept. Staleness is never too low, and with right clocks under 1 s too high | 5, staleness.md | `staleness.*` |
+| A filing that an index lacks is left out, counted and listed | api.md | `staleness.left_out`, `missing.*` |
+| An acknowledged delete binds every later request, at any commit | 6 | `sealed.*`, `listed.*` |
+| Candidates are the best of the eligible, and counts and sorted lists are exact | 7, api.md | `full.*`, `listed.*` |
+| The same commits give the same answer, for 60 s or as long as a hold. Pages add up | 8 | `repeatable.*`, `holds.*` |
+| A receipt reopens exactly, less the sealed, and an altered one is refused | 9, receipts.md | `citable.*` |
+| After an erasure no file has what was sealed or veiled, even on an old disk. It ends only the holds that it lists | 10, erasure.md | `erased.*`, `repeatable.hold` |
+| Losing a zone loses nothing, and service goes on. The runbook replaces it | 11, runbooks.md | `zones.goes_on`, `saved.*` |
+| Every promise holds during a split. Holds, cursors, sessions and receipts carry on. It can be cancelled | 12, runbooks.md | `split.*`, and all the others |
+| A chain of `since` misses nothing, and lists only what was put since | saved-searches.md | `since.*` |
+| Of two puts with one revision the higher stamp wins, in any order. A late copy undoes nothing | api.md | `stamps.*` |
+| A seal by filter deletes a present match, and a rule a later one | seals.md | `sealed.*` |
+| It veils a past match and the earlier puts, under holds and in receipts too, and spares the correction and its vectors | seals.md | `veiled.*` |
+| Starting a node again is all that recovery takes. Refusals have their documented codes | promises.md, api.md | Each fault's wait, `saved.recovers`, `errors.code` |
+| Restores, upgrades, moved seals, waivers, forced recoveries, full disks and automatic erasures | Their pages | None in the recorded runs |
+
+### The model
+
+A put's version is its revision and a draft, and the driver gives a later draft a higher stamp. So an index's state is still a maximum, and a veil is one more number a document.
+A veiled filing with no correction is the one case left out: an erasure removes its rows at a commit that no client is told, which changes BM25. The clerks leave none while an erasure runs.
+
+Three old checks were loosened, each because a document says so.
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `sealed.rule` | A rule binds once its answer says `swept`, and no longer from its first 200 | seals.md has the call repeated until then |
+| `full.found`, and each check that a filing is shown or counted | A veil excuses its absence, as a delete does | seals.md |
+| `staleness.*` of missing filings | A veiled filing counts from its first put that no veil covers | staleness.md counts from the first unsealed revision |
+
+### What it found on 5a15351e
+
+The machine was shared, with a load of 30 to 680 on its 32 cores. Five scenarios passed their 9.8 million checks at the first try.
+These were all the flags, of those runs' trials, of further scenarios and of 36 of the short runs that `scripts/test` makes, half of which had the later build 4479f6a2:
+
+| Flag | Verdict |
+| --- | --- |
+| Staleness 1.7 s too high, in one answer with a large receipt | **Tidemark's.** A receipt that took too long was made again with twice that time allowed, and the answer was sent early. Pausing a gateway for 0.8 s gave 2,182 ms. After 3f779e45 it gave 81 |
+| 19 documents not found, and 2 times in `missing_since` | The checker's: the last two loosenings above |
+| A short run never met a staleness limit | The checker's. Its starved writers were always over 5 s behind. A run now ends by catching up |
+| One count was 1 too high | The checker's. That catching up had delivered a filing after its rule was lifted |
+| Seven runs failed within the same ten minutes, and an eighth was stopped | Not traced beyond the machine, where some task was waiting for a core 96% of the time. Nodes did not hear each other through the proxies, so clusters did not recover, switch, erase or answer the last reads in time. In one, five stages were over 1 s too stale; the three that were read were at an old commit, by 1.5 to 3.2 s |
+
+### Splits beyond the whole check
+
+These were scripts on the same cluster of processes, run on 5a15351e, and are not kept.
+
+| Trial | Result |
+| --- | --- |
+| A zone emptied, rolled back or replaced, while a split fills and while it retires, under the recorded load | No violation in the six cases. Three first tries ended with no verdict, by faults of the scripts. The status counts a replaced zone among those wanted until its nodes are forgotten |
+| The parents' disks, or all log nodes', full for 45 s from a split's start, under that load | The split ended meanwhile, with no violation |
+| The spares' disks full for that time | **The split stalled for good,** with three shards for one child and one for the other. After ffaccc1b it ends |
+| Six forced recoveries from one log node, during and after a split. In four its disk was from before the switch | Nothing was lost or shown again, with nothing delivered again. A hold and a chain of `since` carried on. In two the split was undone |
+| 1,621 searches and second pages under one hold, on 60,000 synthetic filings, before and after a split by 3 | All identical. They mixed the legal ranking, plurals, passages, `collapse`, fields, `$not`, `$any` and approximate dense searches |
+| An erasure of 30 veiled filings with no correction | No trace was left. Their corrections were shown once the vectors came again, and not before |
