@@ -142,15 +142,14 @@ impl Tally {
         let mut frequencies: Vec<Option<u64>> =
             query.terms().iter().map(|term| (term.repeats == 0).then_some(0)).collect();
         let mut totals = None;
-        let keys = Vec::from_iter(query.terms().iter().map(|term| WordKey::of(term.text.as_bytes())));
+        let words = query.terms().iter().enumerate().filter(|(_, term)| term.repeats > 0 && !term.root);
+        let keys = Vec::from_iter(words.clone().map(|(_, term)| WordKey::of(term.text.as_bytes())));
         let recent = self.recent.read();
         keys.iter().for_each(|&key| recent.counts.prefetch(key));
         if let Some(view) = recent.at(at) {
             totals = Some(view.totals());
-            for ((term, frequency), key) in query.terms().iter().zip(&mut frequencies).zip(keys) {
-                if frequency.is_none() && !term.root {
-                    *frequency = view.frequency(key).map(u64::from);
-                }
+            for ((place, _), documents) in words.zip(view.frequencies(&keys).unwrap_or_default()) {
+                frequencies[place] = Some(documents.into());
             }
         }
         drop(recent);

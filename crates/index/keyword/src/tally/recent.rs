@@ -109,17 +109,35 @@ impl View<'_> {
         self.applied.totals
     }
 
-    /// `None` if the log does not reach back to the commit.
-    pub fn frequency(&self, key: WordKey) -> Option<u32> {
+    /// Each word's number of documents. `None` if the log does not reach back to the commit.
+    ///
+    /// A common word has an entry in every later commit, and each is a cache miss. The words take their steps in turn, so
+    /// that those overlap.
+    pub fn frequencies(&self, keys: &[WordKey]) -> Option<Vec<u32>> {
         let Recent { counts, log, forgotten, .. } = self.recent;
         if self.applied.last_entry < *forgotten {
             return None;
         }
-        let word = counts.get(key);
-        let (mut documents, mut entry) = (word.documents, word.newest_entry);
-        while entry > self.applied.last_entry {
-            let undo = &log[(entry - forgotten - 1) as usize];
-            (documents, entry) = (undo.documents_before, entry - u64::from(undo.previous));
+        let mut documents = Vec::with_capacity(keys.len());
+        let mut walks = Vec::with_capacity(keys.len());
+        for (place, &key) in keys.iter().enumerate() {
+            let word = counts.get(key);
+            documents.push(word.documents);
+            walks.push((place, word.newest_entry));
+        }
+        let undo_of = |entry: u64| &log[(entry - forgotten - 1) as usize];
+        let is_later = |entry: u64| entry > self.applied.last_entry;
+        walks.retain(|&(_, entry)| is_later(entry));
+        while !walks.is_empty() {
+            walks.retain_mut(|(place, entry)| {
+                let undo = undo_of(*entry);
+                documents[*place] = undo.documents_before;
+                *entry -= u64::from(undo.previous);
+                if is_later(*entry) {
+                    tidemark_segment::prefetch(undo_of(*entry));
+                }
+                is_later(*entry)
+            });
         }
         Some(documents)
     }
