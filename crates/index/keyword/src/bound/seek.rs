@@ -121,9 +121,14 @@ fn find(
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the feature is present.
-        return unsafe { x86::find(block, is_dealt, first_posting, rows, first_place, found) };
+        return unsafe { avx512::find(block, is_dealt, first_posting, rows, first_place, found) };
     }
     assert!(!is_dealt);
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the feature is present.
+        return unsafe { avx2::find(block, first_posting, rows, first_place, found) };
+    }
     find_plainly(block, first_posting, rows, first_place, found);
 }
 
@@ -139,7 +144,49 @@ fn find_plainly(block: &[u32; BLOCK], first_posting: u32, rows: &[u32], first_pl
 }
 
 #[cfg(target_arch = "x86_64")]
-mod x86 {
+mod avx2 {
+    use std::{arch::x86_64::*, array};
+
+    use zerocopy::{transmute, transmute_ref};
+
+    use super::{BLOCK, Found};
+
+    /// One comparison picks a row's eighth of the block, and two more search that. No branch depends on the outcome.
+    #[target_feature(enable = "avx2")]
+    #[inline]
+    pub fn find(block: &[u32; BLOCK], first_posting: u32, rows: &[u32], first_place: u32, found: &mut Found) {
+        let eighths: &[[u32; 16]; 8] = transmute_ref!(block);
+        let lasts: __m256i = transmute!(array::from_fn::<u32, 8, _>(|eighth| eighths[eighth][15]));
+        let bits = |lanes| _mm256_movemask_ps(_mm256_castsi256_ps(lanes)) as u32;
+        found.places.reserve(rows.len());
+        found.postings.reserve(rows.len());
+        assert_eq!(found.places.len(), found.postings.len());
+        let mut count = found.places.len();
+        let places = found.places.as_mut_ptr();
+        let postings = found.postings.as_mut_ptr();
+        for (place, &row) in (first_place..).zip(rows) {
+            let sought = _mm256_set1_epi32(row as i32);
+            let reaching = bits(_mm256_cmpeq_epi32(_mm256_max_epu32(lasts, sought), lasts));
+            let eighth = (reaching | 1 << 7).trailing_zeros();
+            let [low, high]: [__m256i; 2] = transmute!(eighths[eighth as usize]);
+            let equal = bits(_mm256_cmpeq_epi32(low, sought)) | bits(_mm256_cmpeq_epi32(high, sought)) << 8;
+            // SAFETY: `count` has risen by at most one for each earlier row, and room was reserved for all rows.
+            unsafe {
+                places.add(count).write(place);
+                postings.add(count).write(first_posting + 16 * eighth + equal.trailing_zeros());
+            }
+            count += usize::from(equal != 0);
+        }
+        // SAFETY: both were of one length, and the loop has written each of their elements from there up to `count`.
+        unsafe {
+            found.places.set_len(count);
+            found.postings.set_len(count);
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx512 {
     use std::arch::x86_64::*;
 
     use super::{BLOCK, Found, LANES};
@@ -238,6 +285,13 @@ mod tests {
                 find_plainly(&block, 256, &rows, 7, &mut plain);
             }
             assert_eq!(plain.places.len(), 2 * rows.iter().filter(|row| block.contains(row)).count());
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!("avx2") {
+                let mut found = Found::default();
+                // SAFETY: the feature is present.
+                (0..2).for_each(|_| unsafe { avx2::find(&block, 256, &rows, 7, &mut found) });
+                assert_eq!((&found.places, &found.postings), (&plain.places, &plain.postings));
+            }
             assert_eq!((best.places, best.postings), (plain.places, plain.postings));
         }
     }
