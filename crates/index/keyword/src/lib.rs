@@ -14,6 +14,8 @@ mod postings;
 mod probe;
 mod search;
 mod segment;
+#[cfg(target_arch = "x86_64")]
+mod shuffles;
 mod tally;
 mod wide;
 mod word_key;

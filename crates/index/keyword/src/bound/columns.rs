@@ -5,34 +5,63 @@ use zerocopy::little_endian::U64;
 /// The tfs of the 64 rows that one word of bits stands for.
 pub(super) type Line = [u8; 64];
 
-/// Which instructions to use. Both give the same bytes.
+/// Which instructions to use. All give the same bytes.
 #[derive(Clone, Copy)]
-pub(super) struct Columns {
-    has_avx512: bool,
+pub(super) struct Columns(Level);
+
+/// Made only after its features have been found.
+#[derive(Clone, Copy)]
+enum Level {
+    Plain,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
 }
 
 macro_rules! quickest {
     ($self:ident.$name:ident($($argument:expr),*)) => {
-        #[cfg(target_arch = "x86_64")]
-        if $self.has_avx512 {
+        match $self.0 {
             // SAFETY: the features are present.
-            return unsafe { x86::$name($($argument),*) };
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => return unsafe { avx512::$name($($argument),*) },
+            // SAFETY: as above.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => return unsafe { avx2::$name($($argument),*) },
+            Level::Plain => {}
         }
     };
 }
 
 impl Columns {
-    pub fn best() -> Self {
+    /// All that this processor can run, the quickest first.
+    fn available() -> impl Iterator<Item = Self> {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vbmi2") {
-            return Self { has_avx512: is_x86_feature_detected!("popcnt") };
-        }
-        Self { has_avx512: false }
+        let has_avx2 = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt");
+        let levels = [
+            #[cfg(target_arch = "x86_64")]
+            (has_avx2 && is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vbmi2"))
+                .then_some(Level::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            has_avx2.then_some(Level::Avx2),
+            Some(Level::Plain),
+        ];
+        levels.into_iter().flatten().map(Self)
+    }
+
+    pub fn best() -> Self {
+        Self::available().next().expect("the plain loops run anywhere")
     }
 
     /// With more than one row in this many wanted, going through a column is quicker than looking each up.
     pub fn crowded_one_in(self) -> usize {
-        if self.has_avx512 { 64 } else { 4 }
+        match self.0 {
+            Level::Plain => 4,
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => 32,
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => 64,
+        }
     }
 
     /// Adds a dense list's tfs, which run on for a line past its last. Returns how many it took.
@@ -70,7 +99,60 @@ impl Columns {
 }
 
 #[cfg(target_arch = "x86_64")]
-mod x86 {
+mod avx2 {
+    use std::arch::x86_64::*;
+
+    use zerocopy::{transmute, transmute_ref};
+
+    use super::{Line, U64};
+    use crate::shuffles::{pack, spread_half};
+
+    #[target_feature(enable = "avx2,popcnt")]
+    pub fn add(column: &mut [Line], words: &[U64], tfs: &[u8]) -> usize {
+        let mut taken = 0;
+        for (line, word) in column.iter_mut().zip(words) {
+            let own: &Line = tfs[taken..].first_chunk().expect("they run on");
+            let [low_bits, high_bits]: &[[u8; 4]; 2] = transmute_ref!(word);
+            let later = &own[u32::from_le_bytes(*low_bits).count_ones() as usize..];
+            let [low, high]: [__m256i; 2] = transmute!(*line);
+            *line = transmute!([
+                _mm256_adds_epu8(low, spread_half(low_bits, own)),
+                _mm256_adds_epu8(high, spread_half(high_bits, later)),
+            ]);
+            taken += word.get().count_ones() as usize;
+        }
+        taken
+    }
+
+    #[target_feature(enable = "avx2,popcnt")]
+    pub fn mark(column: &[Line], bits: &mut [usize]) -> bool {
+        let zero = _mm256_setzero_si256();
+        let mut most = zero;
+        for (&line, word) in column.iter().zip(bits) {
+            let [low, high]: [__m256i; 2] = transmute!(line);
+            let absent: usize = transmute!([
+                _mm256_movemask_epi8(_mm256_cmpeq_epi8(low, zero)),
+                _mm256_movemask_epi8(_mm256_cmpeq_epi8(high, zero)),
+            ]);
+            *word = !absent;
+            most = _mm256_max_epu8(most, _mm256_max_epu8(low, high));
+        }
+        _mm256_movemask_epi8(_mm256_cmpeq_epi8(most, _mm256_set1_epi8(-1))) == 0
+    }
+
+    #[target_feature(enable = "avx2,popcnt")]
+    pub fn take(column: &mut [Line], rows: &[usize], tfs: &mut [u8]) {
+        let mut taken = 0;
+        for (line, &word) in column.iter_mut().zip(rows) {
+            pack(word as u64, line, tfs[taken..].first_chunk_mut().expect("there is a line to spare"));
+            *line = [0; 64];
+            taken += word.count_ones() as usize;
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx512 {
     use std::arch::{asm, x86_64::*};
 
     use zerocopy::transmute;
@@ -125,7 +207,7 @@ mod tests {
     #[test]
     fn all_instructions_give_the_same_bytes() {
         for most_tf in [3, 200] {
-            let [best, plain] = [Columns::best(), Columns { has_avx512: false }].map(|columns| {
+            let run = |columns: Columns| {
                 let (random, mut column) = (&mut StdRng::seed_from_u64(1), [[0; 64]; 9]);
                 let taken = [(); 2].map(|()| {
                     let tfs = Vec::from_iter((0..640).map(|_| random.random_range(1..most_tf)));
@@ -137,8 +219,8 @@ mod tests {
                 columns.take(&mut column, &rows, &mut tfs);
                 assert_eq!((column, fits), ([[0; 64]; 9], most_tf == 3));
                 (taken, bits, tfs[..rows.iter().map(|word| word.count_ones() as usize).sum()].to_vec())
-            });
-            assert_eq!(best, plain);
+            };
+            Columns::available().for_each(|columns| assert_eq!(run(columns), run(Columns(Level::Plain))));
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::{
         stream::{Entry, ROW_SHIFT},
         window::{Table, Window},
     },
+    shuffles::spread_half,
 };
 
 pub fn has_avx2() -> bool {
@@ -23,30 +24,6 @@ pub fn has_avx2() -> bool {
 /// Made only after its features have been found.
 #[derive(Clone, Copy)]
 pub struct Avx2;
-
-/// For 16 bits, the shuffle that moves packed bytes to the places of the set bits, and zeroes the others, is the sum of
-/// the entry for the `low` byte and that for the `high` one.
-#[repr(align(64))]
-struct Spreads {
-    low: [[u8; 16]; 256],
-    high: [[u8; 16]; 256],
-}
-
-static SPREADS: Spreads = {
-    let mut spreads = Spreads { low: [[0; 16]; 256], high: [[0; 16]; 256] };
-    let mut step = 0;
-    while step < 256 * 8 {
-        let bits: usize = step / 8;
-        let place = step % 8;
-        let source =
-            if bits >> place & 1 == 1 { (bits & ((1 << place) - 1)).count_ones() as u8 } else { 0x80 };
-        spreads.low[bits][place] = source;
-        spreads.low[bits][8 + place] = bits.count_ones() as u8;
-        spreads.high[bits][8 + place] = source;
-        step += 1;
-    }
-    spreads
-};
 
 impl Kernels for Avx2 {
     type Adder = Table;
@@ -262,18 +239,4 @@ fn choose(values: &[f32; 16], places: __m256i) -> __m256 {
 #[target_feature(enable = "avx2")]
 fn at_least(sums: __m256i, need: u8) -> u32 {
     _mm256_movemask_epi8(_mm256_cmpeq_epi8(_mm256_max_epu8(sums, _mm256_set1_epi8(need as i8)), sums)) as u32
-}
-
-/// Spreads the first of 32 or more packed cells to the places of the bits that are `kept`.
-#[inline]
-#[target_feature(enable = "avx2,popcnt")]
-fn spread_half(kept: &[u8; 4], cells: &[u8]) -> __m256i {
-    let [a, b, c, d] = *kept;
-    let pair = |low: &[u8; 16], high: &[u8; 16]| _mm256_set_m128i(transmute!(*high), transmute!(*low));
-    let from = |first: u32| cells[first as usize..].first_chunk().expect("there are 32");
-    let shuffle = _mm256_add_epi8(
-        pair(&SPREADS.low[usize::from(a)], &SPREADS.low[usize::from(c)]),
-        pair(&SPREADS.high[usize::from(b)], &SPREADS.high[usize::from(d)]),
-    );
-    _mm256_shuffle_epi8(pair(from(0), from(u16::from_le_bytes([a, b]).count_ones())), shuffle)
 }
