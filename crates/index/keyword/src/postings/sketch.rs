@@ -152,13 +152,17 @@ impl<'a> Sketch<'a> {
         let mut peaks = vec![0; quads + STRETCH];
         let (cells, mut last_quad, mut peak) = (&mut out[..], 0, 0);
         for (&row, &tf) in list.rows.iter().zip(list.tfs) {
-            let (strip, class) = ((row / STRIP_ROWS) as usize, CLASSES[tf.min(255) as usize]);
+            let strip = (row / STRIP_ROWS) as usize;
+            // On x86, a choice between bytes becomes a branch. So these are 32 bits wide.
+            let class = u32::from(CLASSES[tf.min(255) as usize]);
             let cell =
                 &mut cells[cells_at[strip] + (heads[strip] & ((1 << (row % 64)) - 1)).count_ones() as usize];
-            let before = select_unpredictable(*cell == 0, INVERTED, *cell);
-            *cell = (before & 0xf0 ^ 0x10 << (row / 64 % 4)) | class.max(before & 0xf);
+            let stored = u32::from(*cell);
+            let if_empty = stored.wrapping_sub(1) >> u8::BITS;
+            let before = stored | if_empty & u32::from(INVERTED);
+            *cell = ((before & 0xf0 ^ 0x10 << (row / 64 % 4)) | class.max(stored & 0xf)) as u8;
             peak = select_unpredictable(strip / QUAD == last_quad, peak, 0).max(class);
-            (peaks[strip / QUAD], last_quad) = (peak, strip / QUAD);
+            (peaks[strip / QUAD], last_quad) = (peak as u8, strip / QUAD);
         }
         out.extend_from_slice(starts.as_bytes());
         out.extend_from_slice(&peaks);

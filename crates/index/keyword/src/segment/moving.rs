@@ -272,10 +272,12 @@ impl<'a> Moving<'a> {
                 let list = &self.lists[self.lists.partition_point(|list| list.end <= start + place as usize)];
                 let stored = &self.inputs[list.input].dictionary.section().unnoted()[list.positions_at..];
                 to[end..][..length].copy_from_slice(&stored[at - self.starts[list.start]..][..length]);
-            } else if length <= SHORT_BYTES {
-                to[end..][..SHORT_BYTES].copy_from_slice(&from[at..][..SHORT_BYTES]);
             } else {
-                to[end..][..length].copy_from_slice(&from[at..][..length]);
+                // As two arms of one `if`, these would be compiled into a single call of `memcpy`.
+                to[end..][..SHORT_BYTES].copy_from_slice(&from[at..][..SHORT_BYTES]);
+                if length > SHORT_BYTES {
+                    to[end..][..length].copy_from_slice(&from[at..][..length]);
+                }
             }
             end += length;
         }
