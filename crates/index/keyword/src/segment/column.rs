@@ -5,10 +5,12 @@ use std::{
     ops::Range,
 };
 
-use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Origin, Paged, SectionWriter, Sections};
 use zerocopy::IntoBytes;
 
-use crate::encoding::U40;
+use crate::encoding::{U40, array, prefetch};
+
+const PREFETCHED_BYTES: usize = 1024;
 
 /// The sections of a column's strings and of their ends.
 pub(super) type Names = [&'static str; 2];
@@ -37,6 +39,34 @@ impl Column {
         out.section(names[1], ends.as_bytes())
     }
 
+    /// Writes the strings of a merge's rows. Tiling scatters those, so each is asked for well before it is copied.
+    pub fn merge<'a>(
+        names: Names,
+        origins: &[Origin],
+        source: impl Fn(&Origin) -> &'a Self,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<()> {
+        const AHEAD: usize = 8;
+        let strings = origins.iter().enumerate().map(|(place, origin)| {
+            if let Some(far) = origins.get(place + 2 * AHEAD) {
+                prefetch(source(far).ends.unnoted(), far.row as usize * size_of::<U40>());
+                let near = &origins[place + AHEAD];
+                source(near).prefetch_from_memory(near.row);
+            }
+            source(origin).get(origin.row)
+        });
+        Self::write(names, strings, out)
+    }
+
+    /// As [`Self::prefetch`], for a job whose files are read ahead of it anyway.
+    #[inline(always)]
+    fn prefetch_from_memory(&self, row: u32) {
+        let ends: &[U40] = array(self.ends.unnoted());
+        let start = ends[row.saturating_sub(1) as usize].get();
+        let end = ends[row as usize].get().min(start + PREFETCHED_BYTES);
+        (start / 64..end.div_ceil(64)).for_each(|line| prefetch(self.strings.unnoted(), 64 * line));
+    }
+
     pub fn open(names: Names, sections: &Sections, rows: u32) -> Result<Self, Damaged> {
         let column = Self { strings: sections.paged(names[0])?, ends: sections.paged(names[1])? };
         let ends: &[U40] = column.ends.entries(0..column.ends.count::<U40>());
@@ -61,7 +91,7 @@ impl Column {
     /// Asks for the start of a row's string. The processor follows on by itself.
     pub fn prefetch(&self, row: u32) {
         let Range { start, end } = self.span(row);
-        self.strings.prefetch(start..end.min(start + 1024));
+        self.strings.prefetch(start..end.min(start + PREFETCHED_BYTES));
     }
 
     pub fn place(&self, row: u32) -> (&Paged, Range<usize>) {

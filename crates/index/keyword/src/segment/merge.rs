@@ -36,8 +36,8 @@ pub(super) fn merge(
         order::tile(&mut origins, &lengths, &keys);
     }
     let lengths = Lengths::write(&Vec::from_iter(origins.iter().map(length)), out)?;
-    Column::write(FIELDS, origins.iter().map(|origin| source(origin).fields.get(origin.row)), out)?;
-    Column::write(TEXTS, origins.iter().map(|origin| source(origin).texts.get(origin.row)), out)?;
+    Column::merge(FIELDS, &origins, |origin| &source(origin).fields, out)?;
+    Column::merge(TEXTS, &origins, |origin| &source(origin).texts, out)?;
     super::earlier::write(
         origins.iter().map(|it| source(it).under_earlier_rules.contains(it.row as usize)),
         out,

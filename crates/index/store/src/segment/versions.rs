@@ -6,7 +6,7 @@
 use std::io::{self, Write};
 
 use tidemark_core::PutStamp;
-use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, prefetch_all};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U64};
 
 use super::columns;
@@ -43,7 +43,10 @@ impl VersionSections {
         let mut between = Vec::new();
         while rows.peek().is_some() {
             let [revisions, births, times, stamps, continues, first_revisions, first_times] = &mut block;
-            for (row, version) in rows.by_ref().take(BLOCK_ROWS) {
+            // A merge takes them from all over its inputs.
+            let own = Vec::from_iter(rows.by_ref().take(BLOCK_ROWS));
+            prefetch_all(own.iter().map(|&(_, version)| std::ptr::from_ref(version)));
+            for (row, version) in own {
                 let [revision, born, time, first_revision, first_time] = version.fixed.to_numbers();
                 let continues_a_run = (first_revision, first_time) != (revision, time);
                 revisions.push(revision);
