@@ -163,6 +163,11 @@ impl<T: FromZeros> Pooled<T> {
 }
 
 impl<T> Pooled<T> {
+    /// Asks for what cloning changes.
+    pub fn prefetch_holders(&self) {
+        self.header().inspect(|header| tidemark_segment::prefetch(header.as_ptr()));
+    }
+
     fn header(&self) -> Option<NonNull<Header>> {
         // SAFETY: `new` took the line before the block from the same slab.
         (!self.0.is_empty()).then(|| unsafe { self.0.cast::<Line>().sub(1).cast() })

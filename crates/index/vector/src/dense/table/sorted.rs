@@ -131,22 +131,26 @@ impl Sorted {
 
     fn write(all: &[Entry<'_>], layout: Layout, bytes: &mut [u8]) {
         let entry = |place: u32| &all[place as usize];
+        // These are read several times, in no order, and are far smaller than the entries.
+        let tags = Vec::from_iter(all.iter().map(|entry| entry.tags));
+        let tags = |place: u32| tags[place as usize];
+        let words = Vec::from_iter(all.iter().map(|entry| layout.packing.word(entry)));
         let write_records = |bytes: &mut [u8], order: usize, places: &[u32]| {
             // Each word runs on into the next record, which is written after it. The last runs into the padding.
             let starts = (layout.records(order)..).step_by(layout.record_bytes(order));
             for (start, &place) in starts.zip(places) {
-                bytes[start..][..WORD_BYTES].copy_from_slice(&layout.packing.word(entry(place)));
+                bytes[start..][..WORD_BYTES].copy_from_slice(&words[place as usize]);
             }
         };
 
         // Each order has the entries of one tag in the order of the other.
-        let mut places = sorted_by(&Vec::from_iter(0..all.len() as u32), |place| entry(place).tags[1]).0;
+        let mut places = sorted_by(&Vec::from_iter(0..all.len() as u32), |place| tags(place)[1]).0;
         for tag in 0..2 {
             let starts;
-            (places, starts) = sorted_by(&places, |place| entry(place).tags[tag]);
+            (places, starts) = sorted_by(&places, |place| tags(place)[tag]);
             bytes[layout.starts(tag)..][..size_of_val(&starts)].copy_from_slice(starts.as_bytes());
             let others = bytes[layout.others(tag)..].iter_mut();
-            others.zip(&places).for_each(|(out, &place)| *out = entry(place).tags[1 - tag]);
+            others.zip(&places).for_each(|(out, &place)| *out = tags(place)[1 - tag]);
             let sketches = bytes[layout.sketches(tag)..].chunks_exact_mut(layout.width);
             sketches.zip(&places).for_each(|(out, &place)| copy_sketch(entry(place).sketch, out));
             write_records(bytes, tag, &places);
@@ -177,6 +181,10 @@ impl Sorted {
                 },
             );
         }
+    }
+
+    pub fn prefetch_holders(&self) {
+        self.lines.prefetch_holders();
     }
 
     #[inline(always)]

@@ -37,6 +37,10 @@ impl Tail {
         tail
     }
 
+    pub fn prefetch_holders(&self) {
+        self.lines.prefetch_holders();
+    }
+
     pub fn room(&self) -> usize {
         self.room as usize
     }
@@ -49,6 +53,18 @@ impl Tail {
     #[inline(always)]
     fn records_start(&self) -> *mut u8 {
         self.sketches_start().wrapping_add(self.room() * self.width as usize)
+    }
+
+    /// Where [`Self::put`] writes.
+    pub fn addresses(&self, place: usize) -> [*const u8; 3] {
+        if place >= self.room() {
+            return [self.start(); 3];
+        }
+        [
+            self.start().wrapping_add(place / LINE_ENTRIES * size_of::<Line>()),
+            self.sketches_start().wrapping_add(place * self.width as usize),
+            self.records_start().wrapping_add(place * RECORD_BYTES),
+        ]
     }
 
     /// # Safety

@@ -5,6 +5,8 @@ use std::{
     sync::Arc,
 };
 
+use tidemark_segment::{prefetch, prefetch_all};
+
 use super::{
     ANY_TAG, Cell, CellTable, Entry, PAGE_CELLS, Page, Pool, Retired, RowId, Shelf, Sorted, Tags, Tail,
 };
@@ -21,6 +23,8 @@ const LEAST_TAIL: usize = 32;
 const DEAD_ONE_IN: usize = 8;
 /// A thread builds this many pages at a time.
 const PIECE_PAGES: usize = 4;
+/// A step asks for the tails of this many cells at a time.
+const BURST_CELLS: usize = 40;
 
 pub struct TableWriter {
     table: CellTable,
@@ -154,7 +158,11 @@ impl TableWriter {
         dying.into_iter().for_each(|place| self.rewrite(place, std::iter::empty(), &is_current));
 
         staged.sort_unstable_by_key(|&(place, ..)| (place.generation().0, place.cell()));
-        for own in staged.chunk_by(|a, b| a.0 == b.0) {
+        let cells = Vec::from_iter(staged.chunk_by(|a, b| a.0 == b.0));
+        for (number, own) in cells.iter().enumerate() {
+            if number.is_multiple_of(BURST_CELLS) {
+                self.prefetch_tails(cells[number..].iter().take(BURST_CELLS).map(|own| own[0].0));
+            }
             let place = own[0].0;
             let entries = own.iter().map(|&(_, start, id, tags)| Entry {
                 sketch: &sketches[start..][..width],
@@ -173,6 +181,16 @@ impl TableWriter {
             shelf.tail_lengths[usize::from(place.cell())] += own.len() as u32;
         }
         self.step
+    }
+
+    /// Asks for the ends of these cells' tails.
+    fn prefetch_tails(&self, places: impl Iterator<Item = Place> + Clone) {
+        let ends = places.filter_map(|place| {
+            let shelf = self.table.shelf(place.generation())?;
+            Some((&shelf.cell(place.cell())?.tail, shelf.tail_lengths[usize::from(place.cell())]))
+        });
+        prefetch_all(ends.clone().map(|(tail, _)| std::ptr::from_ref(tail)));
+        prefetch_all(ends.flat_map(|(tail, length)| tail.addresses(length as usize)));
     }
 
     fn shelf_for(&mut self, place: Place) -> &mut Shelf {
@@ -252,6 +270,13 @@ impl Shelf {
     }
 
     fn cell_mut(&mut self, cell: u16) -> &mut Cell {
-        &mut Arc::make_mut(&mut self.pages[usize::from(cell) / PAGE_CELLS])[usize::from(cell) % PAGE_CELLS]
+        let page = &mut self.pages[usize::from(cell) / PAGE_CELLS];
+        // A copy counts itself among the holders of each part. Those steps are atomic, so their cache misses can't overlap.
+        for cell in page.iter().filter(|_| Arc::strong_count(page) > 1) {
+            cell.sorted.prefetch_holders();
+            cell.tail.prefetch_holders();
+            cell.retired.iter().for_each(|retired| prefetch(Arc::as_ptr(retired)));
+        }
+        &mut Arc::make_mut(page)[usize::from(cell) % PAGE_CELLS]
     }
 }
