@@ -4,13 +4,15 @@ use zerocopy::IntoBytes;
 
 use crate::{
     entries,
-    kernel::{BLOCK_CELLS, CellQuads, Kernel, RowBatch},
+    kernel::{BLOCK_CELLS, CellQuads, Kernel, RowBatch, prefetch},
 };
 
 /// Rows that share each load of a centroid.
 const BATCH_ROWS: usize = 8;
 /// The cells are searched in this many parts, each of which puts sixteen forward for a row's second cell.
 const PARTS: usize = 4;
+/// So much of each candidate is asked for before any is compared. The processor follows on by itself.
+const PREFETCHED_BYTES: usize = 64;
 /// How much a second cell is marked down for missing the row in the same direction as the first. Any weight from 1 to 2
 /// does about as well, and 0 has searches read a third more.
 const OVERLAP_WEIGHT: f32 = 1.5;
@@ -113,8 +115,12 @@ impl Centroids {
                 || {
                     let (inverse, (score, first)) = (1.0 / Self::length(row).max(1.0), best(candidates));
                     let fit = score * inverse;
+                    let candidates = if fit < second_below { candidates } else { &[] };
+                    for &(_, cell) in candidates {
+                        prefetch(&self.row(cell)[..self.width.min(PREFETCHED_BYTES)]);
+                    }
                     let (mut most, mut second) = (f32::NEG_INFINITY, None);
-                    for &(score, cell) in candidates.iter().filter(|_| fit < second_below) {
+                    for &(score, cell) in candidates {
                         let own_fit = score * inverse;
                         if cell == first || own_fit <= most {
                             continue;
