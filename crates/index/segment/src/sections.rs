@@ -66,7 +66,8 @@ fn padded(name: &str) -> [u8; 8] {
 /// Streams sections to a file or a buffer. Writes go to the section last begun.
 pub struct SectionWriter<'a> {
     out: &'a mut dyn Write,
-    checksum: crc32fast::Hasher,
+    /// A container that never leaves memory has none.
+    checksum: Option<crc32fast::Hasher>,
     written: u64,
     table: Vec<Entry>,
     /// The checksum before each block so far. Empty, unless they are to be stored.
@@ -75,7 +76,13 @@ pub struct SectionWriter<'a> {
 
 impl<'a> SectionWriter<'a> {
     pub fn new(out: &'a mut dyn Write) -> Self {
-        Self { out, checksum: crc32fast::Hasher::new(), written: 0, table: Vec::new(), blocks: Vec::new() }
+        Self {
+            out,
+            checksum: Some(crc32fast::Hasher::new()),
+            written: 0,
+            table: Vec::new(),
+            blocks: Vec::new(),
+        }
     }
 
     /// For a container that will be mapped from a file.
@@ -113,17 +120,19 @@ impl<'a> SectionWriter<'a> {
             Footer { sections: (table.len() as u32).into(), version: VERSION.into(), magic: MAGIC }
                 .as_bytes(),
         )?;
-        self.out.write_all(&self.checksum.finalize().to_le_bytes())
+        self.out.write_all(&self.checksum.unwrap_or_default().finalize().to_le_bytes())
     }
 
     fn emit(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let (mut rest, mut room) = (bytes, BLOCK_BYTES - self.written as usize % BLOCK_BYTES);
-        while !self.blocks.is_empty() && rest.len() >= room {
-            self.checksum.update(&rest[..room]);
-            self.blocks.push(self.checksum.clone().finalize().into());
-            (rest, room) = (&rest[room..], BLOCK_BYTES);
+        if let Some(checksum) = &mut self.checksum {
+            let (mut rest, mut room) = (bytes, BLOCK_BYTES - self.written as usize % BLOCK_BYTES);
+            while !self.blocks.is_empty() && rest.len() >= room {
+                checksum.update(&rest[..room]);
+                self.blocks.push(checksum.clone().finalize().into());
+                (rest, room) = (&rest[room..], BLOCK_BYTES);
+            }
+            checksum.update(rest);
         }
-        self.checksum.update(rest);
         self.written += bytes.len() as u64;
         self.out.write_all(bytes)
     }
@@ -186,6 +195,16 @@ impl Sections {
             return Err(Damaged::Checksum);
         }
         Self::read_table(Paged { bytes, file: None })
+    }
+
+    /// Makes a container that never leaves memory, and so needs no checksum. `write` must finish it.
+    pub fn in_memory(
+        expected_bytes: usize,
+        write: impl FnOnce(SectionWriter<'_>) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let mut bytes = Vec::with_capacity(expected_bytes);
+        write(SectionWriter { checksum: None, ..SectionWriter::new(&mut bytes) })?;
+        Self::read_table(Bytes::from(bytes.into_boxed_slice()).into()).map_err(io::Error::other)
     }
 
     pub fn of_file(file: Arc<GuardedFile>) -> Result<Self, Damaged> {

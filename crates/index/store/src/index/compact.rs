@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::MutexGuard;
 use tidemark_core::{Commit, Index};
-use tidemark_segment::{SectionWriter, Sections};
+use tidemark_segment::Sections;
 
 use super::{
     IndexStore, Snapshot, files,
@@ -99,10 +99,10 @@ impl<F: IndexFormat> IndexStore<F> {
         };
 
         let mut merge = Merge::new(&segments[run], &snapshot.retention);
-        let mut bytes = Vec::with_capacity(merge.inputs.iter().map(|input| input.bytes as usize).sum());
-        merge.write(SectionWriter::new(&mut bytes)).expect("writing to memory cannot fail");
-        let merged = Sections::open(bytes.into()).and_then(|sections| merge.open(&sections, None));
-        let merged = merged.expect("a segment reads back as it was written");
+        let input_bytes = merge.inputs.iter().map(|input| input.bytes as usize).sum();
+        let sections =
+            Sections::in_memory(input_bytes, |out| merge.write(out)).expect("writing to memory cannot fail");
+        let merged = merge.open(&sections, None).expect("a segment reads back as it was written");
         self.replace(&mut merge, Arc::new(merged));
         true
     }

@@ -48,24 +48,27 @@ pub fn build<F: Format>(
 ) -> io::Result<Segment<F>> {
     let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
     // All that a vector index needs, and a good start for a keyword segment.
-    let mut bytes = Vec::with_capacity(contents.iter().map(|content| content.len() + 64).sum());
-    let mut out = SectionWriter::new(&mut bytes);
-    let order = F::build(&contents, &mut out)?;
-    let ordered = order.iter().map(|&place| &rows[place as usize]);
-    let (keys, ids) =
-        (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
-    Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
-    WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
-    let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
-    TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
-    CommitList::write(veils, &mut out)?;
-    CommitList::write(removals, &mut out)?;
-    CommitList::write(carried, &mut out)?;
-    out.finish()?;
-    let lives = ordered.map(|row| (row.ordinal, row.version.born(), Commit::NEVER));
-    Sections::open(bytes.into_boxed_slice().into())
-        .and_then(|sections| Segment::open(&sections, None, lives))
-        .map_err(io::Error::other)
+    let expected_bytes = contents.iter().map(|content| content.len() + 64).sum();
+    let mut order = Vec::new();
+    let sections = Sections::in_memory(expected_bytes, |mut out| {
+        order = F::build(&contents, &mut out)?;
+        let ordered = order.iter().map(|&place| &rows[place as usize]);
+        let (keys, ids) =
+            (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
+        Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
+        WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
+        let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
+        TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
+        CommitList::write(veils, &mut out)?;
+        CommitList::write(removals, &mut out)?;
+        CommitList::write(carried, &mut out)?;
+        out.finish()
+    })?;
+    let lives = order
+        .iter()
+        .map(|&place| &rows[place as usize])
+        .map(|row| (row.ordinal, row.version.born(), Commit::NEVER));
+    Segment::open(&sections, None, lives).map_err(io::Error::other)
 }
 
 /// Rows of a merge's first input that keep their lives and keys, lose their ids, and get this content in place of their own.
