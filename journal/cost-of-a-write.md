@@ -3,7 +3,7 @@
 **Problem.** On 64 cores a write cost 143 µs over three copies, which is 13 cores that searches did not get. A copy spent 29 µs on
 each write of the stand-in, against a roofline of 1.5. We wanted at most 20, and aimed for 10.
 
-[A later entry](short-lists.md) goes on from here.
+[A later entry](short-lists.md) goes on from here, and [another](cheaper-loops.md) after that.
 
 **Method.** One eight-core AMD EPYC virtual machine ran `tidemark up` with one partition and one replica, and `tidemark bench run` with
 almost no searches. Its speed varied twofold from minute to minute, so compare only neighbouring figures. "Before" is the main branch
