@@ -72,6 +72,6 @@ Measured against citations, phrases are 5% cheaper in short texts and 11% in lon
 
 ## What is left
 
-- In short texts, the p99 of connectors was 1.0 to 2.0 times as high under writes as at rest. That is not traced.
+- In short texts, the p99 of connectors was 1.0 to 2.0 times as high under writes as at rest. A [later look](keyword-tail.md) found 1.1 to 1.3.
 - A glance for roots, groups and sentences would need the hits. By estimate it would take 5% off connectors.
 - Halving takes another format, such as [forward rows](routes-through-positions.md#the-roofline-and-what-is-left) in place of short rows' positions.
