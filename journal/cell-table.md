@@ -114,7 +114,7 @@ Cards behaved as small pages do, although the kernel reported huge ones. We did 
 
 ## Left to try
 
-- Let the audit follow 86 rows, as searches do, and spend the spare recall: 15% by the last row of the first table, if recall after later seals allows.
+- Spending the spare recall was tried later: [the audit has none](dense-stage-costs.md#the-audit-has-no-recall-to-spare).
 - Keep each card beside its entry, so that a cell's are in one page. That takes 120 more bytes a row.
 - Stop keeping the copies of fields while the table serves every filter.
 

@@ -3,26 +3,22 @@
 //! A **field** is two bits of a sketch. A block has up to 256 entries, and a column for each field. A column is one or two
 //! **strips** of 32 bytes. Bits `2g` and `2g + 1` of a strip's byte `n` belong to its entry `32g + n`, which is in **group** `g`.
 
-use tidemark_segment::prefetch;
-
 use super::{Kernel, Level, SKETCH_DIMS, SketchQuery};
 
 pub(crate) const GROUP_ENTRIES: usize = 32;
 pub(crate) const STRIP_ENTRIES: usize = 4 * GROUP_ENTRIES;
 pub(crate) const BLOCK_ENTRIES: usize = 2 * STRIP_ENTRIES;
 pub(crate) const BLOCK_GROUPS: usize = BLOCK_ENTRIES / GROUP_ENTRIES;
-/// A core waits for about this many lines at once.
-const LINES_AHEAD: usize = 96;
 
 /// Two columns that are weighed together.
-struct Pair {
-    columns: [u32; 2],
+pub(super) struct Pair {
+    pub columns: [u32; 2],
     /// What an entry gains, by the first's code plus four times the second's.
-    gains: [u8; 16],
+    pub gains: [u8; 16],
 }
 
 pub(crate) struct ColumnQuery {
-    pairs: Vec<Pair>,
+    pub(super) pairs: Vec<Pair>,
     /// Where the runs of pairs end. The gains of a run fit a byte.
     run_ends: Vec<usize>,
     /// A sketch's dot product is this plus its gains.
@@ -66,6 +62,13 @@ impl ColumnQuery {
         }
         run_ends.push(pairs.len());
         Self { pairs, run_ends, base }
+    }
+
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    #[inline(always)]
+    pub(super) fn runs(&self) -> impl Iterator<Item = &[Pair]> {
+        let mut start = 0;
+        self.run_ends.iter().map(move |&end| &self.pairs[std::mem::replace(&mut start, end)..end])
     }
 }
 
@@ -121,9 +124,12 @@ impl Kernel {
     pub fn weigh_columns(self, query: &ColumnQuery, blocks: &[ColumnBlock<'_>], weighed: &mut Vec<Weighed>) {
         match self.0 {
             Level::Portable => blocks.iter().for_each(|block| portable(query, block, weighed)),
-            // SAFETY: both levels include AVX2.
+            // SAFETY: the processor has AVX2.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 | Level::Vnni => unsafe { avx2(query, blocks, weighed) },
+            Level::Avx2 => unsafe { super::x86_columns::avx2(query, blocks, weighed) },
+            // SAFETY: the processor has AVX-512.
+            #[cfg(target_arch = "x86_64")]
+            Level::Vnni => unsafe { super::x86_columns::avx512(query, blocks, weighed) },
         }
     }
 }
@@ -145,99 +151,5 @@ fn portable(query: &ColumnQuery, block: &ColumnBlock<'_>, weighed: &mut Vec<Weig
         weighed.extend(entries.filter(|&(_, gains)| gains >= block.limits[group]).map(|(entry, gains)| {
             Weighed { part: block.part, entry: block.first + entry, gains: gains.into() }
         }));
-    }
-}
-
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx2,popcnt,bmi1")]
-fn avx2(query: &ColumnQuery, blocks: &[ColumnBlock<'_>], weighed: &mut Vec<Weighed>) {
-    use std::arch::x86_64::*;
-
-    use zerocopy::transmute;
-
-    let ahead = LINES_AHEAD.div_ceil(2 * query.pairs.len().max(1));
-    let last_column = query.pairs.iter().flat_map(|pair| pair.columns).max().unwrap_or(0) as usize;
-    let ask_for = |block: &ColumnBlock<'_>, pair: &Pair| {
-        let stride = column_bytes(block.count as usize);
-        pair.columns
-            .iter()
-            .for_each(|&column| prefetch(block.columns.as_ptr().wrapping_add(column as usize * stride)));
-    };
-    for block in blocks.iter().take(ahead) {
-        query.pairs.iter().for_each(|pair| ask_for(block, pair));
-    }
-    let (zero, pairs_mask, nibbles) = (_mm256_setzero_si256(), _mm256_set1_epi8(0x33), _mm256_set1_epi8(15));
-    for (place, block) in blocks.iter().enumerate() {
-        let later = blocks.get(place + ahead).unwrap_or(block);
-        let stride = column_bytes(block.count as usize);
-        assert!((last_column + 1) * stride <= block.columns.len());
-        for strip in 0..stride / GROUP_ENTRIES {
-            // Each group's first and third eight entries, and then its second and fourth.
-            let mut sums = [[zero; 2]; 4];
-            let mut start = 0;
-            for &end in &query.run_ends {
-                let mut bytes = [zero; 4];
-                for pair in &query.pairs[std::mem::replace(&mut start, end)..end] {
-                    if strip == 0 {
-                        ask_for(later, pair);
-                    }
-                    let load = |column: u32| {
-                        let offset = column as usize * stride + strip * GROUP_ENTRIES;
-                        // SAFETY: the strip is within its column, and the block has even the last column.
-                        unsafe { _mm256_loadu_si256(block.columns.as_ptr().add(offset).cast()) }
-                    };
-                    let (first, second) = (load(pair.columns[0]), load(pair.columns[1]));
-                    // These have the two codes of an entry in each nibble: groups 0 and 2, and groups 1 and 3.
-                    let join = |low, high| {
-                        _mm256_or_si256(
-                            _mm256_and_si256(pairs_mask, low),
-                            _mm256_andnot_si256(pairs_mask, high),
-                        )
-                    };
-                    let even = join(first, _mm256_slli_epi16::<2>(second));
-                    let odd = join(_mm256_srli_epi16::<2>(first), second);
-                    let gains = _mm256_broadcastsi128_si256(transmute!(pair.gains));
-                    let codes = [even, odd, _mm256_srli_epi16::<4>(even), _mm256_srli_epi16::<4>(odd)];
-                    for (bytes, codes) in bytes.iter_mut().zip(codes) {
-                        *bytes = _mm256_add_epi8(
-                            *bytes,
-                            _mm256_shuffle_epi8(gains, _mm256_and_si256(codes, nibbles)),
-                        );
-                    }
-                }
-                for ([low, high], bytes) in sums.iter_mut().zip(bytes) {
-                    *low = _mm256_add_epi16(*low, _mm256_unpacklo_epi8(bytes, zero));
-                    *high = _mm256_add_epi16(*high, _mm256_unpackhi_epi8(bytes, zero));
-                }
-            }
-            let mut bits = 0_u128;
-            for (group, [low, high]) in sums.into_iter().enumerate() {
-                let limit = _mm256_set1_epi16(block.limits[4 * strip + group] as i16);
-                let reach = |sums| _mm256_cmpeq_epi16(_mm256_max_epu16(sums, limit), sums);
-                let own = _mm256_movemask_epi8(_mm256_packs_epi16(reach(low), reach(high))) as u32;
-                bits |= u128::from(own) << (GROUP_ENTRIES * group);
-            }
-            let first = (strip * STRIP_ENTRIES) as u32;
-            bits &= u128::MAX >> (first + STRIP_ENTRIES as u32).saturating_sub(block.count);
-            let sums: [u16; STRIP_ENTRIES] = transmute!(sums);
-            let length = weighed.len() + bits.count_ones() as usize;
-            // Writing several at a time, and then dropping those that weren't there, spares most wrong branches.
-            loop {
-                weighed.extend_from_slice(&std::array::from_fn::<_, 4, _>(|_| {
-                    let entry = bits.trailing_zeros() % STRIP_ENTRIES as u32;
-                    bits &= bits.wrapping_sub(1);
-                    let place = entry & !24 | (entry & 8) << 1 | (entry & 16) >> 1;
-                    Weighed {
-                        part: block.part,
-                        entry: block.first + first + entry,
-                        gains: sums[place as usize].into(),
-                    }
-                }));
-                if bits == 0 {
-                    break;
-                }
-            }
-            weighed.truncate(length);
-        }
     }
 }

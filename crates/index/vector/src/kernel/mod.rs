@@ -11,6 +11,8 @@ pub(crate) mod tokens;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 #[cfg(target_arch = "x86_64")]
+mod x86_columns;
+#[cfg(target_arch = "x86_64")]
 mod x86_screen;
 
 use std::ops::Range;

@@ -162,6 +162,25 @@ proptest! {
     }
 
     #[test]
+    fn blocks_of_any_sizes_are_weighed_alike(seed: u64, counts in prop::collection::vec(1_u32..=256, 0..12), fields in 0..=SKETCH_DIMS) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let weights = values(random, SKETCH_DIMS, ColumnQuery::LARGEST_WEIGHT.into());
+        let weights = std::array::from_fn(|dim| if dim < fields { weights[dim] as i8 } else { 0 });
+        let query = ColumnQuery::new(&SketchQuery { values: vec![weights], offset: 0, is_of_signs: false });
+        let columns = Vec::from_iter(counts.iter().map(|&count| bytes(random, SKETCH_DIMS * column_bytes(count as usize))));
+        let blocks = Vec::from_iter((0..).zip(counts).zip(&columns).map(|((part, count), columns)| {
+            let limits = std::array::from_fn(|_| random.random_range(0..=30 * fields as u16));
+            ColumnBlock { columns, part, first: part % 2 * 256, count, limits }
+        }));
+        let weighed = |kernel: Kernel| {
+            let mut weighed = Vec::new();
+            kernel.weigh_columns(&query, &blocks, &mut weighed);
+            weighed
+        };
+        kernels().into_iter().for_each(|kernel| assert_eq!(weighed(kernel), weighed(PLAIN), "{kernel:?}"));
+    }
+
+    #[test]
     fn sets_of_bytes_agree(members: Vec<u8>, bytes: [u8; 32]) {
         let mut set = ByteSet::default();
         members.iter().for_each(|&member| set.insert(member));
