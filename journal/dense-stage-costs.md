@@ -4,6 +4,7 @@
 
 **Method.** The store's `partition` benchmark with `--cluster --bare --dense-only`: 12 million real-text vectors in two partitions, **at rest**, with 1,000 searches. Times are thread CPU of both partitions,
 on a Zen 5 virtual machine whose load average was over 400. The variants took turns from search to search within one process, and each got every search.
+[The patch](dense-stage-costs.patch), against e7bc0c70, has every variant and measurement.
 
 ## The audit has no recall to spare
 
@@ -58,6 +59,23 @@ A loop over random cells in 1 GiB of huge pages says otherwise. Times are ns for
 | 160 lines ahead | 367, 437 | 176 | 158 |
 
 A distance of 24 gains 1 to 6% of the kernel on Zen 3 and doubles its time on Zen 5, so both keep 96. The whole stage was not timed on Zen 3.
+
+## Second lines
+
+Several hot instructions were loads that ran on from a prefetched line into the next. Each search drew each change at random, and ran again with the opposite draws, 24,000 searches in all.
+The figures are changes in the whole stage's time, with AVX-512. Those under half a percent are noise, as are those of about one percent in a single kind.
+
+| Also asking for | All | No filter | Courts | Years | Both | Kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| Both ends of a record | -1.1% | -1.4% | -1.3% | -0.2% | 0.0% | Yes |
+| The next line of a keyword row's locator | -0.8% | +0.1% | -1.8% | -2.7% | -0.7% | Yes |
+| Every line of a range of second tags | -0.4% | +0.2% | +0.3% | -0.4% | -3.9% | Yes |
+| The next line of a dense row's locator | -0.5% | -0.5% | -0.3% | -0.1% | -0.7% | No: applying shares the code, and was not timed |
+| Records in bursts | -0.4% | -0.6% | +0.3% | -0.5% | -0.5% | No |
+| Keyword rows' locators in bursts | +0.1% | 0.0% | +0.4% | +0.3% | +0.4% | No |
+| Documents' entries in bursts | -0.3% | -0.2% | -0.8% | -0.5% | -0.5% | No |
+| The end of even a short range of tags | -0.3% | -0.2% | -1.4% | +0.1% | -0.2% | No |
+| A switch that did nothing | 0.0% | 0.0% | +0.3% | -0.3% | +0.3% |  |
 
 ## The roofline
 

@@ -12,6 +12,8 @@ use super::{Location, Segment, covering};
 use crate::table::Ordinal;
 
 const EMPTY: u32 = u32::MAX;
+/// A probe mostly meets an empty slot within this many, but often in the next cache line.
+const SLOTS_TO_EMPTY: usize = 16;
 
 pub struct Locator {
     slots: Box<[u32]>,
@@ -74,8 +76,10 @@ impl Location {
     pub fn of_held<F>(segments: &[Arc<Segment<F>>], versions: &[(Ordinal, Commit)]) -> Vec<Option<Self>> {
         const AHEAD: usize = 48;
         let ask_for = |&(ordinal, born): &(Ordinal, Commit)| {
-            covering(segments, born)
-                .inspect(|(_, segment)| segment.locator.prefetch(ordinal, segment.offset(born)));
+            let Some((_, segment)) = covering(segments, born) else { return };
+            let first = segment.locator.slot_address(ordinal, segment.offset(born));
+            prefetch(first);
+            prefetch(first.wrapping_add(SLOTS_TO_EMPTY));
         };
         let mut later = versions.iter();
         later.by_ref().take(AHEAD).for_each(ask_for);

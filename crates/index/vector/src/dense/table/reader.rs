@@ -27,6 +27,8 @@ const BATCH_CELLS: usize = 96;
 const MOST_PASSED: usize = 512;
 /// A cell of which more entries pass has a crowd. The segments have a crowd's rows side by side, and know which are sealed.
 const CROWD: usize = 8192;
+/// The processor follows a longer range of tags by itself.
+const MOST_ASKED_TAGS: usize = 256;
 
 /// Finds rows among the segments that are being searched.
 pub trait RowLocator {
@@ -336,7 +338,9 @@ impl<'a> TableReader<'a> {
                 self.blocks.add_entries(part, bar, entries);
             } else if !entries.is_empty() {
                 let others = sorted.others(leading);
-                [entries.start, entries.end - 1].iter().for_each(|&entry| prefetch(&others[entry as usize]));
+                let asked = entries.len().next_multiple_of(WINDOW).min(MOST_ASKED_TAGS);
+                crate::kernel::prefetch(&others[entries.start as usize..][..asked]);
+                prefetch(&others[entries.end as usize - 1]);
                 self.untested.push((part, others, entries));
             }
         }
