@@ -14,11 +14,8 @@ pub(crate) struct Groups<'a> {
 impl<'a> Groups<'a> {
     /// `None` if the query has no group.
     pub fn new(segment: &'a KeywordSegment, query: &'a Query) -> Option<Self> {
-        let probe = |term: &Term| Probe::new(term.group.into_iter().flat_map(|_| segment.lists(term)));
-        (!query.groups().is_empty()).then(|| Self {
-            patterns: query.groups(),
-            places: RowPlaces::new(segment, query.terms().iter().map(probe).collect()),
-        })
+        (!query.groups().is_empty())
+            .then(|| Self { patterns: query.groups(), places: RowPlaces::new(segment, query.terms()) })
     }
 
     pub fn count(&self) -> usize {
@@ -31,30 +28,45 @@ impl<'a> Groups<'a> {
     }
 }
 
+/// Each list is looked up when it is first needed. A citation has many spellings and marks that few rows call for.
 struct RowPlaces<'a> {
     segment: &'a KeywordSegment,
     row: u32,
-    terms: Vec<Probe<'a>>,
-    marks: [Probe<'a>; Mark::ALL.len()],
+    terms: Vec<(&'a Term, Option<Probe<'a>>)>,
+    marks: [Option<Probe<'a>>; Mark::ALL.len()],
 }
 
 impl<'a> RowPlaces<'a> {
-    fn new(segment: &'a KeywordSegment, terms: Vec<Probe<'a>>) -> Self {
-        Self { segment, row: 0, terms, marks: Mark::ALL.map(|mark| Probe::of_mark(segment, mark)) }
+    fn new(segment: &'a KeywordSegment, terms: &'a [Term]) -> Self {
+        Self {
+            segment,
+            row: 0,
+            terms: terms.iter().map(|term| (term, None)).collect(),
+            marks: Default::default(),
+        }
+    }
+
+    fn probe(&mut self, term: TermId) -> &mut Probe<'a> {
+        let (term, probe) = &mut self.terms[term];
+        probe.get_or_insert_with(|| Probe::new(term.group.into_iter().flat_map(|_| self.segment.lists(term))))
     }
 }
 
 impl Places for RowPlaces<'_> {
     fn has(&mut self, term: TermId) -> bool {
-        self.terms[term].has(self.row)
+        let row = self.row;
+        self.probe(term).has(row)
     }
 
     fn positions(&mut self, term: TermId) -> &[u32] {
-        self.terms[term].positions(self.row)
+        let row = self.row;
+        self.probe(term).positions(row)
     }
 
     fn marked(&mut self, mark: Mark) -> &[u32] {
-        self.marks[mark as usize].positions(self.row)
+        self.marks[mark as usize]
+            .get_or_insert_with(|| Probe::of_mark(self.segment, mark))
+            .positions(self.row)
     }
 
     fn rules(&self) -> Rules {
