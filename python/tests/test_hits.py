@@ -121,6 +121,14 @@ def test_the_command_line_prints_pages(url):
     assert "[no page] Punitive" in shown
 
 
+def test_the_command_line_can_leave_snippets_out(url):
+    command = [PROGRAM, "search", "jury", "--url", url]
+    assert "The jury gave" in subprocess.check_output(command, text=True)
+    shown = subprocess.check_output([*command, "--no-snippets"], text=True)
+    assert "gore" in shown
+    assert "The jury gave" not in shown
+
+
 @needs_browser
 def test_the_console_finds_plurals_unless_told_not_to(page):
     search(page, '"punitive damage" jury')

@@ -68,6 +68,9 @@ pub struct Args {
     /// Show up to this many passages of each hit, with their pages; 1 to 10
     #[arg(long, value_name = "COUNT")]
     passages: Option<u64>,
+    /// Quote no snippets, which take nearly all the time of a long list
+    #[arg(long)]
+    no_snippets: bool,
     /// Use no vectors, although the cluster has models
     #[arg(long)]
     keyword_only: bool,
@@ -121,7 +124,7 @@ pub async fn run(args: Args) -> Result<()> {
         plurals: args.plurals,
         collapse: args.collapse,
         passages: args.passages,
-        snippets: true,
+        snippets: !args.no_snippets,
         receipt: args.receipt.is_some(),
         total: args.total,
         facets: Some(args.facets).filter(|fields| !fields.is_empty()),
@@ -255,7 +258,7 @@ pub fn hit_rows(hit: &Hit) -> Vec<[String; 4]> {
 fn quotations(hit: &Hit) -> Vec<String> {
     let line = |text: &str| text.split_whitespace().collect::<Vec<_>>().join(" ");
     let Some(passages) = &hit.passages else {
-        return vec![hit.snippet.as_ref().map_or(String::new(), |snippet| line(&snippet.text))];
+        return hit.snippet.iter().map(|snippet| line(&snippet.text)).collect();
     };
     let quoted = passages.iter().map(|passage| match &passage.page {
         Some(page) => format!("[at {page}] {}", line(&passage.text)),
