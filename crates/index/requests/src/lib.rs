@@ -9,6 +9,7 @@ mod erasure;
 mod error;
 mod exhaustive;
 mod export;
+mod facts;
 mod gather;
 mod inquiry;
 mod keyword;
@@ -29,11 +30,12 @@ pub use exhaustive::{
     Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, PageWanted, Selection, SortPlace,
 };
 pub use export::{ExportPuts, Inventory, Stocked};
+pub use facts::{Facts, year_of};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList, best_first};
 pub use inquiry::{Again, Inquiry};
 pub use keyword::KeywordStage;
 pub use listing::{List, Listed};
 pub use missing::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, OldestGaps, WaiverNotice};
-pub use passages::{Describe, Facts, Passages, ReadPassages};
+pub use passages::{Describe, Passages, ReadPassages};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};

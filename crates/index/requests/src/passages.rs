@@ -5,19 +5,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{DocKey, FieldRoles, View};
 
+use crate::Facts;
+
 /// Asks for the facts in filings' fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Describe {
     pub view: View,
     pub keys: Vec<DocKey>,
     pub roles: Arc<FieldRoles>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Facts {
-    pub year: Option<i16>,
-    /// A line for each of its own citations, as folded words with spaces between them: `410 us 113`.
-    pub citations: String,
 }
 
 /// Asks how much of a query the passages of filings have, and which candidates they cite there.

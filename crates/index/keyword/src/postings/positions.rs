@@ -25,6 +25,13 @@ impl Postings<'_> {
         (self.position_offset(self.positions_before(posting)), self.tf(posting))
     }
 
+    /// Starts loading the first of a posting's positions.
+    #[inline(always)]
+    pub fn prefetch_positions(&self, posting: usize) {
+        let start = self.position_offset(self.positions_before(posting));
+        self.section.prefetch(start..start + 1);
+    }
+
     /// How many positions the earlier postings have.
     #[inline(always)]
     pub fn positions_before(&self, posting: usize) -> usize {

@@ -2,10 +2,10 @@
 
 use tidemark_core::PerIndex;
 use tidemark_fields::{FIELD_RULES, Matcher, Sought, values_of};
-use tidemark_requests::{Case, LookUp, LookedUp, ReadError};
+use tidemark_requests::{Case, LookUp, LookedUp, ReadError, year_of};
 use tidemark_text::{CaseName, Likeness, Query};
 
-use super::{passages::year_of, titles::Titles};
+use super::titles::Titles;
 use crate::{
     Store,
     formats::KeywordFormat,

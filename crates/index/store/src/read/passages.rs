@@ -5,10 +5,9 @@
 use std::borrow::Cow;
 
 use foldhash::HashMap;
-use tidemark_fields::{FIELD_RULES, values_of};
 use tidemark_keyword::{KeywordSegment, Probe};
 use tidemark_requests::{Describe, Facts, Passages, ReadError, ReadPassages};
-use tidemark_text::{Term, Words, citations_in};
+use tidemark_segment::Stopped;
 
 use crate::{Store, segment::Location, view::check};
 
@@ -16,10 +15,10 @@ const BLOCK_WORDS: u32 = 16;
 const PASSAGE_BLOCKS: usize = 4;
 /// A citation in a passage with less of the query is about something else.
 const LEAST_VOTING_COVER: f32 = 0.25;
-/// Of a filing's own citations, and of the words in one.
-const MOST_CITATIONS: usize = 4;
-const MOST_CITATION_WORDS: usize = 8;
-const MOST_CITATION_BYTES: usize = 256;
+/// Their cache misses overlap. The blocks of the longest filing take about half a megabyte.
+const FILINGS_AT_ONCE: usize = 32;
+/// Bounds the memory of the leads that are followed together.
+const POSITIONS_AT_ONCE: usize = 1 << 18;
 
 impl Store {
     pub fn describe(&self, request: &Describe) -> Result<Vec<Option<Facts>>, ReadError> {
@@ -29,11 +28,10 @@ impl Store {
             let found = reader.eligible_rows(request.keys.iter().copied());
             found.iter().flatten().for_each(|&it| text(it).prefetch_ends(it.row, false));
             found.iter().flatten().for_each(|&it| text(it).prefetch_row(it.row, false));
-            let facts = |fields| {
-                let [citations, dates] = values_of(fields, [&roles.citation, &roles.date]);
-                Facts { year: year_of(&dates), citations: folded(&citations) }
-            };
-            Ok(found.into_iter().map(|found| found.map(|it| facts(text(it).fields(it.row)))).collect())
+            Ok(found
+                .into_iter()
+                .map(|found| found.map(|it| Facts::of(text(it).fields(it.row), roles)))
+                .collect())
         })
     }
 
@@ -51,24 +49,28 @@ impl Store {
             let found = reader.eligible_rows(request.keys.iter().map(|&(key, _)| key));
             let mut rows =
                 Vec::from_iter(found.iter().zip(0..).filter_map(|(&found, place)| Some((found?, place))));
-            // A probe is quickest if its rows ascend.
+            // Lists are quickest to read if their rows ascend.
             rows.sort_unstable();
-            let mut covers = Covers::new(&request.words);
+            let text = |location: Location| &reader.keyword.snapshot.segments[location.segment].format.text;
+            let shares = Shares::new(&request.words);
             let citations = Citations::new(&request.candidates);
             let mut all = vec![None; found.len()];
-            for rows in rows.chunk_by(|a, b| a.0.segment == b.0.segment) {
-                let segment = &reader.keyword.snapshot.segments[rows[0].0.segment].format.text;
-                let mut words = Vec::from_iter(
-                    covers.terms.iter().map(|(bit, term)| (*bit, Probe::of_term(segment, term))),
-                );
-                let mut probes = Probes::new(segment, &citations.terms);
-                for &(found, place) in rows {
-                    check(stop)?;
-                    covers.read(&mut words, found.row, segment.length(found.row));
-                    let cited = |voter| citations.cited_by(voter, found.row, &mut probes, &covers);
-                    let best_cover = covers.best();
-                    let voter = request.keys[place].1.filter(|_| best_cover > LEAST_VOTING_COVER);
-                    all[place] = Some(Passages { best_cover, cites: voter.map(cited).unwrap_or_default() });
+            for rows in rows.chunks(FILINGS_AT_ONCE) {
+                let mut filings = Vec::from_iter(rows.iter().map(|&(it, _)| Filing::new(text(it), it.row)));
+                mark_words(&mut filings, &request.words, stop)?;
+                let mut voters = Vec::new();
+                for (filing, &(_, place)) in filings.iter().zip(rows) {
+                    let best_cover = filing.best_cover(&shares);
+                    all[place] = Some(Passages { best_cover, cites: Vec::new() });
+                    let candidate = request.keys[place].1.filter(|_| best_cover > LEAST_VOTING_COVER);
+                    voters.extend(candidate.map(|candidate| Voter { filing, place, candidate }));
+                }
+                for (place, cited, cover) in citations.votes(&voters, &shares, stop)? {
+                    let cites = &mut all[place].as_mut().expect("a voter has been read").cites;
+                    match cites.last_mut() {
+                        Some(last) if last.0 == cited => last.1 = last.1.max(cover),
+                        _ => cites.push((cited, cover)),
+                    }
                 }
             }
             Ok(all)
@@ -76,21 +78,10 @@ impl Store {
     }
 }
 
-fn term(word: &str) -> Term {
-    Term { text: word.into(), root: false, repeats: 1, group: None }
-}
+/// The cover of each set of the first half of the query's words, and of the second half.
+struct Shares([[f32; 1 << Self::HALF]; 2]);
 
-/// The covers of one filing's passages.
-struct Covers {
-    /// Each form of each word, with the word's bit.
-    terms: Vec<(usize, Term)>,
-    /// The cover of each set of the first half of the words, and of the second half.
-    halves: [[f32; 1 << Self::HALF]; 2],
-    /// For each block, a bit for each of the words that it has. Empty blocks come first, so that every block ends a passage.
-    blocks: Vec<u16>,
-}
-
-impl Covers {
+impl Shares {
     const HALF: usize = ReadPassages::MOST_WORDS / 2;
 
     fn new(words: &[(String, f32)]) -> Self {
@@ -101,155 +92,193 @@ impl Covers {
                 half[set] = half[set & (set - 1)] + share;
             }
         }
-        let terms = words
-            .iter()
-            .enumerate()
-            .flat_map(|(bit, (forms, _))| forms.split(' ').map(move |form| (bit, term(form))));
-        Self { terms: terms.collect(), halves, blocks: Vec::new() }
+        Self(halves)
     }
 
-    fn read(&mut self, words: &mut [(usize, Probe<'_>)], row: u32, length: u32) {
-        self.blocks.clear();
-        self.blocks.resize((length / BLOCK_WORDS) as usize + PASSAGE_BLOCKS, 0);
-        let blocks = &mut self.blocks[PASSAGE_BLOCKS - 1..];
-        for &mut (bit, ref mut word) in words {
-            word.positions(row)
-                .iter()
-                .for_each(|position| blocks[(position / BLOCK_WORDS) as usize] |= 1 << bit);
-        }
-    }
-
-    fn of(&self, passage: &[u16]) -> f32 {
+    fn cover(&self, passage: &[u16]) -> f32 {
         let set = usize::from(passage.iter().fold(0, |set, block| set | block));
-        self.halves[0][set % (1 << Self::HALF)] + self.halves[1][(set >> Self::HALF) % (1 << Self::HALF)]
+        self.0[0][set % (1 << Self::HALF)] + self.0[1][(set >> Self::HALF) % (1 << Self::HALF)]
+    }
+}
+
+struct Filing<'a> {
+    segment: &'a KeywordSegment,
+    row: u32,
+    /// For each block, a bit for each of the words that it has. Empty blocks come first, so that every block ends a passage.
+    blocks: Vec<u16>,
+}
+
+impl<'a> Filing<'a> {
+    fn new(segment: &'a KeywordSegment, row: u32) -> Self {
+        Self { segment, row, blocks: vec![0; (segment.length(row) / BLOCK_WORDS) as usize + PASSAGE_BLOCKS] }
     }
 
-    fn best(&self) -> f32 {
+    fn best_cover(&self, shares: &Shares) -> f32 {
         // No cover is negative, so their bits are in their order.
-        let covers = self.blocks.windows(PASSAGE_BLOCKS).map(|passage| self.of(passage).to_bits());
+        let covers = self.blocks.windows(PASSAGE_BLOCKS).map(|passage| shares.cover(passage).to_bits());
         f32::from_bits(covers.max().unwrap_or(0))
     }
 
-    fn ending_at(&self, position: u32) -> f32 {
-        self.of(&self.blocks[(position / BLOCK_WORDS) as usize..][..PASSAGE_BLOCKS])
+    fn cover_ending_at(&self, position: u32, shares: &Shares) -> f32 {
+        shares.cover(&self.blocks[(position / BLOCK_WORDS) as usize..][..PASSAGE_BLOCKS])
     }
 }
 
-/// The candidates' own citations, as phrases.
+/// Sets each word's bit in the blocks that have one of its forms.
+fn mark_words(
+    filings: &mut [Filing<'_>],
+    words: &[(String, f32)],
+    stop: &dyn Fn() -> bool,
+) -> Result<(), Stopped> {
+    let mut sought = Vec::with_capacity(words.len() * filings.len());
+    for (bit, (forms, _)) in words.iter().enumerate() {
+        for form in forms.split(' ') {
+            sought.extend(
+                filings.iter().enumerate().map(|(place, it)| (form, it.segment, it.row, (place, bit))),
+            );
+        }
+    }
+    Probe::all_at_once(&sought, &mut || check(stop), |&(place, bit), positions| {
+        let blocks = &mut filings[place].blocks[PASSAGE_BLOCKS - 1..];
+        positions.iter().for_each(|position| blocks[(position / BLOCK_WORDS) as usize] |= 1 << bit);
+    })
+}
+
+struct Voter<'a> {
+    filing: &'a Filing<'a>,
+    /// Among the request's keys, and among its candidates.
+    place: usize,
+    candidate: u16,
+}
+
+/// The candidates' own citations, as phrases. A phrase's *anchor* is the last word of its reporter's name.
 struct Citations<'a> {
     candidates: &'a [Facts],
-    terms: Vec<&'a str>,
-    /// The places in `terms` of all the phrases' words.
-    words: Vec<usize>,
-    /// Each phrase's candidate, and its words.
-    phrases: Vec<(u16, std::ops::Range<usize>)>,
+    /// Each once.
+    anchors: Vec<&'a str>,
+    phrases: Vec<Phrase<'a>>,
 }
 
-/// One segment's lists of the citations' words. Each is looked up when it is first needed.
-struct Probes<'a> {
-    segment: &'a KeywordSegment,
-    words: &'a [&'a str],
-    probes: Vec<Option<Probe<'a>>>,
+struct Phrase<'a> {
+    candidate: u16,
+    words: Vec<&'a str>,
+    /// Its anchor's place in `anchors`.
+    anchor: usize,
 }
 
-impl<'a> Probes<'a> {
-    fn new(segment: &'a KeywordSegment, words: &'a [&'a str]) -> Self {
-        Self { segment, words, probes: words.iter().map(|_| None).collect() }
-    }
-
-    fn positions(&mut self, word: usize, row: u32) -> &[u32] {
-        self.probes[word]
-            .get_or_insert_with(|| Probe::of_term(self.segment, &term(self.words[word])))
-            .positions(row)
-    }
+/// Where a voter may still have a phrase, by the positions of its anchor.
+struct Lead<'a> {
+    voter: &'a Voter<'a>,
+    phrase: &'a Phrase<'a>,
+    positions: Cow<'a, [u32]>,
 }
 
 impl<'a> Citations<'a> {
     fn new(candidates: &'a [Facts]) -> Self {
-        let mut citations = Self { candidates, terms: Vec::new(), words: Vec::new(), phrases: Vec::new() };
+        let mut anchors = Vec::new();
+        let mut phrases = Vec::new();
         let mut places = HashMap::default();
         for (candidate, facts) in (0..).zip(candidates) {
-            for line in facts.citations.lines().filter(|line| line.contains(' ')) {
-                let start = citations.words.len();
-                for word in line.split(' ') {
-                    citations.words.push(*places.entry(word).or_insert_with(|| {
-                        citations.terms.push(word);
-                        citations.terms.len() - 1
-                    }));
-                }
-                citations.phrases.push((candidate, start..citations.words.len()));
+            for line in facts.citations.lines() {
+                let words = Vec::from_iter(line.split(' '));
+                let [.., anchor, _] = words[..] else { continue };
+                let anchor = *places.entry(anchor).or_insert_with(|| {
+                    anchors.push(anchor);
+                    anchors.len() - 1
+                });
+                phrases.push(Phrase { candidate, words, anchor });
             }
         }
-        citations
+        Self { candidates, anchors, phrases }
     }
 
-    fn cited_by(&self, voter: u16, row: u32, probes: &mut Probes<'_>, covers: &Covers) -> Vec<(u16, f32)> {
-        let own = &self.candidates[usize::from(voter)];
-        let mut cites = Vec::<(u16, f32)>::new();
-        // By the last word of a reporter's name, its positions in passages that may vote. Most filings have few or none.
-        let mut anchors = HashMap::<usize, Vec<u32>>::default();
-        let mut found = Vec::new();
-        for (candidate, words) in &self.phrases {
-            let other = &self.candidates[usize::from(*candidate)];
-            if other.year.zip(own.year).is_some_and(|(other, own)| other > own) {
-                continue;
-            }
-            let words = &self.words[words.clone()];
-            let anchor = words.len() - 2;
-            found.clone_from(anchors.entry(words[anchor]).or_insert_with(|| {
-                let positions = probes.positions(words[anchor], row).iter().copied();
-                positions.filter(|&position| covers.ending_at(position) > LEAST_VOTING_COVER).collect()
-            }));
-            for (offset, &word) in words.iter().enumerate().filter(|&(offset, _)| offset != anchor) {
-                if !found.is_empty() {
-                    let positions = probes.positions(word, row);
-                    let wanted = |at: u32| (at + offset as u32).checked_sub(anchor as u32);
-                    found.retain(|&at| wanted(at).is_some_and(|it| positions.binary_search(&it).is_ok()));
-                }
-            }
+    /// Each phrase that a voter has in a passage that may vote, as the voter's `place`, the phrase's candidate and the
+    /// best such cover. The candidates ascend.
+    fn votes(
+        &self,
+        voters: &[Voter<'_>],
+        shares: &Shares,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<(usize, u16, f32)>, Stopped> {
+        let facts = |candidate: u16| &self.candidates[usize::from(candidate)];
+        let anchored = self.anchored(voters, shares, stop)?;
+        let leads = self.phrases.iter().flat_map(|phrase| {
+            anchored[phrase.anchor].iter().map(move |(voter, positions)| Lead {
+                voter,
+                phrase,
+                positions: positions.into(),
+            })
+        });
+        let is_earlier = |lead: &Lead<'_>| {
+            let years = facts(lead.phrase.candidate).year.zip(facts(lead.voter.candidate).year);
+            years.is_none_or(|(cited, own)| cited <= own)
+        };
+        let vote = |Lead { voter, phrase, positions }: Lead<'_>| {
             // An opinion begins with its own citation, which another record of the same decision shares.
-            let is_own = || other.citations.lines().any(|line| own.citations.lines().any(|own| own == line));
-            let best = found.iter().map(|&at| covers.ending_at(at)).reduce(f32::max);
-            match (best.filter(|_| !is_own()), cites.last_mut()) {
-                (Some(cover), Some(last)) if last.0 == *candidate => last.1 = last.1.max(cover),
-                (Some(cover), _) => cites.push((*candidate, cover)),
-                (None, _) => {}
+            let is_own = |line| facts(voter.candidate).citations.lines().any(|own| own == line);
+            let best =
+                positions.iter().map(|&at| voter.filing.cover_ending_at(at, shares)).reduce(f32::max)?;
+            (!facts(phrase.candidate).citations.lines().any(is_own)).then_some((
+                voter.place,
+                phrase.candidate,
+                best,
+            ))
+        };
+        let mut leads = leads.filter(is_earlier).peekable();
+        let mut votes = Vec::new();
+        while leads.peek().is_some() {
+            let mut some = Vec::new();
+            let mut positions = 0;
+            while let Some(lead) = leads.next_if(|_| positions < POSITIONS_AT_ONCE) {
+                positions += lead.positions.len();
+                some.push(lead);
             }
+            // The volume comes first, and ends most leads.
+            for offset in 0..some.iter().map(|lead| lead.phrase.words.len()).max().unwrap_or(0) {
+                follow(&mut some, offset, stop)?;
+            }
+            votes.extend(some.into_iter().filter_map(vote));
         }
-        cites
+        Ok(votes)
+    }
+
+    /// For each anchor, the voters that have it in passages that may vote, and its positions there.
+    fn anchored<'v>(
+        &self,
+        voters: &'v [Voter<'v>],
+        shares: &Shares,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<Anchored<'v>>, Stopped> {
+        let mut sought = Vec::new();
+        for (anchor, &word) in self.anchors.iter().enumerate() {
+            sought.extend(voters.iter().map(|it| (word, it.filing.segment, it.filing.row, (anchor, it))));
+        }
+        let mut anchored = vec![Vec::new(); self.anchors.len()];
+        Probe::all_at_once(&sought, &mut || check(stop), |&(anchor, voter), positions| {
+            let may_vote = |&at: &u32| voter.filing.cover_ending_at(at, shares) > LEAST_VOTING_COVER;
+            let positions = Vec::from_iter(positions.iter().copied().filter(may_vote));
+            anchored[anchor].extend((!positions.is_empty()).then_some((voter, positions)));
+        })?;
+        Ok(anchored)
     }
 }
 
-/// As [`Facts::citations`].
-fn folded(values: &[Cow<'_, str>]) -> String {
-    let mut lines = String::new();
-    let mut count = 0;
-    let mut add = |citation: &str| {
-        let start = lines.len();
-        let mut words = Words::under(FIELD_RULES, citation);
-        let mut length = 0;
-        while let Some(word) = words.next_word() {
-            lines.extend([if length == 0 { "" } else { " " }, word.text]);
-            length += 1;
-        }
-        // A volume, a reporter and a page.
-        if (3..=MOST_CITATION_WORDS).contains(&length) && count < MOST_CITATIONS {
-            lines.push('\n');
-            count += 1;
-        } else {
-            lines.truncate(start);
-        }
-    };
-    for value in values.iter().take(MOST_CITATIONS).filter(|value| value.len() <= MOST_CITATION_BYTES) {
-        match value.contains([',', ';', '(']) {
-            true => citations_in(value).into_iter().for_each(&mut add),
-            false => add(value),
-        }
-    }
-    lines
-}
+type Anchored<'v> = Vec<(&'v Voter<'v>, Vec<u32>)>;
 
-/// The year that a date begins with.
-pub(super) fn year_of(dates: &[Cow<'_, str>]) -> Option<i16> {
-    dates.first()?.get(..4).filter(|year| tidemark_core::spelling::is_digits(year))?.parse().ok()
+/// Keeps of each lead the positions at which its phrase's word at `offset` is in its place.
+fn follow(leads: &mut Vec<Lead<'_>>, offset: usize, stop: &dyn Fn() -> bool) -> Result<(), Stopped> {
+    let anchor_of = |lead: &Lead<'_>| lead.phrase.words.len() - 2;
+    let sought =
+        leads.iter().enumerate().filter(|(_, lead)| offset != anchor_of(lead)).filter_map(|(place, lead)| {
+            Some((*lead.phrase.words.get(offset)?, lead.voter.filing.segment, lead.voter.filing.row, place))
+        });
+    Probe::all_at_once(&Vec::from_iter(sought), &mut || check(stop), |&place, positions| {
+        let lead = &mut leads[place];
+        let wanted = |at: u32| (at + offset as u32).checked_sub(anchor_of(lead) as u32);
+        let fits = |&at: &u32| wanted(at).is_some_and(|it| positions.binary_search(&it).is_ok());
+        let left = if positions.is_empty() { &[][..] } else { &lead.positions };
+        lead.positions = left.iter().copied().filter(fits).collect();
+    })?;
+    leads.retain(|lead| !lead.positions.is_empty());
+    Ok(())
 }

@@ -17,6 +17,7 @@ mod long_texts;
 mod missing_since;
 mod model;
 mod partitionings;
+mod passages;
 mod queries;
 mod random;
 mod replays;
