@@ -43,6 +43,13 @@ impl Legal {
         Self { cited: cited.map(Arc::new), citing, name, has_operators }
     }
 
+    /// Whether the query cites nothing and has no sure sign of a name, so that its hits' passages will likely be read.
+    pub fn is_prose(&self) -> bool {
+        self.cited.is_none()
+            && self.citing == Citing::None
+            && !self.name.as_ref().is_some_and(|name| name.is_marked)
+    }
+
     /// Finds the filings that cite these cases in a form that the query lacks. A query with operators says itself what to find.
     pub fn parallel_query(&self, query: &Query, cases: &[Case]) -> Option<Query> {
         let cited = self.cited.as_ref().filter(|_| !self.has_operators)?;

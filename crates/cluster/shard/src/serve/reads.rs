@@ -15,6 +15,10 @@ use tidemark_wire::shard::{
 use super::batches::{Job, Routes};
 use crate::{shard::Shard, usage::Work};
 
+/// The hits that go with a gather are read in lots, until their fields have this many bytes. The gateway asks for the rest.
+const HITS_AT_ONCE: usize = 16;
+const ENOUGH_HIT_BYTES: usize = 32 << 10;
+
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     let routes = Routes { router, shard };
     routes.add::<Prepare>(
@@ -125,7 +129,16 @@ fn gather_hits(call: &GatherHits, job: Job<'_>) -> Result<<GatherHits as Call>::
             keys.push(candidate.key);
         }
     }
-    let wanted = Fetch { view: call.gather.view, keys, snippets: None };
-    let found = fetch(&wanted, job)?;
-    Ok((gathered, wanted.keys.into_iter().zip(found).filter_map(|(key, hit)| Some((key, hit?))).collect()))
+    let mut found = Vec::with_capacity(keys.len());
+    let mut bytes = 0;
+    for keys in keys.chunks(HITS_AT_ONCE) {
+        let wanted = Fetch { view: call.gather.view, keys: keys.to_vec(), snippets: None };
+        let hits = fetch(&wanted, job)?;
+        bytes += hits.iter().flatten().map(|hit| hit.fields.len()).sum::<usize>();
+        found.extend(keys.iter().zip(hits).filter_map(|(&key, hit)| Some((key, hit?))));
+        if bytes > ENOUGH_HIT_BYTES {
+            break;
+        }
+    }
+    Ok((gathered, found))
 }

@@ -223,6 +223,35 @@ async fn a_passage_and_the_votes_of_eligible_filings_reorder_prose_in_any_partit
 }
 
 #[tokio::test]
+async fn prose_ranks_alike_whether_or_not_its_fields_are_small_enough_to_come_with_the_candidates() {
+    let text = "warnings before custodial questioning";
+    let mut answers = Vec::new();
+    for notes in [String::new(), "x".repeat(4000)] {
+        let citing = |n: usize| {
+            let filed = format!("{}-01-01", 2000 - n);
+            let fields = json!({"citation": format!("384 U.S. {n}"), "filed": filed, "notes": notes});
+            filing(
+                &format!("case-{n}"),
+                &format!("{text}. 384 U. S. {}. {}", n + 35, PADDING.repeat(n)),
+                fields,
+            )
+        };
+        let cluster = Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, |_| {}).await;
+        let session = cluster.load(&Vec::from_iter((1..60).map(citing))).await;
+        for snippets in [false, true] {
+            let answer =
+                legal(&cluster, text, json!({"session": session, "limit": 100, "snippets": snippets})).await;
+            let hits = answer["hits"].as_array().unwrap();
+            assert!(hits.iter().all(|hit| hit["snippet"].is_null() != snippets));
+            let place = |id| ids(&answer).iter().position(|it| *it == id).unwrap();
+            assert!(place("case-36") < place("case-35"), "the first has a vote");
+            answers.push(Vec::from_iter(hits.iter().map(|hit| json!([hit["id"], hit["score"]]))));
+        }
+    }
+    answers.iter().for_each(|answer| assert_eq!(*answer, answers[0]));
+}
+
+#[tokio::test]
 async fn a_field_in_the_text_binds_every_stage_and_count() {
     let cluster = Cluster::start().await;
     let session = cluster.load(&namesakes()).await;

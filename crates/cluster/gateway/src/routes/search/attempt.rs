@@ -18,7 +18,7 @@ use super::{legal::LegalAttempt, roles::Applied};
 use crate::{
     fanout::Shards,
     metrics::Metrics,
-    ranking::{Merged, Order, Place, Plan, Ranked, first_depth, likely_hits},
+    ranking::{Merged, Order, Place, Plan, Ranked, first_depth, likely_hits, merit},
     staleness::Evidence,
     view::{Failure, Pin, Views, stored_fields},
 };
@@ -88,13 +88,17 @@ impl Attempt<'_> {
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
         let first_gather = Gather { view: first_view, ..gather.clone() };
-        let (replies, at_hand) = self.gather(first_gather.clone()).await?;
-        let (mut replies, mut found) = self.rank(replies, first_gather, legal.as_ref()).await?;
+        let (replies, mut at_hand) = self.gather(first_gather.clone(), legal.as_ref()).await?;
+        let (mut replies, mut found) = self.rank(replies, first_gather, legal.as_ref(), &at_hand).await?;
+        if !self.takes_early_hits() {
+            at_hand.clear();
+        }
         let ranking = std::mem::take(&mut found.ranking);
         let cut_at = found.is_cut.then_some(plan.candidates);
         if first_view != view {
             let again = Gather { view, ..gather };
-            (replies, found) = Box::pin(self.rank(pin.ask_all(&again).await?, again, legal.as_ref())).await?;
+            (replies, found) =
+                Box::pin(self.rank(pin.ask_all(&again).await?, again, legal.as_ref(), &[])).await?;
         }
         end_step("gather");
         evidence.left_out = Some(found.left_out.map(|keys| keys.len() as u32));
@@ -126,11 +130,12 @@ impl Attempt<'_> {
         replies: Vec<Gathered>,
         gather: Gather,
         legal: Option<&LegalAttempt<'_>>,
+        at_hand: &[(DocKey, Fetched)],
     ) -> Result<(Vec<Gathered>, Candidates), Failure> {
         let (replies, merged) = self.merge(replies, &gather).await?;
         let found = Candidates::of(&replies, &merged, self.plan.order());
         match legal {
-            Some(legal) => Ok((replies, Box::pin(legal.rank(&gather, found)).await?)),
+            Some(legal) => Ok((replies, Box::pin(legal.rank(&gather, found, at_hand)).await?)),
             None => Ok((replies, found)),
         }
     }
@@ -179,17 +184,37 @@ impl Attempt<'_> {
         Ok((replies, gather))
     }
 
-    /// Under load a further round costs a search more time than anything but the gather, so each partition sends its
-    /// likeliest hits at once. Not for a later page, whose gather has older seals; not with snippets, which are too
-    /// dear to make on the off chance; and not under fusion, whose ranks no partition knows.
-    async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, AtHand), Failure> {
+    /// Whether the page may show hits that came with the candidates. Not a later page, whose gather has older seals;
+    /// and not one with snippets, which are too dear to make on the off chance.
+    fn takes_early_hits(&self) -> bool {
+        self.plan.resume.is_none() && self.plan.snippets.is_none()
+    }
+
+    /// How many hits each partition sends with its candidates. None under fusion, whose ranks no partition knows.
+    fn early_hits(&self, gather: &Gather, legal: Option<&LegalAttempt<'_>>) -> Option<u8> {
         let Self { plan, pin, .. } = self;
-        let is_foreseeable =
-            plan.resume.is_none() && plan.snippets.is_none() && plan.order() != Order::Fusion;
-        if !is_foreseeable || plan.limit > LIMIT_FOR_HITS || pin.is_alone() {
-            return Ok((pin.ask_all(&gather).await?, AtHand::new()));
+        match plan.order() {
+            Order::Fusion => None,
+            // The legal ranking reads the fields of all these, whatever the page shows.
+            Order::Stage if legal.is_some_and(|it| it.legal.is_prose()) => {
+                Some(first_depth(merit::WEIGHED as u32, pin.partitions()) as u8)
+            }
+            _ => (self.takes_early_hits() && plan.limit <= LIMIT_FOR_HITS && !pin.is_alone())
+                .then(|| likely_hits(plan.limit, gather.depth, gather.candidates)),
         }
-        let hits = likely_hits(plan.limit, gather.depth, gather.candidates);
+    }
+
+    /// Under load a further round costs a search more time than anything but the gather, so each partition sends its
+    /// likeliest hits at once.
+    async fn gather(
+        &self,
+        gather: Gather,
+        legal: Option<&LegalAttempt<'_>>,
+    ) -> Result<(Vec<Gathered>, AtHand), Failure> {
+        let pin = &self.pin;
+        let Some(hits) = self.early_hits(&gather, legal) else {
+            return Ok((pin.ask_all(&gather).await?, AtHand::new()));
+        };
         let (replies, hits): (_, Vec<_>) =
             pin.ask_all(&GatherHits { gather, hits }).await?.into_iter().unzip();
         Ok((replies, hits.into_iter().flatten().collect()))

@@ -6,9 +6,11 @@
 use std::sync::Arc;
 
 use tidemark_api::Reason;
-use tidemark_core::{DocKey, FieldRoles, PerIndex};
+use tidemark_core::{DocKey, FieldRoles, PerIndex, View};
 use tidemark_text::{Citing, Query};
-use tidemark_wire::shard::{Case, Describe, Further, Gather, KeywordStage, LookUp, Prepare, ReadPassages};
+use tidemark_wire::shard::{
+    Case, Describe, Facts, Fetched, Further, Gather, KeywordStage, LookUp, Prepare, ReadPassages,
+};
 
 use super::attempt::{Attempt, Candidates, keyword_stage};
 use crate::{
@@ -41,8 +43,13 @@ fn stage_of(gather: &Gather) -> &KeywordStage {
 }
 
 impl LegalAttempt<'_> {
-    /// `found` is what the stages gave for `gather`.
-    pub async fn rank(&self, gather: &Gather, mut found: Candidates) -> Result<Candidates, Failure> {
+    /// `found` is what the stages gave for `gather`, and `at_hand` the hits that came with it.
+    pub async fn rank(
+        &self,
+        gather: &Gather,
+        mut found: Candidates,
+        at_hand: &[(DocKey, Fetched)],
+    ) -> Result<Candidates, Failure> {
         let mut plain = std::mem::take(&mut found.ranking);
         merit::blend(&mut plain, gather.candidates);
         let mut tiers = Tiers::default();
@@ -52,7 +59,7 @@ impl LegalAttempt<'_> {
         // A query that cites or names a case has its best hits in the tiers, and the rest are not worth two rounds.
         let is_named = cases.named.iter().any(|(reason, _)| *reason == Reason::NamedCase);
         if plain.len() > 1 && self.legal.citing == Citing::None && cases.cited.is_empty() && !is_named {
-            self.weigh_passages(gather, &mut plain).await?;
+            self.weigh_passages(gather, &mut plain, at_hand).await?;
         } else {
             merit::as_merits(&mut plain);
         }
@@ -187,13 +194,38 @@ impl LegalAttempt<'_> {
         Ok(found)
     }
 
-    async fn weigh_passages(&self, gather: &Gather, hits: &mut [Ranked]) -> Result<(), Failure> {
+    /// Asks only about the filings whose fields are not at hand.
+    async fn facts(
+        &self,
+        view: View,
+        hits: &[Ranked],
+        at_hand: &[(DocKey, Fetched)],
+    ) -> Result<Vec<Facts>, Failure> {
+        let mut all = Vec::with_capacity(hits.len());
+        let mut lacking = Vec::new();
+        for hit in hits {
+            let fetched = at_hand.iter().find(|(key, _)| *key == hit.key);
+            lacking.extend(fetched.is_none().then_some(hit.key));
+            all.push(fetched.map(|(_, fetched)| Facts::of(&fetched.fields, &self.roles)));
+        }
+        if !lacking.is_empty() {
+            let describe = |keys| Describe { view, keys, roles: self.roles.clone() };
+            let described = self.attempt.pin.ask_by_key(lacking.into_iter(), describe).await?;
+            all.iter_mut().filter(|facts| facts.is_none()).zip(described).for_each(|(facts, it)| *facts = it);
+        }
+        Ok(all.into_iter().map(Option::unwrap_or_default).collect())
+    }
+
+    async fn weigh_passages(
+        &self,
+        gather: &Gather,
+        hits: &mut [Ranked],
+        at_hand: &[(DocKey, Fetched)],
+    ) -> Result<(), Failure> {
         let pin = &self.attempt.pin;
         let view = gather.view;
         let keys = |most: usize| hits.iter().take(most).map(|hit| hit.key);
-        let describe = |keys| Describe { view, keys, roles: self.roles.clone() };
-        let facts = pin.ask_by_key(keys(merit::WEIGHED), describe).await?;
-        let candidates = Arc::new(Vec::from_iter(facts.into_iter().map(Option::unwrap_or_default)));
+        let candidates = Arc::new(self.facts(view, &hits[..hits.len().min(merit::WEIGHED)], at_hand).await?);
 
         let KeywordStage { query, statistics } = stage_of(gather);
         let words = Arc::new(merit::rarest_words(query, statistics));
