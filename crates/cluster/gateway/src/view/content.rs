@@ -1,5 +1,7 @@
 //! Bounds on the content that is on its way to answers.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use tidemark_api::ApiError;
 use tidemark_core::SLOTS;
 use tokio::{
@@ -19,6 +21,8 @@ const MAX_CONTENT_CALLS: usize = 8;
 const MAX_FETCHED_HITS: usize = 4096;
 /// A page of no more hits takes no turn. The limit on open requests bounds those.
 const FEW_HITS: usize = 16;
+/// A hundred hits of this size cost less to send than a round of calls does.
+const SMALL_HIT_BYTES: usize = 2 << 10;
 
 /// Bounds the memory that content takes on its way to an answer. A reply's size is unknown until a shard has
 /// built it, so a rush for one large filing would otherwise fill every replica of its partition.
@@ -27,6 +31,8 @@ pub struct ContentRoom {
     pub(super) calls: Vec<Semaphore>,
     pub(super) gathered_bytes: Semaphore,
     fetched_hits: Semaphore,
+    /// The bytes of the largest hit on the last page that had any.
+    largest_hit: AtomicUsize,
 }
 
 impl ContentRoom {
@@ -35,7 +41,19 @@ impl ContentRoom {
             calls: (0..SLOTS).map(|_| Semaphore::new(MAX_CONTENT_CALLS)).collect(),
             gathered_bytes: Semaphore::new(MAX_GATHERED_BYTES),
             fetched_hits: Semaphore::new(MAX_FETCHED_HITS),
+            largest_hit: AtomicUsize::new(0),
         }
+    }
+
+    pub fn note_largest_hit(&self, bytes: usize) {
+        if bytes > 0 {
+            self.largest_hit.store(bytes, Relaxed);
+        }
+    }
+
+    /// A guess, which only decides in which round hits are sent.
+    pub fn are_hits_small(&self) -> bool {
+        self.largest_hit.load(Relaxed) <= SMALL_HIT_BYTES
     }
 
     /// Waits until a page of this many hits may be fetched.

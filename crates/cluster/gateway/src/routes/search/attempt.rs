@@ -196,7 +196,7 @@ impl Attempt<'_> {
         match plan.order() {
             Order::Fusion => None,
             // The legal ranking reads the fields of all these, whatever the page shows.
-            Order::Stage if legal.is_some_and(|it| it.legal.is_prose()) => {
+            Order::Stage if legal.is_some_and(|it| it.legal.is_prose()) && pin.content.are_hits_small() => {
                 Some(first_depth(merit::WEIGHED as u32, pin.partitions()) as u8)
             }
             _ => (self.takes_early_hits() && plan.limit <= LIMIT_FOR_HITS && !pin.is_alone())
@@ -266,6 +266,7 @@ impl Attempt<'_> {
             count = if were_all_eligible { limit - hits.len() } else { (2 * count).min(MAX_FETCH_KEYS) };
             piece = PIECE_BYTES.checked_div(largest).unwrap_or(2 * piece).clamp(1, MAX_FETCH_KEYS);
         }
+        self.pin.content.note_largest_hit(largest);
         Ok((hits, offset))
     }
 
