@@ -31,7 +31,7 @@ On one machine, 1.5 million documents went from 2 to 8 to 16 partitions, with th
 - **Brute force took 32 µs a document** for 525 answers, with a flat profile. That is 26 minutes of one machine for 400 million. Spreading it would need a round between its passes, for the word counts.
   Comparing with the cluster's own `exact` answers would not check the keyword stage. So it stayed as it is, and ran after the shards were gone.
 - **Files took 1,850 B a document** with 8 token vectors of 4 bits, in partitions so small that dictionaries weigh much. We guessed 1,500 for large ones at 2 bits, which is 19 GB in 32 partitions, on disks of 24.
-  It was 1,230, so 32 would have fitted. We still took 40, since all the machines that we got were Zen 3, without AVX-512.
+  It was 1,230, so 32 would have fitted. We still took 40, since all the machines were Zen 3, without AVX-512.
 
 ## The run
 

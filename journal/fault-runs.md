@@ -1,6 +1,6 @@
 # Fault runs up to 2dc3b9e
 
-These runs found no violation, yet the next round of testing found dozens of losses and wrong answers in the same code.
+These runs found no violation, yet later testing found dozens of losses and wrong answers in the same code.
 They drew no slow disk during a recovery, no cloned machine, no disk in the wrong machine and no writer that lies about its watermark.
 
 ## On one machine

@@ -59,9 +59,9 @@ So the figure compares two shapes of machine as much as two sizes of cluster. We
 
 ## The large run
 
-Of 990 machines asked for in three steps, 213 never started, and their places counted toward the limit of 1,000. We grew a
+Of 990 machines asked for in three steps, 213 never started, and could not be replaced. We grew a
 running cluster, rather than risk starting all at once, and had 787. The last step took 20 minutes where we had planned on
-10, which left about six minutes of budget.
+10, which left about six minutes for measuring.
 
 The nodes joined and filled. The command that was to time a new cluster of that size arrived after its start time. Then came a
 run of 3,000 to 7,500 searches/s, with power loss and a cut planned under `tidemark check`. Access to the machines ended

@@ -13,7 +13,7 @@ The smallest cluster that answers them is eight machines of 8 cores, and two mor
 ## Method
 
 20 million real documents and 30,000 writes/s an index, with keys and TLS. One machine of 8 cores was enough for the load. Each of the other eight has 32 GB of memory, and 24 GB free on a disk that reports 252.
-Their hosts took 0-40% of the CPU, and each borrowing gave other machines. Every row is one run of rising rates, 30-50 s each, so it compares builds and does not count.
+Their hosts took 0-40% of the CPU, and each cluster had other machines. Every row is one run of rising rates, 30-50 s each, so it compares builds and does not count.
 
 ## Three faults that no smaller run had shown
 

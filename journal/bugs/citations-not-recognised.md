@@ -22,5 +22,5 @@ Held searches of these forms replay with the corrected reading.
 
 ## What failed
 The look around an `&` was at first unbounded, and the test of repetitive queries caught its square law at once. Taking every `(a)` for a label broke
-the limit on depth, so one must now follow a word or another label. The finder's other case, that `85 Fed. Reg. 12` also finds page 12,345, needed a
+the limit on depth, so one must now follow a word or another label. The other reported case, that `85 Fed. Reg. 12` also finds page 12,345, needed a
 [new mark](sections-and-citations-missed.md) in the stored words.

@@ -31,7 +31,7 @@ Each such call takes an empty write first. An unanswered attempt or a 5xx is wai
 Rust client's second round.
 
 ## What failed
-The first fix was a header with a time by which a gateway had to act, and a route for the cluster's clock. The finders'
+The first fix was a header with a time by which a gateway had to act, and a route for the cluster's clock. The bug's
 scripts still failed, because their proxy passed on no headers. It also bound only the gateway: an order that was held up
 on its way to the log could land for 1,500 commits more. Both were removed before any release.
 

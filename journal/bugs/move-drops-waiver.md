@@ -8,4 +8,4 @@
 
 **Fix.** The runbooks for a move, a new model and a closed cluster now check `staleness missing` before searches return. The program is unchanged.
 
-**Test.** None: the fault was in the text. The finder's script passes with the new step.
+**Test.** None: the fault was in the text. The script that showed it passes with the new step.

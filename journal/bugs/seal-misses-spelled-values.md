@@ -22,7 +22,7 @@ A seal by filter lists once more. It goes on failing until the filings in doubt 
 not seal such filings as they arrive.
 
 ## What failed
-The finder suggested that a numeral match a stored number by value. Then a seal of docket `1.10` would take docket 1.1 for good.
+One idea was that a numeral match a stored number by value. Then a seal of docket `1.10` would take docket 1.1 for good.
 
 The first fix doubted only the spellings that import recognises, and an independent test of it found six common dates that passed in silence, such as `20190402`.
 Now whatever has a digit and can't be compared is in doubt.

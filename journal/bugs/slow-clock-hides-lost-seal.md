@@ -35,7 +35,7 @@ A third test broke that rule twice. Any sweep in the kept record had passed for 
 was added again when it was sent twice, with a further reach. Sweeps are now compared, a text with the record's own end time is that record, and an earlier one need only lie within its reach.
 
 A fourth test broke those too: an import of the same seal also has that end time, and an inherited record has no time of its sweep. The rule now asks for the sweep itself, unless the record is just as a restore left it.
-It had its finders' scripts and a unit test, but no further tester.
+It had the scripts that showed it and a unit test, but no independent test.
 
 **Still open,** each with a script that is expected to fail. All three are older than these fixes. One record stands for every use of a filter, so it can't say which uses it has; that needs a record for each use, in a new format.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The step now says to lift only a rule that is listed with a rounded number. The program is unchanged.
 
-**Test.** None: the fault was in the text. The finder's script, with the new step, leaves the rule in both cases.
+**Test.** None: the fault was in the text. The script that showed it, with the new step, leaves the rule in both cases.

@@ -1,0 +1,17 @@
+# The design journal
+
+Each entry has a problem, the options that were tried, their numbers, and what failed. It is true of the code of its day; [the docs](../docs/architecture.md) state the present.
+A `.patch` beside an entry is code that was tried and not kept, and may no longer apply. The authors, testers and readers that the entries mention were all language models.
+
+These are places to start:
+
+| Topic | Entries |
+| --- | --- |
+| The design | [Six decisions](../docs/architecture.md#six-decisions) |
+| Seals and corrections | [Seals as facts](seals-as-facts.md), [stamps](stamps.md), [erasure](erasure.md), [receipts](receipts.md) |
+| Lost disks and voters | [Voter recovery](voter-recovery.md), [old disks](old-disks-without-a-witness.md), [lost histories](strays.md) |
+| The keyword stage | [Search](keyword-search.md), [sketches](keyword-sketches.md), [conditions](conditions-once.md), [the dearest searches](keyword-tail.md) |
+| The dense stage | [Cells, not graphs](cells-not-graphs.md), [one rule](one-dense-rule.md), [the table of cells](cell-table.md), [the roofline](dense-roofline.md) |
+| Writes and memory | [The cost of a write](cost-of-a-write.md), [the heap](a-smaller-heap.md), [staying level](staying-level.md) |
+| Scale | [64 cores](lasting-on-64-cores.md), [splits](live-splits.md), [400 million documents](400-million.md) |
+| Testing | [The simulation](simulation.md), [the outside check](outside-check.md), [changed tests](changed-tests.md), [bugs and their causes](bugs) |
