@@ -59,10 +59,14 @@ async fn a_rush_for_long_pages_of_large_fields_does_not_fill_the_shards() {
 async fn control_characters_count_toward_a_reads_limit_as_json_writes_them() {
     let cluster = Cluster::start().await;
     let session = cluster.load(&[Filing { text: "\u{1}".repeat(2 << 20), ..Filing::ranked(0) }]).await;
+    // A read can't ask for more than its 5 s, which a busy machine may use up.
     let read = async |copies| {
-        cluster
-            .post("/v1/indexes/keyword/read", json!({"ids": vec![name(0); copies], "session": session}))
-            .await
+        let request = json!({"ids": vec![name(0); copies], "session": session});
+        let attempt = async || {
+            Some(cluster.post("/v1/indexes/keyword/read", request.clone()).await)
+                .filter(|answer| !matches!(answer, Err(Refused { status: 503, .. })))
+        };
+        eventually("the read ends in time", attempt).await
     };
     assert_eq!(read(1).await.unwrap()["documents"][0]["text"].as_str().unwrap().len(), 2 << 20);
     read(12).await.map(|_| ()).unwrap_err().assert(413, "too_large", "read fewer at a time");
