@@ -22,6 +22,15 @@ const ERASURE_PATIENCE: Duration = Duration::from_secs(240);
 /// The most holds, receipts or erased puts that one check looks at.
 const SAMPLE: usize = 4;
 
+/// Which texts of a wholly sealed filing are delivered to a cluster that imports the seals.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum SealedTexts {
+    /// Those in the public docket, which nothing but the imported veils can hide.
+    PublicOnly,
+    /// As from writers that replay their whole history.
+    All,
+}
+
 impl Stories {
     pub(super) async fn check_the_end(&self, seed: u64) -> Result<(), Failure> {
         self.await_sweeps().await;
@@ -54,7 +63,14 @@ impl Stories {
         }
         self.cluster.all().iter().for_each(|address| self.cluster.kill(address));
         let newest = answers.last().expect("the newest view is among them");
-        self.compare("a cluster that imported the seals differs", newest, &self.refill(seed, file).await?);
+        for sealed_texts in [SealedTexts::PublicOnly, SealedTexts::All] {
+            let refilled = self.refill(seed, file.clone(), sealed_texts).await?;
+            self.compare(
+                &format!("a cluster that imported the seals differs ({sealed_texts:?})"),
+                newest,
+                &refilled,
+            );
+        }
         Ok(())
     }
 
@@ -192,9 +208,12 @@ impl Stories {
     }
 
     /// Delivers every history to a new cluster, which imports the seals in their midst or after them. Returns what that shows.
-    ///
-    /// Of a filing that is wholly sealed it gets only the texts in the public docket, which nothing but the imported veils can hide.
-    async fn refill(&self, seed: u64, mut file: Vec<SealImport>) -> Result<Hits, Failure> {
+    async fn refill(
+        &self,
+        seed: u64,
+        mut file: Vec<SealImport>,
+        sealed_texts: SealedTexts,
+    ) -> Result<Hits, Failure> {
         let shape = Shape { voters: 1, replicas: 1, gateways: 1, ..Shape::default() };
         // The same seed would give it the old cluster's id.
         let cluster =
@@ -208,7 +227,8 @@ impl Stories {
             for index in Index::ALL {
                 let next_put = |(id, case): (&&str, &Case)| {
                     let put = case.puts(index).nth(round)?;
-                    let is_kept_back = index == Index::Keyword
+                    let is_kept_back = sealed_texts == SealedTexts::PublicOnly
+                        && index == Index::Keyword
                         && put.docket != PUBLIC_DOCKET
                         && case.texts().all(|text| case.is_sealed(text, self.clock.get()));
                     (!is_kept_back).then(|| put.op(id))
