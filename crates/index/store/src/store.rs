@@ -27,6 +27,10 @@ use crate::{
 /// store's commit numbers can't be trusted, so damage to it is damage to the store.
 pub const RECOVERIES_FILE: &str = "recoveries";
 
+fn recoveries_path() -> String {
+    format!("{}/{RECOVERIES_FILE}", index::FOLDER)
+}
+
 /// Runs the same code on whichever index is named.
 macro_rules! with_index {
     ($store:expr, $index:expr, |$name:ident| $body:expr) => {
@@ -101,7 +105,7 @@ impl Store {
     }
 
     fn read_files(disk: Arc<dyn Disk>, guard: Arc<Guard>, config: StoreConfig) -> Result<Self, StoreError> {
-        let recoveries = format!("{}/{RECOVERIES_FILE}", index::FOLDER);
+        let recoveries = recoveries_path();
         state_file::load::<()>(&*disk, &recoveries, u32::MAX).map_err(StoreError::state_file(&recoveries))?;
         let shared =
             Shared { disk, guard, config, documents: Arc::default(), large_merge_turn: Arc::default() };
@@ -298,11 +302,24 @@ impl Store {
             let of_cold = cold.paths().filter(|path| path.as_str() > after).map(|path| (path, None));
             Index::ALL.into_iter().filter_map(next).chain(of_cold).min()
         };
-        let Some((path, index)) = next_after(&scrubbed).or_else(|| next_after("")) else { return Ok(()) };
+        let next = next_after(&scrubbed);
+        if next.is_none() {
+            self.scrub_recoveries()?;
+        }
+        let Some((path, index)) = next.or_else(|| next_after("")) else { return Ok(()) };
         scrubbed.clone_from(&path);
         match index {
             Some(index) => with_index!(self, index, |store| store.scrub(&path)),
             None => self.scrub_tombstones(&path),
+        }
+    }
+
+    /// No manifest names this file. It is too small to need a turn of its own, so it is verified between two rounds.
+    fn scrub_recoveries(&self) -> Result<(), StoreError> {
+        let path = recoveries_path();
+        match self.disk.open(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            file => index::verify_on_device(&path, &*file.map_err(StoreError::reading(&path))?),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_core::{Index, SlotRange, View, record::HeldChange};
 use tidemark_env::{Disk, MemoryDisk, state_file};
-use tidemark_store::{Store, StoreConfig, StoreError, Tier};
+use tidemark_store::{FOLDER, RECOVERIES_FILE, Store, StoreConfig, StoreError, Tier};
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
@@ -124,7 +124,9 @@ fn damage_to_any_file_is_reported_by_name() {
     let store = open(&disk);
     history.feed(&store);
     compact(&store);
-    let paths = files(&disk);
+    let recoveries = format!("{FOLDER}/{RECOVERIES_FILE}");
+    state_file::save(&disk, &recoveries, 1, &[0_u8; 3]).unwrap();
+    let paths = [files(&disk), vec![recoveries]].concat();
     assert!(paths.iter().any(|path| path.ends_with(".codebook")));
     let is_about = |error: Option<StoreError>, path: &str| matches!(error, Some(StoreError::Damaged { file, .. }) if file == path);
     let reopened = |disk: &MemoryDisk| Store::open(Arc::new(disk.clone()), eager_config()).err();
