@@ -84,3 +84,5 @@ The other seven, in the first table's order, fail in 10, 10, 10, 8, 2, 5 and 2 s
 A wrong guess: the first crowd had 800 vectors, and found nothing. Only a search under a codebook fills that cache, and a codebook takes 16,384 rows.
 
 With every fix in, seeds 0 to 149 pass. The suite's six take 53 s of CPU, against 35 before.
+
+Keeping texts back from the new cluster had lost a check: that an import hides the texts in the sealed dockets themselves. So the ending now fills a second new cluster, with every text.

@@ -79,6 +79,32 @@ The earlier commit shows only in an inventory at a commit between the put and th
 Beyond its 60 seeds, the store's random test of restored removals fails about one seed in 25, on a filing's `since`. Seed 108 does so without this fix too. In the three that we read, the time was too early, which overstates staleness.
 That test draws removals with no veil, and views that have a removal and lack its veil. The store joins arrivals that only such a view could tell apart. With a veil before each removal, 1 seed of 201 failed, at such a view.
 
+### A cluster can give such a time too
+
+A second reading confirmed the cause. `Document::settled` joins the arrivals that all three indexes have, on the ground that only a delete can make an index lack them again. A removal can too.
+Joining keeps the earlier time, so it never understates staleness.
+
+| Run of the random test | Seeds | Failed |
+| --- | --- | --- |
+| As it is | 60 to 235 | 108, 165, 203 and 206 |
+| With that joining taken out | 60 to 236 | None |
+| With removals only under veils, and only views that have those veils | 0 to 227 | None |
+
+But a history written for the purpose needs no restore, and we know of nothing that keeps a cluster from it. It ran on one store, and not on real processes.
+
+1. Revisions 1 and 2 are put with `only_if_newer`, at 0 s and 10 s.
+2. Revision 2 is veiled, and an erasure finds its vectors sealed.
+3. At 30 s a corrected revision 3 overtakes the erasure, which then removes the vectors.
+
+The filing is rightly missing. With stamped texts that is since 30 s. With stamp 0 it is since 10 s, or since 0 s in a store that had saved and passed both revisions before the correction. So replicas can differ.
+It ends when the vectors are sent again, as they must be. This is open, and `stamps.rs` has the expected failure.
+
+| Option, weighed on paper | Why it was not taken |
+| --- | --- |
+| Never join the highest settled revision | Every filing with three revisions would keep one more arrival, and the time would still be 10 s |
+| Let a veil with stamp 0 end the run of a text with stamp 0 | Only the fields tell whether it seals that text. If it does not, staleness would be understated |
+| Judge the old text's fields before deciding the put | It would be right. But a put is decided before earlier rows are published, so their fields may not be at hand |
+
 ## An import's correction was lost
 
 `tidemark import` sends a text file with `only_if_newer` if the index lacks its revision. That gives it stamp 0, which loses to a removal, so the fix above would have dropped such corrections.
