@@ -17,3 +17,20 @@ While a keyword writer is behind the last import, restore or recovery, a batch w
 and gets 503 if a partition has no replica. We did not time this. A true correction from such a writer closes the cluster too, since nothing tells it from the draft.
 
 A new writer's old watermark is now saved first even if another writer is behind already. Otherwise that one could catch up, and open the cluster, before the batch landed.
+
+## An import showed the draft too
+
+Random histories on real processes were moved to a second cluster, and every text that it showed was compared with those that the first had sealed.
+Two of 26 leaked. In both the seals went by file into an empty cluster, whose writer sent no watermarks. A corrected filing's veil arrives without its stamp, so it spares the draft as it does the correction.
+Only ended seals closed a cluster at an import, and these histories had none.
+
+| Option, weighed on paper | Verdict |
+| --- | --- |
+| Widen such a veil | It would hide the correction |
+| Close after the veils are saved | A retry could not tell that they were new, and would leave the cluster open |
+| **Close before a new one is saved, on the terms of an ended seal** | Chosen. It also covers a draft that a lagging writer delivered before the import |
+
+Such an import now needs a replica of those filings' partitions. Its deletes and other veils are saved first.
+
+The same runs found clusters that stayed closed with current watermarks, against what the refusal said. The backup still counted as a writer, as it does if a document was missing from it.
+Only an admin can vouch for that, so the refusal now says so.

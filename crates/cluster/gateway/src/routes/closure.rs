@@ -19,7 +19,8 @@ use crate::{
 
 const CATCHING_UP: &str = "the cluster is closed until its keyword writers have caught up, because the history \
     that they deliver may have revisions which a past seal by filter covered. It opens by itself once their watermarks \
-    are current. If they send none, an admin runs `tidemark open` when they have finished";
+    are current. If they send none, or the status still lists `restored-backup` or `forced-recovery` among them, an \
+    admin runs `tidemark open` when they have finished";
 
 pub(super) fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed {
     let lost = whole.map_or_else(String::new, |whole| {

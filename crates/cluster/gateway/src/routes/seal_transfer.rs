@@ -263,6 +263,7 @@ async fn unite(
     let seen = services.views.pass_within(READ_TIMEOUT).await?;
     let mut veils = Vec::new();
     let mut lost_veils = Vec::new();
+    let mut veiled_elsewhere = BTreeSet::new();
     let mut of_kin = OrderList::default();
     let mut of_strangers = OrderList::default();
     let inherited = inherited_veils(services, &lineage, &facts).await?;
@@ -271,8 +272,12 @@ async fn unite(
         let is_kin = exported.cluster.is_none_or(|cluster| lineage.contains(&cluster));
         let orders = if is_kin { &mut of_kin } else { &mut of_strangers };
         let known = exported.recoveries.take().filter(|_| exported.cluster == Some(services.cluster));
+        let is_foreign = exported.cluster.is_some_and(|cluster| cluster != services.cluster);
         match exported.imported(services.cluster, is_kin) {
             Fact::Veil(veil) => {
+                if is_foreign && veil.rests_on_stamps() {
+                    veiled_elsewhere.insert(veil.key);
+                }
                 match first_stamp_since_parting(&seen, veil.version.stamp, known.as_deref()) {
                     Some(first) => lost_veils.push((veil, first)),
                     None => veils.push(veil),
@@ -283,7 +288,11 @@ async fn unite(
         }
     }
     veils.extend(put_back(services, lost_veils).await?);
+    // These may close the cluster, which takes a look at the shards. The other seals don't wait for that.
+    let over_drafts = Vec::from_iter(veils.extract_if(.., |veil| veiled_elsewhere.contains(&veil.key)));
     save(services, deletes, veils).await?;
+    services.close_for_veils(&over_drafts).await?;
+    save(services, PerIndex::default(), over_drafts).await?;
     let audit = Audit::of_exported(facts.into_iter().filter(|it| !matches!(it.fact, Fact::Veil(_))));
     let unite = async {
         unite_orders(services, of_kin, Kinship::Related).await?;

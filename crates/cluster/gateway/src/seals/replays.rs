@@ -5,6 +5,7 @@
 //! are kept out until the writers have caught up, in three cases:
 //!
 //! - The order arrives while they are behind. The index may hold such a revision, and can't look for it by a hashed filter.
+//!   A veil that spares a correction does the same, since here it also spares the draft from before the docket.
 //! - A writer that is behind puts a revision that the order covers. It may have begun after the cluster opened.
 //! - Such a writer puts what passes for the correction of a veiled revision. It may be the draft from before the veil, which
 //!   has a new stamp because it was sent again.
@@ -54,6 +55,22 @@ impl Services {
         self.log.import_ends(new, kinship, began, soon()).await.map_err(from_log)?;
         if must_close {
             // A gateway that saw none of the ends may be opening the cluster.
+            self.log.await_writers(soon()).await.map_err(from_log)?;
+        }
+        Ok(())
+    }
+
+    /// Comes before another cluster's veils are saved, since afterwards a retry could not tell that they were new.
+    pub async fn close_for_veils(&self, veils: &[Veil]) -> Result<(), ApiError> {
+        if veils.is_empty() {
+            return Ok(());
+        }
+        let keys = Vec::from_iter(veils.iter().map(|veil| veil.key));
+        let standings = self.acknowledged_standings(&keys).await?;
+        let exposes_a_draft = veils.iter().zip(standings).any(|(veil, standing)| {
+            standing.may_show_draft(veil) && !standing.veils.iter().any(|known| known.includes(veil))
+        });
+        if exposes_a_draft && !self.is_filled().await? {
             self.log.await_writers(soon()).await.map_err(from_log)?;
         }
         Ok(())

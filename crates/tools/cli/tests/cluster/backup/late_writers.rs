@@ -218,6 +218,49 @@ async fn a_writer_that_begins_after_a_restored_cluster_opened_closes_it_only_wit
     assert_eq!(shown(&target).await, names([1, 2]));
 }
 
+/// Without stamps, a busy gateway may refuse the second put of one revision.
+async fn load_stamped(cluster: &Cluster, filings: &[Filing]) {
+    cluster.load_into(&["dense", "token"], filings).await;
+    let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+    let ops = Vec::from_iter(filings.iter().map(|filing| filing.put("keyword")));
+    cluster.try_write("keyword", json!({"ops": ops, "stamp": stamp})).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_corrected_veil_that_is_imported_closes_a_cluster_that_is_empty_or_in_mid_replay() {
+    for is_in_mid_replay in [false, true] {
+        let (source, target) = old_and_new().await;
+        let desk = Desk::new();
+        let [draft, sealed, corrected] = ["draft", "sealed", "corrected"].map(|it| [in_docket(0, 1, it)]);
+        let rule = json!({"filter": {"docket": "sealed"}, "imported": true});
+        load_stamped(&source, &draft).await;
+        source.post("/v1/seal-rules", rule).await.unwrap();
+        load_stamped(&source, &sealed).await;
+        load_stamped(&source, &corrected).await;
+        desk.run(&source, "seals export seals.jsonl").await.unwrap();
+
+        if is_in_mid_replay {
+            deliver(&target, "fleet", LONG_AGO, &[]).await;
+            load_stamped(&target, &draft).await;
+        }
+        let said = desk.run(&target, "seals import seals.jsonl").await.unwrap();
+        if !is_in_mid_replay {
+            load_stamped(&target, &draft).await;
+        }
+        assert_hidden(&target).await;
+        assert_says(&said, &["`tidemark open`"]);
+
+        load_stamped(&target, &sealed).await;
+        load_stamped(&target, &corrected).await;
+        send_watermark(&target, "keyword", "fleet").await;
+        assert_eq!(shown(&target).await, names([0]));
+
+        // The writer has stopped, but the veil is no longer new.
+        desk.run(&target, "seals import seals.jsonl").await.unwrap();
+        assert_eq!(shown(&target).await, names([0]));
+    }
+}
+
 /// Only a call's last batch has its watermark. A gateway that is idle passes a barrier every 40 ms, so this takes some tries.
 #[tokio::test]
 async fn a_batch_without_a_watermark_closes_the_cluster_however_soon_it_follows_an_old_one() {

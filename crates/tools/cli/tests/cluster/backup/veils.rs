@@ -53,6 +53,10 @@ async fn a_filing_that_was_veiled_after_the_backup_is_hidden_whichever_way_its_v
     desk.run(&from_file, "seals import file").await.unwrap();
     std::fs::write(desk.path().join("log"), audit_log(&source)).unwrap();
     desk.run(&from_log, "seals import --audit-log log").await.unwrap();
+    // Their writers have yet to return, and might deliver the drafts.
+    for cluster in [&from_file, &from_log] {
+        desk.run(cluster, "open").await.unwrap();
+    }
 
     for (route, cluster) in [("follower", followed), ("file", from_file), ("log", from_log)] {
         assert_eq!(shown(&cluster).await, names([3]), "{route}");
