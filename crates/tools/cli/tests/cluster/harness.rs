@@ -13,7 +13,7 @@ use tidemark_client::{Client, ClientOptions, Error, Method, Request};
 use tidemark_core::TokenBits;
 use tidemark_local::{Layout, LocalCluster, Node, Shape};
 use tidemark_wire::map::Settings;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidemark");
 pub const INDEXES: [&str; 3] = ["keyword", "dense", "token"];
@@ -195,14 +195,29 @@ impl Gateway {
         self.try_write(index, json!({"ops": ops.into()})).await.unwrap()
     }
 
+    /// A busy gateway may refuse a batch that it can't order against another. A writer then sends it again.
+    async fn save(&self, index: &str, body: Value) -> Value {
+        let is_held_up = |refused: &Refused| {
+            refused.status == 503
+                && refused.error["message"].as_str().is_some_and(|it| it.contains("was held up"))
+        };
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.try_write(index, body.clone()).await {
+                Err(refused) if is_held_up(&refused) && Instant::now() < deadline => {
+                    sleep(Duration::from_millis(100)).await;
+                }
+                answer => return answer.unwrap(),
+            }
+        }
+    }
+
     /// Puts filings into the given indexes, and returns a session that covers them.
     pub async fn load_into(&self, indexes: &[&str], filings: &[Filing]) -> Value {
         let mut session = json!("0.0.0");
         for index in indexes {
             let ops: Vec<_> = filings.iter().map(|filing| filing.put(index)).collect();
-            session =
-                self.try_write(index, json!({"ops": ops, "session": session})).await.unwrap()["session"]
-                    .take();
+            session = self.save(index, json!({"ops": ops, "session": session})).await["session"].take();
         }
         session
     }
