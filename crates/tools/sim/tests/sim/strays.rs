@@ -48,15 +48,32 @@ impl Story {
         Self { logs: cluster.with_role(Role::Log), shards: cluster.with_role(Role::Shard), cluster, client }
     }
 
-    /// Runs the command, and opens the cluster.
-    async fn force(&self, voter: usize) -> WholeThrough {
+    async fn run_command(&self, voter: usize) -> WholeThrough {
         let env = self.cluster.bed.env("recovery:1");
         let deadline = Instant::now() + seconds(20);
         let voters = &self.logs[voter..=voter];
         let whole = tidemark_log::force_recovery(&env, &self.cluster.operator, voters, deadline).await;
-        let whole = whole.unwrap().unwrap();
+        whole.unwrap().unwrap()
+    }
+
+    /// Runs the command, and opens the cluster.
+    async fn force(&self, voter: usize) -> WholeThrough {
+        let whole = self.run_command(voter).await;
         open(&self.client).await;
         whole
+    }
+
+    /// Leaves one log node running. The shards and the gateway are not restarted.
+    fn leave_only(&self, survivor: usize) {
+        self.logs.iter().for_each(|log| self.cluster.kill(log));
+        self.cluster.boot(&self.logs[survivor]);
+    }
+
+    /// Without a shard, a gateway that works may say that the index lags.
+    async fn gateway_works_after_a_while(&self) -> bool {
+        sleep(seconds(30)).await;
+        let put = write(&self.client, Index::Keyword, filings::put(Index::Keyword, KEPT_PUT, 1)).await;
+        put.err().is_none_or(|refusal| refusal.code() == Some(ErrorCode::IndexLagging))
     }
 
     /// Goes on with one log node, and a gateway that remembers nothing.
@@ -79,6 +96,12 @@ impl Story {
         sleep(seconds(15)).await;
         self.cluster.kill(&self.shards[0]);
         self.recover_on(1).await;
+    }
+
+    async fn adopt(&self, voter: usize) -> Vec<Address> {
+        let deadline = Instant::now() + seconds(20);
+        let adopted = tidemark_map::adopt(&self.cluster.operator, &self.logs[voter..=voter], deadline).await;
+        Vec::from_iter(adopted.unwrap())
     }
 
     async fn put(&self, number: u64) {
@@ -191,9 +214,7 @@ async fn a_shard_that_followed_two_lost_recoveries_serves_once_it_is_adopted_and
     let before = story.write_what_the_log_keeps().await;
     story.cluster.boot(&story.shards[0]);
     sleep(seconds(20)).await;
-    let deadline = Instant::now() + seconds(20);
-    let adopted = tidemark_map::adopt(&story.cluster.operator, &story.logs[1..2], deadline).await.unwrap();
-    assert_eq!(Vec::from_iter(adopted), story.shards);
+    assert_eq!(story.adopt(1).await, story.shards);
     story.assert_waits_for_a_recovery_from(before).await;
 }
 
@@ -203,12 +224,70 @@ async fn running_nodes_follow_a_second_recovery_whichever_voter_it_is_forced_on(
     for [first, second] in [[0, 1], [1, 0]] {
         let story = Story::begin(1).await;
         for (survivor, filing) in [(first, LOST_PUT), (second, KEPT_PUT)] {
-            story.logs.iter().for_each(|log| story.cluster.kill(log));
-            story.cluster.boot(&story.logs[survivor]);
+            story.leave_only(survivor);
             sleep(seconds(10)).await;
             story.force(survivor).await;
             story.put(filing).await;
             assert!(story.has(LOST_PUT).await && story.has(filing).await);
         }
     }
+}
+
+/// A known issue. Only the logs say so.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the status does not name the cause")]
+async fn the_status_says_that_a_shard_waits_to_be_adopted() {
+    let story = Story::begin(1).await;
+    for survivor in [0, 2] {
+        story.recover_on(survivor).await;
+        sleep(seconds(15)).await;
+    }
+    story.cluster.kill(&story.shards[0]);
+    story.recover_on(1).await;
+    story.cluster.boot(&story.shards[0]);
+    sleep(seconds(20)).await;
+    let status = story.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    assert_eq!(story.adopt(1).await, story.shards);
+    assert!(format!("{status:?}").to_lowercase().contains("adopt"), "the status does not name the cause");
+}
+
+/// A known issue. The nodes take some seconds to doubt the new log, and by then the command has stopped adopting.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the recovery left out running nodes")]
+async fn a_second_recovery_that_is_forced_at_once_adopts_the_running_nodes() {
+    let story = Story::begin(1).await;
+    story.leave_only(1);
+    sleep(seconds(10)).await;
+    story.force(1).await;
+    assert!(story.gateway_works_after_a_while().await);
+
+    story.leave_only(0);
+    story.run_command(0).await;
+    sleep(seconds(30)).await;
+    let left_out = story.adopt(0).await;
+    assert!(story.gateway_works_after_a_while().await);
+    assert!(left_out.is_empty(), "the recovery left out running nodes: {left_out:?}");
+}
+
+/// A known issue. No shard tells the third recovery how far the first two took the commit numbers that the gateway saw.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the gateway needed a restart")]
+async fn a_running_gateway_follows_a_third_recovery_that_no_shard_attends() {
+    let story = Story::begin(1).await;
+    for survivor in [0, 1] {
+        story.leave_only(survivor);
+        sleep(seconds(12)).await;
+        story.force(survivor).await;
+        assert!(story.gateway_works_after_a_while().await);
+    }
+    story.cluster.kill(&story.shards[0]);
+    story.leave_only(2);
+    sleep(seconds(12)).await;
+    story.run_command(2).await;
+    let has_followed = story.gateway_works_after_a_while().await;
+
+    story.cluster.kill(&story.client.address);
+    story.cluster.boot(&story.client.address);
+    assert!(story.gateway_works_after_a_while().await);
+    assert!(has_followed, "the gateway needed a restart");
 }

@@ -104,3 +104,22 @@ fn a_retiring_parent_gives_its_third_shard_to_a_child_that_has_one_but_keeps_two
     cluster.settle();
     assert_eq!(cluster.roster.splits.other, None);
 }
+
+/// A known issue. Only the former leader knew that the lost shard had saved enough, and the parent has no third to give.
+#[test]
+#[should_panic(expected = "the parents have not retired")]
+fn parents_retire_when_a_child_loses_one_of_two_shards_and_the_leader_changes() {
+    let (mut cluster, children) = filling();
+    cluster.checkpoint(PARENTS, "9.9.9");
+    cluster.checkpoint(&children, "9.9.9");
+    cluster.wait(1);
+    assert!(cluster.roster.partitionings().retiring().is_some());
+
+    cluster.stop(children.split_once(' ').unwrap().0);
+    cluster.seen = Observations::default();
+    for _ in 0..3 {
+        cluster.wait(60);
+        cluster.settle();
+    }
+    assert!(cluster.roster.partitionings().retiring().is_none(), "the parents have not retired");
+}
