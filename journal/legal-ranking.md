@@ -126,6 +126,69 @@ The goal's estimate assumed no new round, and citations stored at each put. In a
 to looking words up in each segment and to finding their positions. Halving the candidates that get votes, and testing a reporter's name before any volume, took the whole from 80% to 62%,
 though the machine's load changed between those runs. Not tried: sending the facts and the look-up with the gather, and seeking parallel forms only for a page that reaches them.
 
+## Cutting the cost
+
+A second try took it from 54% to 37%, so **the goal of 15% is still missed**. Two default clusters ran side by side, with the old and the new program, both built without LTO.
+Four clients sent 100 questions of each kind from seed 2, changing program and ranking after every 20. The figures are the CPU clocks of shards and gateway. The load was 70 to 500 on 32 cores, so one kind's figure can be off by 15 points or more.
+
+| Kind, with 100 hits | Old: stages, legal (ms) | New: stages, legal (ms) |
+| --- | --- | --- |
+| Citation | 3.0, 4.7 | 3.1, 4.6 |
+| Parallel citation | 3.5, 7.5 | 3.4, 7.4 |
+| Full citation | 5.4, 9.1 | 5.3, 8.6 |
+| Name | 4.0, 5.7 | 4.2, 5.5 |
+| Short name | 4.4, 6.8 | 4.0, 5.5 |
+| Proposition | 6.4, 8.7 | 6.2, 7.5 |
+| First cited | 5.8, 8.3 | 5.9, 6.8 |
+| Quotation | 6.8, 9.5 | 6.3, 7.9 |
+| Topic | 4.4, 7.1 | 4.7, 5.3 |
+| Mean | 4.86, 7.47 | 4.78, 6.55 |
+| Added, in each of three runs | 56%, 50%, 57% | 42%, 31%, 39% |
+| The same with 10 hits | 73%, 80%, 73% | 47%, 56%, 56% |
+
+The program as landed, with other changes to the keyword stage, was then run alone at a load of 800. It added 41% with 100 hits and 56% with 10.
+
+The profile said that rounds cost more than the work in them. For a proposition, the search threads' own code was about a third of what was added. The rest was messages and waking threads,
+about a tenth of a plain search for each round.
+
+| Change | What it addresses, as a share of a plain search in the old profile |
+| --- | --- |
+| For prose, the fields of the first 50 come with the candidates. The gateway reads the facts there, and the page uses them too | The round for facts, and often one for hits: 10% each |
+| Positions are found step by step for all words and filings, so that cache misses overlap | 5%, for prose |
+| A citation's spellings and 15 marks are looked up only when a row needs them | Up to 2%, for a parallel citation |
+
+These were timed only together. Part of the first one's gain is a fetch that a plain search could be spared in the same way. It is not made for an order by tokens, where no partition
+can foresee the blend, nor after a page with a hit of over 2 KiB. That limit is an estimate.
+
+Citations hardly changed, and their three kinds alone add 21 points to the mean. They run the keyword stage two or three times. Seeking parallel forms only for a page that reaches them
+would change `cut_at`, `left_out` and whether there is a cursor, all of which a hold repeats. Sending the look-up with the gather needs a new call, and would save about 5 points.
+
+### What was checked
+
+| Check | Result |
+| --- | --- |
+| A hold of the old program, replayed by the new: 2,250 questions of seed 4 in six shapes, with second pages from the old cursors | All the same. A first try compared the cursors too, which differ between any two searches |
+| MRR on seed 2 | As above, to three places, for every kind |
+| nDCG@10 with the default model, as BM25, stages and legal | SciFact .665, .717, .723. Citing sentences .505, .433, .538 |
+| 1,800 plain searches on 2a2edf87, which has none of these features, and on 5a15351e | The same answers, in 6.70 and 6.80 ms. Prose alone was up to 20% dearer, but one program differed by 17% between two imports |
+| 50 searches of the opinions with the ranking, `since`, `passages`, `collapse`, `plurals`, nested filters and `title:`, singly, in pairs and together | Pages add up, and a hold repeats after an edit. After a seal, cursors and receipts lose just the sealed hits, and the hold shows none |
+| The console in Chromium, on the opinions | A name, a parallel citation, a field, passages, a citation's page, what is new since, and a seal behaved |
+
+### The options through each client
+
+These are medians of elapsed ms on the opinions, on a busy machine. The small search is a phrase with 10 hits, and the large one six common words with 1,000.
+
+| Option | Small: HTTP, command, Python | Large: HTTP, command, Python |
+| --- | --- | --- |
+| None | 5, 31, 6 | 10, 37, 22 |
+| `since` | 7, 29, 9 | 15, 49, 27 |
+| `collapse` | 4, 25, 7 | 10, 41, 27 |
+| `plurals` | 4, 23, 6 | 9, 30, 21 |
+| `passages` | 8, 28, 11 | 194, 273, 266 |
+| Snippets | 10, 29, 12 | 199, 256, 200 |
+
+The worst gap was that `tidemark search` always asked for snippets, so each of its long lists cost what the last row does. The other rows have the new `--no-snippets`.
+
 ## Fields in a query
 
 `title:miranda` becomes one more condition of the search's filter, whose values come from the field's index of words. So the dense stage, totals, facets, sorts and cursors needed no change.

@@ -41,3 +41,4 @@ forgotten that. A client can compare `revisions.keyword`.
 - The store's random histories, which have moves, veils, erasures, merges and restarts, compare every count with a model at two
   random `since` values. They also check the argument above: each match that is not listed was a match at `since`.
 - `sim/since.rs` follows a chain through lagging fleets, edits, seals, a codebook's training, kills and a pause longer than the retention.
+  The suite runs seed 1. With `SINCE_SEED` from 2 to 21, all 20 chains equalled the model too.
