@@ -108,7 +108,7 @@ Each codebook now has a capacity, and dense puts are refused while the index has
 
 ### What the bound gave
 
-An early build ran three times on the quiet machine. [The figures](../docs/performance.md#right-after-a-bulk-load) show no collapse up to 2.5 million documents, but
+An early build ran three times on the quiet machine. [The figures](figures-of-0.2.0-and-0.3.0.md#right-after-a-bulk-load) show no collapse up to 2.5 million documents, but
 **the goal of a p99 under 200 ms in every 10 s is not shown.**
 
 - At 2.5 million real documents, recall was 0.959 to 0.994, but four windows of six had a p99 over 200 ms. Eight cores were about full at that rate.

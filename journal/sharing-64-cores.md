@@ -49,7 +49,14 @@ The fourth pair adds about 8%, where its share is 33%. Each copy takes 1.3 cores
 ## With less memory
 
 af9acae9 added [large blocks](large-blocks.md), the guard's witnesses, and keyword and dense gains of 4-14% each on one machine. On new Zen 5 machines, straight after a load, its shards held 6.9 GB and took no faults.
-It answered at most 4,780/s, and went on doing so when offered 6,000. [The manual](../docs/performance.md#the-full-workload-on-64-cores) has the steps.
+It answered at most 4,780/s, and went on doing so when offered 6,000.
+
+| Offered a second | Answered | p50, ms | p99 in each 10 s, ms |
+| --- | --- | --- | --- |
+| 3,000 | All | 43-46 | 103, 102, 90 |
+| 4,000 | 99.7% | 67-87 | 146, 266, 352 |
+| 5,000 | 4,390 | 122-148 | Missed |
+| 6,000 | 4,780 | 140-144 | Missed |
 
 **The stages' gains did not show.** Keyword took 3.83 ms against 3.77, and dense 2.37 against 2.40. The machines and the stores' ages differed, so a gain of a few percent can't be told from none.
 
