@@ -212,6 +212,26 @@ Two more models that wrote none of these changes read them.
 | `memory::a_rush_for_one_large_filing…` | It read memory after the rush, which no longer shows the peak, since large blocks go back at once. It reads the kernel's high-water mark | Stricter: that also counts the program and mapped files |
 | `opened_before_rule_is_swept.py` | It failed once at a load of 700, with no hits. It gave the shard 8 s for a checkpoint, without which the first batch is lost and given up too. With no sleep it fails in the same way. It now also waits for the checkpoint | As strict: the judge is unchanged. Nobody saw the failed run's logs |
 
+### Strays, restored removals and the outside check
+
+| Test | Change | Second reader |
+|-|-|-|
+| The store's model of restored removals | It keeps every one. It had copied the bug | As strict |
+| `check_removals` | At a past commit, the inventory may list a removal that came later | Looser only at commits of a restore, which can't be read. Accepted |
+| `full_disks::a_shard_that_loses_power_between…` | It cuts the power up to three times, and one cut must fall between the files | As strict; its set-up was wrong |
+| The expected failure in `lost_recoveries` | Replaced in `strays`: the shard serves once it is adopted and recovered from | Stricter on safety. It no longer asks that the cluster closes, which it still does not |
+| The stories' ending | It delivers again only the vectors that an erasure may have removed | It had also stopped delivering sealed dockets' texts. That was restored, and a third reader found it stricter than before |
+| `force_recovery_not_refused.py` | A copy that waits 60 s for a step of 30, not 20, and reads the message | As strict; the original is wrong |
+| The gateway's stamping, the format-6 snapshot and spare pages | They follow intended changes | As strict |
+| `partitionings`, large receipts' staleness, two kernel tests, and the split's former expected failure | They assert more | Stricter |
+| `tests/outside` | It models stamps and veils, and a rule binds once it is `swept` | As strict, in the parts that were read |
+| `…whichever_way_its_veil_travels` | It opens its importing clusters, which may now close | As strict about what is hidden |
+| `memory::control_characters_count…` | It repeats a read that gets 503 | It needs the same 200 and 413, but not at the first try |
+| The harness's `load_into` | It sends a batch again that was held up without a stamp | None |
+| Helpers of `strays` | Moved, with no assertion changed | None |
+
+At a load of over 900 on 32 cores, one restore test met "no leader" in its set-up, and two Python tests of `collapse` passed their 2 s. None was changed.
+
 ## In 0.3.0
 
 A reviewer who had written none of these changes read each test, checker and model that lost or changed a

@@ -6,3 +6,4 @@
 
 1. What fills a shard's machine, and what is evicted? One copy answers that: two shards of 8 cores, one with a log node beside it, a gateway and a machine for the load.
 2. What is the highest rate that counts for 30 minutes, and how soon is p99 back after a node is killed at that rate? That takes all 64 cores, and a machine for the load.
+3. One shard's host began to take 41-48% of its CPU. Does the rate depend on that one machine? That takes a second set.

@@ -17,21 +17,24 @@ Follow such leads soon. Of 23 earlier ones, 21 were real or hid a real fault.
 - The cold store's filters grow by 0.46 GB of memory a day on a shard at full rate. `seals import --audit-log` keeps all its deletes in memory.
 - A put with no stamp, under a veil of its own revision, may get one needless 503 if the leader changes while it is on its way.
 - A kept copy that lacks room for a rewrite still waits to be replaced.
-- A shard that needs `tidemark admin adopt` or a further recovery says so only in its log, and not in the status.
 - Two shards that each owe a kept copy's handover and an erasure, and are the only replicas of each other's former partitions, may wait for each other until a third is ready.
-- With two replicas, a child that loses a shard after a split's switch may need a new one before the parents retire.
 - One shard logged that its keyword manifest was missing, and recovered. It was probably a child that had been killed during its copy.
 - Once, just after every node had restarted in the simulation, `/readyz` succeeded and a search with a limit of 1 s was refused as 2.9 s stale. Later commits passed, and no fix was aimed at it.
 - With no majority, the status showed a running voter as `down`. After a batch is given up, the closure's message names other causes.
 - Writes between sites 80 ms apart took 529 ms, against 387 before, in one run of a debug build on a busy machine.
+- While `restored-backup` counts as a writer, watermarks can't open the cluster; `accept-backup` or `open` does.
+- While a partition has no replica, an import of a corrected veil fails before its page's rules are saved, and must be repeated.
+- Until a replaced zone's nodes are forgotten, the status counts that zone among those wanted.
+- Each seen once: a 503 for a put straight after a forced recovery; an unstamped batch refused seven times after its gateway paused; and, on a starved machine, restarted gateways that overstated an old commit's staleness by up to 3.2 s.
 
 ## Speed
 
-- [The runs on 64 cores](sharing-64-cores.md) say where a search's CPU goes. A write is no cheaper than it was; its largest lines are the cell table's upkeep and splitting dying texts again.
+- [The runs on 64 cores](lasting-on-64-cores.md) say where the CPU goes, and which hard cases miss. Searches that aim at 50,000 near-duplicates cost three times a calm one, with a tail of 2 s.
+- The dearest searches have connectors and [about 100,000 candidates](keyword-tail.md). One cluster's p99 passed 1 s as cursors got deeper, which a page's CPU does not explain.
+- The dense audit has [no recall to spare](dense-stage-costs.md). One run of 25 s on 200,000 documents, with one check of each kind, missed the condition on recall and overlap; it was not traced.
 - One dense rule for the cluster costs 9% on real text and 32% on the stand-in, at two partitions. Gathering costs four times as much at 32 partitions as at 2, against a goal of three. Floors are not built.
 - At [400 million](400-million.md), a few of the stand-in's phrases took up to 1.9 s of their 2 s. Waves are 40 ms apart from 16 partitions on, which is 18 ms of a search's 67. An idle shard takes 0.04 of a core.
 - A shard holds about 600 bytes a document; the aim is 450. Evictions are steered only where the file system caches in huge pages, and a page-in still makes searches verify their reads again.
-- In a store of 5 million short texts, connectors' p99 was up to twice as high under writes as at rest.
 - Cards don't exist above 64 dimensions. 384 took 2.8 ms on 2 million vectors, and 1,024 are untimed.
 - A gateway that needs more than one thread takes about a tenth more CPU than it did. The final thresholds for switching were not timed on a quiet machine.
 - A merge of tiled keyword rows goes to and fro in its inputs' texts, which may hurt when memory is short.
