@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Timestamp};
+use tidemark_core::{Commit, CommitStamp};
 
 use crate::retention::Retention;
 
@@ -34,12 +34,6 @@ impl Timeline {
             Ok(place) => Some(self.recent[place]),
             Err(_) => self.held.get(&commit).copied(),
         }
-    }
-
-    /// The readable commit whose time is nearest to `time`.
-    pub fn nearest(&self, time: Timestamp, retention: &Retention) -> Option<Commit> {
-        let readable = self.held.values().chain(&self.recent).filter(|stamp| retention.keeps(stamp.commit));
-        readable.min_by_key(|stamp| stamp.time.0.abs_diff(time.0)).map(|stamp| stamp.commit)
     }
 
     pub fn push(&mut self, stamp: CommitStamp) {

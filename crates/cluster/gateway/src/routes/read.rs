@@ -115,27 +115,40 @@ async fn read(
         check_at_most(&format!("`ids[{place}]`"), id.len(), MAX_ID_BYTES, "bytes")?;
     }
     let session = request.session.unwrap_or_default().0;
-    // The other indexes' part of the session is passed on, but not waited for.
+    // The other indexes' part of the session is passed on, but not waited for at first.
     let mut wanted = Wanted { max_staleness_ms: request.max_staleness_ms, ..Wanted::within(READ_TIMEOUT) };
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
     let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
 
-    let (stamp, judged, held) = views
-        .pinned(&wanted, |pin| async move {
-            let view = pin.view().await?;
-            let held = pin.read(index, Some(view.seals), keys).await?;
-            let (stamp, judged) = if pin.wanted.max_staleness_ms.is_some() {
-                let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;
-                let stages = pin.stages(&evidence, &[index]).await?;
-                (evidence.stamps[index], Some(Judged::now(stages, Some(index), pin.wanted.max_staleness_ms)))
-            } else {
-                let partition = keys.first().map_or(0, |key| key.partition(pin.partitions()));
-                let prepared = pin.ask(partition, &Prepare { at: view.at, query: None, gaps: None }).await?;
-                (prepared.stamps[index], None)
-            };
-            Ok((stamp, judged, held))
-        })
-        .await?;
+    let read_as = |wanted: Wanted| async move {
+        views
+            .pinned(&wanted, |pin| async move {
+                let view = pin.view().await?;
+                let held = pin.read(index, Some(view.seals), keys).await?;
+                let (stamp, judged) = if pin.wanted.max_staleness_ms.is_some() {
+                    let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;
+                    let stages = pin.stages(&evidence, &[index]).await?;
+                    (
+                        evidence.stamps[index],
+                        Some(Judged::now(stages, Some(index), pin.wanted.max_staleness_ms)),
+                    )
+                } else {
+                    let partition = keys.first().map_or(0, |key| key.partition(pin.partitions()));
+                    let prepared =
+                        pin.ask(partition, &Prepare { at: view.at, query: None, gaps: None }).await?;
+                    (prepared.stamps[index], None)
+                };
+                Ok((stamp, judged, held))
+            })
+            .await
+    };
+    let (mut stamp, mut judged, mut held) = read_as(wanted).await?;
+    if request.at.is_none() && wanted.session.keyword < session.keyword && held.iter().any(|it| it.is_veiled)
+    {
+        // The session may have a correction of the text, which uses these vectors again.
+        wanted.session.keyword = session.keyword;
+        (stamp, judged, held) = read_as(wanted).await?;
+    }
     let documents = request.ids.into_iter().zip(held).map(|(id, held)| held_document(index, id, held));
     let response = ReadResponse {
         commit: stamp.commit,

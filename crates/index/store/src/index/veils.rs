@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Commit, Index, Revision, Timestamp, Veil, record::Record};
+use tidemark_core::{Commit, Index, Revision, Veil, record::Record};
 
 use super::{IndexStore, files};
 use crate::{
@@ -27,12 +27,6 @@ impl<F: IndexFormat> IndexStore<F> {
     pub(super) fn own_veils<'a>(&self, record: &'a Record) -> impl Iterator<Item = (Commit, &'a Veil)> {
         let is_own = |veil: &&Veil| F::INDEX == Index::Keyword && self.config.shape.slots.contains(veil.key);
         record.veils.iter().filter(is_own).map(|veil| (record.stamp.commit, veil))
-    }
-
-    /// The commit that best shows the index as it was at `time`. For the time of a hold, that is the hold's own.
-    pub fn commit_nearest(&self, time: Timestamp) -> Option<Commit> {
-        let snapshot = self.snapshot();
-        self.timeline.read().nearest(time, &snapshot.retention)
     }
 
     /// Enters veils in the table, in commit order, and judges the published rows of their documents.

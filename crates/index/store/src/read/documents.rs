@@ -196,21 +196,6 @@ impl Store {
         Ok(ReadReply { stamp: pinned.stamp, documents: documents? })
     }
 
-    /// The keyword commit whose text decides whether a veil hides the vectors that `pinned` has of a filing.
-    ///
-    /// A public correction uses the vectors that the index still holds. But it may come with its own, and those that a hold
-    /// keeps are then the sealed draft's. A replica that lags can't tell which, so past vectors go by the text of their own time.
-    fn deciding_text<F: IndexFormat>(&self, pinned: &Pinned<F>, key: DocKey, request: &Read) -> Commit {
-        let text_at = request.text_at;
-        if F::INDEX == Index::Keyword
-            || !request.is_of_past
-            || !self.documents.look_up(key, |document, _| document.has_veils())
-        {
-            return text_at;
-        }
-        self.keyword.commit_nearest(pinned.stamp.time).map_or(text_at, |then| then.min(text_at))
-    }
-
     fn read_one<F: IndexFormat>(
         &self,
         pinned: &Pinned<F>,
@@ -219,7 +204,6 @@ impl Store {
         seals: Option<&Commits>,
     ) -> Result<Held, Halt> {
         let at = pinned.stamp.commit;
-        let text_at = self.deciding_text(pinned, key, request);
         let mut held = Held::default();
         let mut text_is_readable = Ok(());
         let shown = self.documents.look_up(key, |document, ordinal| {
@@ -235,8 +219,13 @@ impl Store {
                     removed.max(document.veiled_through(seals.keyword).vectors) > document.sealed(&seals);
             }
             let version = version.filter(|version| version.revision() > document.sealed(&seals))?;
-            if version.revision() <= document.veiled_through(seals.keyword).vectors {
-                let mut view = View { at: Commits { keyword: text_at, ..seals }, seals };
+            let is_under_veil = version.revision() <= document.veiled_through(seals.keyword).vectors;
+            if is_under_veil && F::INDEX != Index::Keyword && request.is_of_past {
+                // A correction may have come with vectors of its own, and past ones are then the sealed draft's. Only
+                // clocks could tell which text they went with, and clocks can be wrong.
+                held.is_veiled = true;
+            } else if is_under_veil {
+                let mut view = View { at: Commits { keyword: request.text_at, ..seals }, seals };
                 view.at[F::INDEX] = at;
                 // It is asked under the document's lock, so that the table can forget nothing before the verdict.
                 text_is_readable = self.keyword.snapshot().check_readable(view.at.keyword);

@@ -108,7 +108,7 @@ fn a_correction_uses_the_vectors_again_and_a_hold_keeps_hiding_the_draft() {
 }
 
 #[test]
-fn a_held_read_hides_the_replaced_vectors_of_a_draft_but_not_those_of_its_correction() {
+fn a_held_read_hides_all_vectors_of_a_veiled_revision_but_not_those_of_a_later_one() {
     let (mut history, disk, store) = loaded(3);
     let holds = [(1, SEALED_COURT), (1, PUBLIC_COURT), (2, PUBLIC_COURT)].map(|(revision, court)| {
         history.now = history.now.plus_millis(60_000);
@@ -136,8 +136,32 @@ fn a_held_read_hides_the_replaced_vectors_of_a_draft_but_not_those_of_its_correc
             };
             store.read(&request).unwrap().documents[0].content.is_some()
         });
-        assert_eq!(shown, [false, true, true], "{index}");
+        assert_eq!(shown, [false, false, true], "{index}");
     }
+}
+
+#[test]
+fn a_held_read_hides_a_drafts_vectors_whose_clock_was_ahead() {
+    let (mut history, _, store) = loaded(3);
+    history.commit(Index::Keyword, [in_court(1, SEALED_COURT)]);
+    history.now = history.now.plus_millis(60_000);
+    history.commit(Index::Token, [in_court(1, SEALED_COURT)]);
+    let held = history.newest();
+    history.hold(held);
+    history.commit(Index::Keyword, [in_court(2, PUBLIC_COURT)]);
+    history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1, PutStamp::ZERO, SEALED_COURT))]);
+    history.feed(&store);
+    let now = history.newest();
+    let request = Read {
+        index: Index::Token,
+        at: held.token,
+        text_at: now.keyword,
+        is_of_past: true,
+        seals: Some(now),
+        keys: vec![key(FILING), key(0)],
+    };
+    let documents = store.read(&request).unwrap().documents;
+    assert_eq!([0, 1].map(|place| documents[place].content.is_some()), [false, true]);
 }
 
 #[test]
