@@ -42,6 +42,11 @@ impl<F: IndexFormat> IndexStore<F> {
             if !document.add_veil(commit, veil) {
                 return;
             }
+            // A store that reopens has its texts before their veils, even the texts that came later.
+            let last_text = document.versions_above(Index::Keyword, Revision(0)).map(Version::born).max();
+            if let Some(born) = last_text.filter(|&born| born > commit) {
+                self.documents.note_text_under_veil(born);
+            }
             let versions = document.versions_above(Index::Keyword, Revision(0));
             let within_reach = versions.take_while(|version| version.revision() <= veil.version.revision);
             let uncovered = within_reach.filter(|version| document.veiled_at(version).is_none());

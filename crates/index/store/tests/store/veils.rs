@@ -226,6 +226,26 @@ fn a_veiled_crowd_takes_no_places_in_a_held_search_and_comes_back_with_its_corre
 }
 
 #[test]
+fn a_search_of_an_old_view_after_a_restart_hides_no_correction_from_later_views() {
+    let (mut history, disk, store) = loaded(60);
+    let search = Search { vector: vec![1.0; DENSE_DIMS], candidates: 50, depth: 50, ..Search::default() };
+    let public = search.run(&store, history.view()).dense;
+    let best = |court| Filing { court, vector: vec![9.0; DENSE_DIMS], ..Filing::from_seed(0) };
+    let crowd = 100..3000;
+    history.commit_to_all(crowd.clone().map(|document| Op::Put(document, 1, best(SEALED_COURT))));
+    veil_all(&mut history, crowd, 1);
+    let veiled = history.newest();
+    history.commit(Index::Keyword, [Op::Put(FILING, 1, best(PUBLIC_COURT))]);
+    history.feed(&store);
+    Index::ALL.into_iter().for_each(|index| _ = store.checkpoint(index).unwrap());
+    drop(store);
+
+    let store = open(&disk);
+    assert_eq!(search.run(&store, View { at: veiled, seals: history.newest() }).dense, public);
+    assert_eq!(keys(&search.run(&store, history.view()).dense)[0], key(FILING));
+}
+
+#[test]
 fn puts_that_became_veils_change_no_score_and_are_not_missing() {
     let (mut history, _, store) = loaded(60);
     let before = Search::default().run(&store, history.view());
