@@ -39,7 +39,7 @@ Follow such leads soon. Of 23 earlier ones, 21 were real or hid a real fault.
 - A gateway that needs more than one thread takes about a tenth more CPU than it did. The final thresholds for switching were not timed on a quiet machine.
 - A merge of tiled keyword rows goes to and fro in its inputs' texts, which may hurt when memory is short.
 - After a restart, a field's first search builds its index of words and can't be stopped. That took 30 ms for 64,068 titles.
-- The legal ranking takes 62% more CPU than a plain search, against a goal of 15%.
+- The legal ranking takes 37% more CPU than a plain search of 100 hits, and 53% more with 10, against a goal of 15%.
 - `scripts/package` has not been run from end to end with profile-guided optimisation.
 
 ## Gaps in the tests

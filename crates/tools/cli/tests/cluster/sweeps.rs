@@ -1,7 +1,7 @@
 //! The cluster finishes a seal by filter, whatever becomes of its caller and of the nodes.
 
 use serde_json::{Value, json};
-use tidemark_wire::map::Settings;
+use tidemark_wire::map::{Role, Settings};
 
 use crate::{
     analyst::Desk,
@@ -100,4 +100,25 @@ async fn a_bad_order_is_refused_and_seals_nothing() {
     }
     cluster.post("/v1/seal-orders/sweep", json!({})).await.unwrap();
     assert_eq!(shown(&cluster).await, names([0]));
+}
+
+#[tokio::test]
+async fn a_read_of_vectors_waits_for_the_correction_that_its_session_has() {
+    let delay = |node: &mut tidemark_local::Node| {
+        node.arguments.extend((node.plan.role == Role::Shard).then(|| "--apply-delay=keyword=1s".into()));
+    };
+    let cluster = Cluster::start_with(SMALL, delay).await;
+    cluster.load(&[in_docket(0, 1, "open")]).await;
+    Desk::new().run(&cluster, "seal --where docket=closed --forever").await.unwrap();
+    let session = cluster.load_into(&["keyword"], &[in_docket(0, 1, "closed")]).await;
+    let read = async |session: &Value| {
+        let body = json!({"ids": names([0]), "session": session});
+        let answer = async || cluster.post("/v1/indexes/token/read", body.clone()).await.ok();
+        eventually("the read is answered", answer).await["documents"][0].take()
+    };
+    assert_eq!(read(&session).await["veiled"], true);
+
+    let session = cluster.load_into(&["keyword"], &[in_docket(0, 1, "open")]).await;
+    let document = read(&session).await;
+    assert!(document.get("tokens").is_some(), "{document}");
 }
