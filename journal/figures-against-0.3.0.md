@@ -6,6 +6,44 @@ a search of the stand-in should take at most a seventh of Qdrant's CPU, where it
 Every build is a plain `cargo build --release`, on a fresh 32-core virtual machine whose host has other tenants. The real text is made by
 `benchmarks/opinions.py` from a quarter of the Supreme Court's opinions (CC0; CourtListener, by Free Law Project).
 
+## Against 0.3.0
+
+`34e5082` and `d669fdb4` took turns on a Zen 3 EPYC (family 25, model 1), which has no AVX-512. Each run had a new cluster of one partition: a shard on 8 cores,
+and a log node and a gateway on 8 more. The generator ran on those and a further 8. It was 0.3.0's for both builds, and so was the checker.
+
+    tidemark bench load --documents 10000000 --near-duplicates 25000
+    tidemark bench run --writes 15000 --searches 600 --seconds 60 --warm-up 40 --checks 6
+
+Between the two commands, 0.3.0 rested for 180 s. The new build rested for 60 s, to save time.
+
+| Runs 1, 2, 3 | 0.3.0 | `d669fdb4` |
+| --- | --- | --- |
+| **CPU ms a search** | **11.15**, 41.1, 58.5 | **6.08, 5.83, 6.05** |
+| Of that, keyword | 5.68, 4.91, 6.25 | 3.55, 3.38, 3.59 |
+| Dense | 3.27, 32.6, 38.9 | 1.82, 1.66, 1.72 |
+| CPU µs a write | 49.8, 70.8, 84.9 | 54.0, 50.8, 58.1 |
+| Searches missed | 1.3%, 75%, 83% | None, none, not recorded |
+| p50, ms | 44.5, missed, missed | 17.8, 16.2, 19.2 |
+| p99, ms | Missed in all | 51.5, 49.2, 53.2 |
+| Writes searchable with p99 under 1 s | In none | In all |
+| Memory that can't be paged out, bytes a document | 480, 515, 538 | 569, 576, 568 |
+| Loading, s | 90, 89, 73 | 122, 109, not recorded |
+
+0.3.0 was overloaded in its last two runs, probably because its dense rows were still moving after the load. The ratio of the medians, 0.15, therefore says little about a search.
+Against its first run, a search takes **0.54 of the CPU, so the aim of a half is not shown to be met**. Statistics and the three stages alone take 0.60.
+
+The report divides a shard's CPU outside its named tasks between searches and writes. It gave that to the searches in 0.3.0's first run, at 1.07 ms each, and to the writes in the
+new build's runs, at 6.5-7.9 µs each. This flatters the new build's searches, and without it a write costs about the same in both.
+
+The new build met the limits for recall and an exact keyword stage in every run. Its lowest overlap with the exact top 10 was 57 of 60.
+**Its third run failed another check**, "a candidate is skipped": the answer to `(urge! OR since) /s (filed! OR mont!)` lacked documents 1822907 and 8271437. As loaded, both have this passage:
+
+> … several months prior to the date the murder was committed.2 The memorandum for the United States in opposition to the granting of the writ urged …
+
+0.3.0's checker splits text by 0.3.0's rules, whose source ends no sentence at `committed.2`. Now [a sentence ends](../docs/words.md#sentences-and-paragraphs) before a footnote's number,
+so the answer is right to leave them out. In a cluster of 2,000 documents, `2a2edf87`, `5a15351e` and `6f2ff2e7` all leave them out too, and find them with `AND` in place of `/s`.
+The large run was not repeated with the new checker.
+
 ## Beside Qdrant
 
 This section and the next two are of `348f5f86`, from one run of [run.sh](figures-against-0.3.0/run.sh). **The machine was a Zen 3 EPYC (family 25, model 1), which has no AVX-512.**
