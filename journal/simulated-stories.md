@@ -86,3 +86,27 @@ A wrong guess: the first crowd had 800 vectors, and found nothing. Only a search
 With every fix in, seeds 0 to 149 pass. The suite's six take 53 s of CPU, against 35 before.
 
 Keeping texts back from the new cluster had lost a check: that an import hides the texts in the sealed dockets themselves. So the ending now fills a second new cluster, with every text.
+
+## A restart hid a correction
+Seeds 910065, 910134 and 910281 hid the corrected filing of the crowd, and the oracle was right. Dense searches leave a set of sealed rows with each segment, for later ones to skip.
+That set is void once a text has followed a veil, and the store knew of such texts only from publishing them. A reopened store reads its rows first and its veils afterwards, so it knew of none.
+A search of a hold from between the veil and the correction then put the vector in the set, and searches of newer views skipped it.
+
+Noting a veil now also notes any later text of its filing. In one build, the three seeds fail without that and pass with it. The test is
+`a_search_of_an_old_view_after_a_restart_hides_no_correction_from_later_views` in the store.
+
+## Open: catching up over a thin link
+In seed 910358 a restarted shard had to get the crowd over 1.5 Mbit/s. Its peers received about 3 MB in all, or 16 s of that link. It took 62 s, and the limit is 60. No answer was wrong.
+
+It received 3.4 MB of batches where its peers needed 2.0. For most of that minute no answer to a heartbeat came in time, and it made 7,000 `Ask` calls, where a peer made 10.
+So the link seems to fill with second copies and with replies to abandoned calls. Which of the two starts it was not traced.
+
+`a_restarted_shard_gets_many_batches_from_five_log_nodes` in `thin_links` is expected to fail. It has the same symptom, and is presumed to have the same cause. With six batches, one run each:
+
+| Link | Batches in all | The link's time | Ready after |
+| --- | --- | --- | --- |
+| 1.5 Mbit/s | 900 KB | 4.8 s | 5.6 s |
+| 1 Mbit/s | 900 KB | 7.2 s | 9.0 s |
+| 0.7 Mbit/s | 125 KB | 1.4 s | 7.0 s |
+| 0.5 Mbit/s | 125 KB | 2.0 s | 11.9 s |
+| 0.5 Mbit/s, as in the test | 250 KB | 4.0 s | Not within 24 s |

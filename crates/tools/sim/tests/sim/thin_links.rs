@@ -68,6 +68,26 @@ async fn a_restarted_shard_gets_the_deletes_that_it_missed() {
     assert_readable_in(&client, session, Instant::now(), seconds(6)).await;
 }
 
+/// An open bug: see journal/simulated-stories.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "catching up took over twice the link's time")]
+async fn a_restarted_shard_gets_many_batches_from_five_log_nodes() {
+    let (cluster, client) =
+        loaded(Shape { voters: 5, partitions: 1, replicas: 2, gateways: 1, ..Shape::default() }).await;
+    let shard = cluster.with_role(Role::Shard).pop().unwrap();
+    cluster.kill(&shard);
+    for number in 1000..1006 {
+        let text = StdRng::seed_from_u64(number).sample_iter(Alphanumeric).take(56_000).map(char::from);
+        let put = Op::put_text(filings::id(number), Revision(1), String::from_iter(text), None);
+        client.write(Index::Keyword, vec![put].into()).await.unwrap();
+    }
+    cluster.bed.network.set_bandwidth(&shard, Some(MBIT / 2));
+    cluster.boot(&shard);
+    // The batches compress to 250 KB, which take 4 s.
+    let is_ready = async || cluster.is_ready(&shard).then_some(()).ok_or("not ready");
+    within(seconds(8), is_ready).await.expect("catching up took over twice the link's time");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_empty_shard_copies_a_peer() {
     let (cluster, client, shard) = one_partition(2).await;
