@@ -31,6 +31,10 @@ def split(cluster: Cluster, fault: str) -> None:
     cluster.recover()
     start = time.monotonic()
     cluster.note(fault, f"into {wanted}")
+    # A small cluster fills in a second or two. One new replica that is paused keeps it from switching.
+    straggler = cluster.having("shard")[-1]
+    if fault == "split":
+        straggler.signal(signal.SIGSTOP)
     cluster.command("admin", "split", f"--by={FACTOR}").check_returncode()
     if fault == "split_cancel":
         time.sleep(cluster.rng.uniform(0, 1))
@@ -43,14 +47,13 @@ def split(cluster: Cluster, fault: str) -> None:
         lose_zone(cluster, "zone_empty")
         cluster.recover()
     else:
-        strike(cluster, "filling", "empty new", parents)
-        # A small cluster fills in a few seconds. One new replica that is paused keeps it from switching.
-        straggler = cluster.having("shard")[-1]
-        for blow in cluster.rng.sample(BLOWS, len(BLOWS)):
+        for blow in ("empty new", *cluster.rng.sample(BLOWS, len(BLOWS))):
             straggler.signal(signal.SIGSTOP)
-            time.sleep(2)
+            time.sleep(0 if blow == "empty new" else 2)
             strike(cluster, "filling", blow, parents)
         straggler.signal(signal.SIGCONT)
+        if not any(kind.startswith("kill") and kind.endswith("filling") for kind in cluster.counts):
+            raise SystemExit("the split switched before any node was killed, so this run shows too little")
     cluster.wait_for("switch", lambda status: phase(status) != "filling")
     for blow in cluster.rng.sample(BLOWS, BLOWS_WHILE_RETIRING):
         strike(cluster, "retiring", blow, parents)

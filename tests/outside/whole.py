@@ -31,7 +31,7 @@ SCENARIOS = {
     "split-twice": f"{SMALL} {ERASING} --partitions=1 --in-order "
     "--faults split_cancel split_without_zone old split zone_old",
     "proof": f"{TINY} --in-order --faults split zone_empty",
-    "proof-erasing": f"{TINY} --erase-after=10 --in-order --faults kill pause",
+    "proof-erasing": f"{TINY} --erase-after=10 --seconds=40 --faults kill pause",
 }
 
 
