@@ -217,3 +217,22 @@ These were scripts on the same cluster of processes, run on 5a15351e, and are no
 | Six forced recoveries from one log node, during and after a split. In four its disk was from before the switch | Nothing was lost or shown again, with nothing delivered again. A hold and a chain of `since` carried on. In two the split was undone |
 | 1,621 searches and second pages under one hold, on 60,000 synthetic filings, before and after a split by 3 | All identical. They mixed the legal ranking, plurals, passages, `collapse`, fields, `$not`, `$any` and approximate dense searches |
 | An erasure of 30 veiled filings with no correction | No trace was left. Their corrections were shown once the vectors came again, and not before |
+
+### The last runs
+
+The whole check ran once on 6f2ff2e7, which was meant to be the last build, with `--seed 609526`. Six of nine scenarios passed. These were the 13 flags:
+
+| Flags | Verdict |
+| --- | --- |
+| 9, from six reads with `at` that gave a veiled draft's token vectors under wrong clocks. Three were by a key that may only search | **Tidemark's, and a leak.** It chose the deciding text by comparing two indexes' commit times, which were up to 0.5 s apart. In the record the corrections used those vectors again. A script that set the clocks back got replaced ones too. Fixed by 08e54cc9 |
+| 1, from a read that withheld vectors although its session had the text's correction | **Tidemark's.** The read did not wait for the session's keyword commit. Fixed by the same commit |
+| 3, since the short erasing run never searched the files before its erasure ended | The checker's. That run is now longer |
+
+The one earlier run with wrong clocks had missed the leak. The fix has a cost: a read with `at` now also withholds the vectors of a correction that kept its revision.
+Its wait also let a key that may only search tell a veiled id from an unknown one: with the keyword index 7 s behind, one got 503 and the other 200. A script found that; the judge would not.
+
+The same run showed a weakness of the check. On a quiet machine, two of its splits switched before the first kill. One new replica is now paused from before the split begins, and a run
+fails unless a node is killed while it fills. The three scenarios that changed then passed on 6f2ff2e7.
+
+The whole check then ran once on 9d834dad, and passed. [The promises page](../docs/promises.md#measured-under-faults) has that run. One log node in it was ended by a SIGHUP that the check had not sent, and was started again.
+It was paused just when the shell that had started the check exited, which is the likely cause.
