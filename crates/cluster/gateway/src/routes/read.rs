@@ -43,7 +43,7 @@ impl Gateway {
         let (views, mut judged) = (&self.services()?.views, None);
         let kept = &mut judged;
         let response = views.numbered((index, request), |(index, request)| async move {
-            let (response, judged) = read(views, index, request).await?;
+            let (response, judged) = read(views, caller, index, request).await?;
             *kept = judged;
             Ok((index, response))
         });
@@ -107,6 +107,7 @@ async fn missing(
 
 async fn read(
     views: &Views,
+    caller: Caller,
     index: Index,
     request: ReadRequest,
 ) -> Result<(ReadResponse, Option<Judged>), ApiError> {
@@ -118,6 +119,10 @@ async fn read(
     // The other indexes' part of the session is passed on, but not waited for at first.
     let mut wanted = Wanted { max_staleness_ms: request.max_staleness_ms, ..Wanted::within(READ_TIMEOUT) };
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
+    if caller == Caller::Analyst && request.at.is_none() {
+        // Waiting only after meeting a veil would show that there is one.
+        wanted.session.keyword = session.keyword;
+    }
     let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
 
     let read_as = |wanted: Wanted| async move {
