@@ -227,7 +227,7 @@ Two more models that wrote none of these changes read them.
 | `tests/outside` | It models stamps and veils, and a rule binds once it is `swept` | As strict, in the parts that were read |
 | `…whichever_way_its_veil_travels` | It opens its importing clusters, which may now close | As strict about what is hidden |
 | `memory::control_characters_count…` | It repeats a read that gets 503 | It needs the same 200 and 413, but not at the first try |
-| `a_held_read_hides_…` | A correction under the veiled revision now has its past vectors hidden too | It follows [a change of the rule](bugs/past-vectors-and-clocks.md) |
+| `a_held_read_hides_…` | A correction under the veiled revision now has its past vectors hidden too | Weaker: a public correction's vectors are withheld. That is [the price of closing a leak](bugs/past-vectors-and-clocks.md), not a proven limit |
 | The harness's `load_into` | It sends a batch again that was held up without a stamp | None |
 | Helpers of `strays` | Moved, with no assertion changed | None |
 

@@ -13,3 +13,4 @@ With clocks set back or skewed, that could be the correction's commit, and the r
 The price is that a read with `at` no longer gives the vectors that a correction uses again. Searches under the hold still use them, and a read without `at` gives them.
 
 The same run found that such a read could hide a correction's vectors for a moment, since it did not wait for its session's keyword commit. It now does, if it meets a veil.
+That wait showed a search-only key which ids were veiled, so such a key's reads always wait.

@@ -1,5 +1,7 @@
 //! What each kind of API key gets to see, and replacing the cluster key.
 
+use std::time::Instant;
+
 use serde_json::{Value, json};
 use tidemark_client::{Client, ClientOptions};
 use tidemark_gateway::keys::{self, Role};
@@ -46,6 +48,33 @@ async fn to_a_key_that_may_only_search_a_sealed_id_reads_like_an_unknown_one() {
     );
     assert_eq!(seen(&analyst, "token", &[0, 3]).await, json!([unknown, [1, null]]));
     assert_eq!(seen(&admin, "keyword", &[0, 1, 2]).await, json!([[null, 1], [1, null], [2, 1]]));
+}
+
+/// It waits for a veiled id, so a quick answer would show that an id is not one.
+#[tokio::test]
+async fn an_analysts_read_of_vectors_waits_for_its_sessions_texts_even_for_an_unknown_id() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("keys.json");
+    let key = keys::create(&path, "analyst", &[Role::Search]).unwrap();
+    let delay = |node: &mut tidemark_local::Node| {
+        let is_shard = node.plan.role == tidemark_wire::map::Role::Shard;
+        node.arguments.extend(is_shard.then(|| "--apply-delay=keyword=2s".into()));
+    };
+    let mut cluster = Cluster::start_with(SETTINGS, delay).await;
+    let gateway = cluster.node("gateway-2");
+    gateway.kill().await;
+    gateway.arguments.push(format!("--api-keys={}", path.display()));
+    gateway.start().unwrap();
+    let url = gateway.url().unwrap();
+    let client = Client::new(&ClientOptions { key: Some(key), ..ClientOptions::new([&url]) }).unwrap();
+    client.wait_until_ready(PATIENCE).await.unwrap();
+    let analyst = Gateway { client, url };
+
+    let began = Instant::now();
+    let body = json!({"ids": names([9]), "session": cluster.load_into(&["keyword"], &ranked(0..1)).await});
+    let answer = async || analyst.post("/v1/indexes/token/read", body.clone()).await.ok();
+    eventually("the read is answered", answer).await;
+    assert!(began.elapsed().as_secs() >= 1);
 }
 
 #[tokio::test]
