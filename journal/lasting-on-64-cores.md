@@ -43,7 +43,7 @@ The last row has the new sweep and the profile together; they were not timed apa
 A restart at 1,900 never reached its searches, since `bench` first delivers all 30 minutes of the interrupted run's writes. We gave those machines back.
 
 The second set was mostly Zen 3, and there was time for one run, so we chose a rate with slack. [The manual](../docs/performance.md#the-full-workload-on-64-cores) has it.
-Its build, 6f2ff2e7, lacks only two later fixes to veils. The manual's hard cases are of 4479f6a2, its losses of 6e3ee1dc, and its last two sections of 348f5f86.
+Its build, 6f2ff2e7, lacks only three later fixes to veils. The manual's hard cases are of 4479f6a2, its losses of 6e3ee1dc, and its last two sections of 348f5f86.
 
 ## What is left
 
