@@ -36,6 +36,16 @@ def list_hits(page, word, count):
     show_more(page, count)
 
 
+def let_far_pages_rest(page):
+    """The page's timers go on, but no check grows old. Returns the checks of three rounds."""
+    page.clock.set_fixed_time(0)
+    checked = []
+    page.on("request", lambda request: checked.append(request.post_data))
+    while not any(checked.count(receipt) == 3 for receipt in checked):
+        page.wait_for_timeout(100)
+    return checked
+
+
 def unavailable(route):
     route.fulfill(status=503, json={"error": {"code": "unavailable", "message": "partition 0 is down"}})
 
@@ -101,12 +111,7 @@ def test_a_link_to_a_far_result_has_only_its_page(url, page):
 def test_pages_out_of_sight_are_checked_seldom_but_before_they_are_seen(url, page):
     load(url, cases("fealty", 100))
     list_hits(page, "fealty", 100)
-    # The page's timers go on, but no check grows old.
-    page.clock.set_fixed_time(0)
-    checked = []
-    page.on("request", lambda request: checked.append(request.post_data))
-    while not any(checked.count(receipt) == 3 for receipt in checked):
-        page.wait_for_timeout(100)
+    checked = let_far_pages_rest(page)
     assert len({receipt for receipt in checked if checked.count(receipt) > 1}) <= 3
 
     seal(url, "fealty-2")
@@ -124,11 +129,7 @@ def test_pages_out_of_sight_are_checked_before_they_are_printed_or_copied(url, p
     word = f"{event}hold"
     load(url, cases(word, 100))
     list_hits(page, word, 100)
-    page.clock.set_fixed_time(0)
-    checked = []
-    page.on("request", lambda request: checked.append(request.post_data))
-    while not any(checked.count(receipt) == 3 for receipt in checked):
-        page.wait_for_timeout(100)
+    let_far_pages_rest(page)
 
     seal(url, f"{word}-2")
     listen = """(event) => addEventListener(event, () => {
@@ -173,3 +174,19 @@ def test_a_value_keeps_its_own_full_stop_and_each_tab_has_its_own_title(url, pag
     expect(page).to_have_title("moiety, Mass. | Tidemark")
     page.get_by_role("link", name="Cluster").click()
     expect(page).to_have_title("Cluster | Tidemark")
+
+
+def test_pages_out_of_sight_are_checked_when_they_are_selected_and_for_as_long(url, page):
+    load(url, cases("socage", 100))
+    list_hits(page, "socage", 100)
+    let_far_pages_rest(page)
+
+    seal(url, "socage-2")
+    select = """() => new Promise((resolve) => {
+        document.addEventListener('selectionchange', () => resolve(getSelection().toString()));
+        getSelection().selectAllChildren(document.body);
+    })"""
+    selected = page.evaluate(select)
+    assert "socage-3 " in selected and "socage-2 " not in selected
+    seal(url, "socage-3")
+    expect(page.locator("#notices")).to_contain_text("Result 3 has been sealed", timeout=15_000)

@@ -174,3 +174,23 @@ def test_a_click_on_a_title_shows_that_the_page_is_at_work(url, page):
     sign = "(item) => getComputedStyle(item, '::after').content"
     assert "Opening…" in page.locator("#hits li").first.evaluate(sign)
     picture(page, "opening")
+
+
+@pytest.mark.parametrize("last_revision", [2, 3])
+def test_an_open_text_that_no_receipt_covers_goes_when_it_is_no_longer_current(url, page, last_revision):
+    id = f"seisin{last_revision}"
+    load(url, [{"id": id, "text": f"{id} as cited", "fields": {"docket": "open"}}])
+    search(page, id)
+    page.goto(cite(page, 0))
+    load(url, [{"id": id, "revision": 2, "text": "a minor's name", "fields": {"docket": id}}])
+
+    def expire(route):
+        """As the cluster answers a minute later."""
+        refusing(410, "view_expired")(route) if "at" in route.request.post_data_json else route.continue_()
+
+    page.route("**/keyword/read", expire)
+    titles(page).click()
+    expect(page.locator("article")).to_have_text("a minor's name")
+    load(url, [{"id": id, "revision": last_revision, "text": "redacted", "fields": {"docket": "open"}}])
+    expect(page.locator("article")).to_have_text("redacted", **SOON)
+    expect(page.locator("#dialog-body")).to_contain_text("changed while it was open")

@@ -9,29 +9,32 @@ const UNCHECKED = "This is the current text. The one that the search ranked is n
 export const titleOf = (hit) => String(hit.fields.title ?? "").trim() || hit.id;
 
 /**
- * Each hit's filing as the search ranked it, or if that commit is not kept, as it is. A sealed one has no `text`.
+ * Each hit's filing as the search ranked it, or if no commit is given or that one is not kept, as it is. A sealed one has no `text`.
  * Only one that `isRanked` surely has the ranked text, since a correction may keep the revision.
  */
 export function readFilings(hits, commit) {
   const read = async (at) => {
     const { documents } = await call("v1/indexes/keyword/read", { ids: hits.map((hit) => hit.id), at });
-    return documents.map((filing, place) => ({ ...filing, isRanked: at === commit && filing.revision === hits[place].revisions.keyword }));
+    return documents.map((filing, place) => ({ ...filing, isRanked: at !== undefined && filing.revision === hits[place].revisions.keyword }));
   };
   // A restored cluster has none of the old one's commits, and refuses them as invalid.
   const isGone = (error) => ["view_expired", "invalid_request"].includes(error.code);
   return read(commit).catch((error) => (isGone(error) ? read() : Promise.reject(error)));
 }
 
+const spelled = (fields = {}) => JSON.stringify(Object.entries(fields).sort(([a], [b]) => (a < b ? -1 : 1)));
+
+export const isSameFiling = (one, other) => one.revision === other.revision && one.text === other.text && spelled(one.fields) === spelled(other.fields);
+
 /** Says how a filing is known to differ from its hit, if it is. */
 function changeOf({ revision, text, fields }, hit) {
   if (revision !== hit.revisions.keyword) return `This is revision ${revision}. The search ranked revision ${hit.revisions.keyword}.`;
-  const spelled = (object) => JSON.stringify(Object.entries(object).sort(([a], [b]) => (a < b ? -1 : 1)));
   const hasChanged = !text.includes(hit.snippet?.text ?? "") || spelled(fields) !== spelled(hit.fields);
   return hasChanged && `This filing has been changed since the search ranked it, although it is still revision ${revision}.`;
 }
 
-/** The `parts` of a dialog that shows the filing, and `jump`, which then scrolls it to the hit's snippet. */
-export function filingView(filing, hit, terms) {
+/** The `parts` of a dialog that shows the filing, and `jump`, which then scrolls it to the hit's snippet. `news` goes before any other warning. */
+export function filingView(filing, hit, terms, news) {
   const { title, ...fields } = filing.fields;
   const facts = [["id", filing.id], ["revision", filing.revision], ...Object.entries(fields)];
   const change = !filing.isRanked && changeOf(filing, hit);
@@ -60,6 +63,7 @@ export function filingView(filing, hit, terms) {
     parts: [
       marks.length > 0 && element("div", { className: "stepper" }, step("Previous", -1), step("Next match", 1), position, name),
       element("h2", {}, titleOf(filing)),
+      news && notice("warning", news),
       !filing.isRanked && notice("warning", change || UNCHECKED),
       element("p", { className: "facts" }, facts.map(([name, value]) => `${name}: ${value}`).join(" · ")),
       article,

@@ -2,12 +2,14 @@
 //
 // The receipts tell what has been sealed. They are opened all the while that the list is shown, and before a filing
 // is opened or cited. A hit that they withhold leaves the list, and the others keep their numbers.
+//
+// A receipt speaks only for the text that was ranked. Any other stays open only while the cluster still gives it.
 
 import { isOutage } from "./api.js";
 import { citationView } from "./citation.js";
 import { showDialog } from "./dialog.js";
 import { byId, element, notice } from "./dom.js";
-import { filingView, readFilings, titleOf } from "./filing.js";
+import { filingView, isSameFiling, readFilings, titleOf } from "./filing.js";
 import { freshnessView } from "./freshness.js";
 import { highlighted, marked, termsOf } from "./marks.js";
 import { refusalWhileTrying } from "./refusal.js";
@@ -25,6 +27,8 @@ const REASONS = new Map([
   ["has_parallel_citation", "Has a parallel citation"],
 ]);
 const SEALED = "This filing has been sealed.";
+const GONE = "This filing's text is no longer available. It may have been sealed.";
+const REPLACED = "This filing was changed while it was open. This is its new text.";
 
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
 const quoted = (passage, label) => element("p", { className: "snippet" }, label && element("small", {}, label), ...marked(passage.text, highlighted(passage)));
@@ -33,6 +37,23 @@ const quoted = (passage, label) => element("p", { className: "snippet" }, label 
 function quotations({ passages, snippet }) {
   if (passages) return passages.map((passage) => quoted(passage, passage.page === null ? "No page: " : `At ${passage.page}: `));
   return snippet ? [quoted(snippet), ...(snippet.elsewhere ?? []).map((passage) => quoted(passage, "Elsewhere: "))] : [];
+}
+
+/** A check that reads the `shown` filing again, and puts what it finds in the dialog if that differs. */
+function keepingCurrent(shown, hit, terms, isStillOpen) {
+  let [asked, answered] = [0, 0];
+  return async () => {
+    const turn = ++asked;
+    const [current] = await readFilings([hit]);
+    // A slow answer must not bring back what a later one took away.
+    if (turn < answered || !isStillOpen()) return;
+    answered = turn;
+    if (isSameFiling(shown, current)) return;
+    shown = current;
+    const parts = current.text === undefined ? [notice("warning", GONE)] : filingView(current, hit, terms, REPLACED).parts;
+    byId("dialog-body").replaceChildren(...parts.filter(Boolean));
+    byId("dialog").scrollTop = 0;
+  };
 }
 
 export class Listing {
@@ -47,12 +68,13 @@ export class Listing {
     pages: () => this.#pagesOnShow(),
     isInDialog: (page) => this.#isInDialog(page),
     onWithheld: (page, ranks) => this.#drop(page, ranks),
+    checkDialog: (page) => this.#isInDialog(page) && this.#opened.check?.(),
     onChecked: () => this.#opened?.retry?.(),
   });
   /** Called when hits have left the list. */
   onSealed = () => {};
   #freshness;
-  /** The `page` and `rank` of the hit that the dialog was last opened for, its `filingId`, and in an outage a `retry`. */
+  /** The `page` and `rank` of the hit that the dialog was last opened for, its `filingId`, any `check` of its text, and in an outage a `retry`. */
   #opened;
   /** What opens each item's filing. */
   #openers = new WeakMap();
@@ -141,7 +163,7 @@ export class Listing {
       item.ariaBusy = "false";
       // Meanwhile the reader may have gone elsewhere, or another check have found a seal.
       if (!this.root.checkVisibility()) return;
-      const { parts, jump, error } = page.items.has(rank) ? made : warning(SEALED);
+      const { parts, jump, error, filing } = page.items.has(rank) ? made : warning(SEALED);
       const isStillOpen = (opened) => this.#opened === opened && this.#isInDialog(page);
       if (failed && !isStillOpen(failed)) return;
       const opened = (this.#opened = { page, rank, filingId: view === open ? hit.id : undefined });
@@ -153,12 +175,13 @@ export class Listing {
         // The dialog already tells of the outage.
         if (failed) return;
       }
+      if (filing && !filing.isRanked) opened.check = keepingCurrent(filing, hit, page.terms, () => isStillOpen(opened) && page.items.has(rank));
       showDialog(() => show(view), ...parts);
       jump?.();
     };
     const open = async () => {
       const [filing] = await readFilings([hit], page.stages.keyword.commit);
-      if (filing.text !== undefined) return filingView(filing, hit, page.terms);
+      if (filing.text !== undefined) return { ...filingView(filing, hit, page.terms), filing };
       await this.watch.check(page);
       return warning("This cluster does not have the filing's text.");
     };

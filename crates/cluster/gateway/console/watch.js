@@ -3,7 +3,7 @@
 // The page can't know of a seal until it asks, so it asks again and again. A check that fails for any reason, or
 // is slow, hides everything. Only a whole round of checks that began after the reader came back shows it again.
 // A page that is scrolled out of sight is checked less often, and is blank from when it returns until it has been checked.
-// Printing and copying reach such a page without scrolling, so they wait for its check.
+// Printing and selecting reach such a page without scrolling, so they wait for its check. A selected page counts as in sight.
 
 import { call, callAtOnce } from "./api.js";
 import { byId, notice } from "./dom.js";
@@ -21,6 +21,8 @@ const PATIENCE_MS = 8000;
 const CHECKS_AT_ONCE = 4;
 const HIDDEN = "The results are hidden until this page can check that none has been sealed. It keeps trying. ";
 
+const isSelected = (item) => !getSelection().isCollapsed && getSelection().containsNode(item, true);
+
 export class SealWatch {
   #root;
   #list;
@@ -35,6 +37,7 @@ export class SealWatch {
   /**
    * `list.pages()` gives those on show in `root`, and `list.isInDialog(page)` says if the dialog shows a hit of one.
    * `list.onWithheld(page, ranks)` takes hits off a page. `list.onChecked()` follows each round that succeeds.
+   * `list.checkDialog(page)` takes out of the dialog what the page's receipt can't vouch for, or throws.
    */
   constructor(root, list) {
     this.#root = root;
@@ -45,8 +48,8 @@ export class SealWatch {
     this.#stopping.abort();
     const { signal } = (this.#stopping = new AbortController());
     for (const event of ["scroll", "resize"]) addEventListener(event, () => this.#checkNewlyInSight(), { signal });
-    addEventListener("beforeprint", () => this.#checkAtOnce(() => true), { signal });
-    addEventListener("copy", () => this.#checkAtOnce((item) => getSelection().containsNode(item, true)), { signal });
+    addEventListener("beforeprint", () => this.#checkAtOnce(this.#passedOver), { signal });
+    for (const event of ["selectionchange", "copy"]) document.addEventListener(event, () => this.#checkSelected(), { signal });
     let isChecked = false;
     while (!signal.aborted) {
       const pages = this.#list.pages().filter((page) => page.items.size);
@@ -63,7 +66,7 @@ export class SealWatch {
 
   #isInSight(page) {
     const isNear = ({ top, bottom }) => bottom > -NEAR_PIXELS && top < innerHeight + NEAR_PIXELS;
-    return this.#list.isInDialog(page) || [...page.items.values()].some((item) => isNear(item.getBoundingClientRect()));
+    return this.#list.isInDialog(page) || [...page.items.values()].some((item) => isSelected(item) || isNear(item.getBoundingClientRect()));
   }
 
   /** The browser calls this before it draws, so a page that was passed over is never seen unchecked. */
@@ -76,10 +79,16 @@ export class SealWatch {
     }
   }
 
-  /** Checks each page that was passed over and has an item which `isTaken`, before the browser goes on. */
-  #checkAtOnce(isTaken) {
+  #checkSelected() {
+    const pages = [...this.#passedOver].filter((page) => [...page.items.values()].some(isSelected));
+    for (const page of pages) this.#passedOver.delete(page);
+    this.#checkAtOnce(pages);
+  }
+
+  /** Checks these pages before the browser goes on. */
+  #checkAtOnce(pages) {
     try {
-      for (const page of [...this.#passedOver].filter((page) => [...page.items.values()].some(isTaken))) {
+      for (const page of pages) {
         this.#list.onWithheld(page, callAtOnce("v1/receipts/open", { receipt: page.receipt }).withheld);
       }
     } catch {
@@ -109,6 +118,7 @@ export class SealWatch {
       const began = Date.now();
       const { withheld } = await call("v1/receipts/open", { receipt: page.receipt }, PATIENCE_MS);
       this.#list.onWithheld(page, withheld);
+      await this.#list.checkDialog(page);
       this.#checkedAt.set(page, began);
       for (const item of page.items.values()) item.classList.remove("awaiting");
     } catch (error) {
