@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import httpx
 import pytest
 
-from tidemark import AsyncClient, Client, Put, Unreachable
+from tidemark import AsyncClient, Client, Put, TidemarkError, Unreachable
 from tidemark._stamps import Stamps
 
 
@@ -29,9 +29,10 @@ class Proxy(ThreadingHTTPServer):
         # If set, no batch is kept, but each arrives this many commits late.
         self.delay_commits = 0
         self.empty_writes = 0
+        self.is_down = False
 
-    def forward(self, body: bytes) -> httpx.Response:
-        return httpx.post(f"{self.gateway}/v1/indexes/keyword/write", content=body, timeout=30)
+    def forward(self, body: bytes, path: str = "/v1/indexes/keyword/write") -> httpx.Response:
+        return httpx.post(self.gateway + path, content=body, timeout=30)
 
     def deliver_kept(self) -> None:
         assert self.kept
@@ -43,7 +44,9 @@ class Relay(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         proxy, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
-        if json.loads(body)["ops"] or b"complete_through" in body:
+        if proxy.is_down:
+            return
+        if json.loads(body).get("ops") or b"complete_through" in body:
             if proxy.delay_commits:
                 with Client(proxy.gateway) as other:
                     first = other.write("keyword", []).commit
@@ -56,7 +59,7 @@ class Relay(BaseHTTPRequestHandler):
                 return
         else:
             proxy.empty_writes += 1
-        answer = proxy.forward(body)
+        answer = proxy.forward(body, self.path)
         self.send_response(answer.status_code)
         self.end_headers()
         self.wfile.write(answer.content)
@@ -124,6 +127,47 @@ def test_a_writers_next_call_repeats_an_unanswered_batch_with_its_first_stamp(ur
         other.write("keyword", [Put("repeated", 1, text="corrected"), Put("added", 1, text="draft")])
         writer.write([Put("added", 1, text="corrected")])
     assert [held_text(url, id) for id in ("repeated", "added")] == ["corrected"] * 2
+
+
+def fail_in_an_outage(proxy, writer, *calls):
+    proxy.kept, proxy.is_down = b"nothing more", True
+    for ops in calls:
+        with pytest.raises(Unreachable):
+            writer.write(ops)
+    proxy.is_down = False
+
+
+def test_puts_that_were_kept_without_a_stamp_lose_to_a_correction_and_say_so(url, proxy):
+    with Client(proxy.url) as client, Client(url) as other:
+        writer, ids = client.writer("keyword", patience=0), ["outage", "outage-revised", "outage-new"]
+        fail_in_an_outage(proxy, writer, [Put(id, 1, text="draft") for id in ids])
+        other.write("keyword", [Put(ids[0], 1, text="corrected"), Put(ids[1], 2, text="revised")])
+        with pytest.raises(TidemarkError, match="later correction") as raised:
+            writer.write([Put("outage-next", 1, text="next")])
+        assert [put.id for put in raised.value.ops] == ids[:1]
+        writer.write()
+    assert [held_text(url, id) for id in [*ids, "outage-next"]] == ["corrected", "revised", "draft", "next"]
+
+
+def test_calls_that_were_kept_without_a_stamp_correct_the_writers_own_drafts_in_order(url, proxy):
+    proxy.kept = b"nothing more"
+    with Client(proxy.url) as client:
+        writer = client.writer("keyword", patience=0)
+        writer.write([Put("own", 1, text="first")])
+        fail_in_an_outage(proxy, writer, *([Put("own", 1, text=text)] for text in ("second", "third")))
+        writer.write()
+    assert held_text(url, "own") == "third"
+
+
+def test_the_batches_behind_one_that_failed_keep_their_calls_stamp(url, proxy, monkeypatch):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    with Client(proxy.url) as client:
+        writer = client.writer("keyword", patience=0)
+        with pytest.raises(Unreachable):
+            writer.write([Put(id, 1, text="draft") for id in ("front", "back")])
+        client.write("keyword", [Put("back", 1, text="corrected")])
+        writer.write()
+    assert [held_text(url, id) for id in ("front", "back")] == ["draft", "corrected"]
 
 
 def test_a_correction_beats_a_draft_that_was_just_acknowledged_to_another_client(url: str) -> None:

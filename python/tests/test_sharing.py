@@ -9,7 +9,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from tidemark import AsyncClient, Client, Delete, Put
+from tidemark import AsyncClient, Client, Delete, Put, TidemarkError
 
 
 @pytest.fixture
@@ -49,6 +49,20 @@ def test_a_call_that_is_cancelled_before_it_starts_keeps_its_ops(url):
             return await client.read("keyword", ["unstarted"])
 
     assert asyncio.run(run())[0].deleted_revision == 1
+
+
+def test_calls_whose_ops_are_discarded_before_they_start_fail_and_send_no_watermark(url):
+    async def run():
+        async with AsyncClient(url) as client:
+            writer = client.writer("keyword", "discarding")
+            calls = [writer.write(ops, complete_through=datetime.now(UTC)) for ops in ([Delete("x", 1)], [])]
+            assert await writer.discard() == [Delete("x", 1)]
+            for call in calls:
+                with pytest.raises(TidemarkError, match="discard"):
+                    await call
+            assert "discarding" not in str(await client.status())
+
+    asyncio.run(run())
 
 
 def test_a_later_threads_watermark_waits_for_an_earlier_threads_ops(url):

@@ -1,7 +1,7 @@
 """Client for the Tidemark search cluster. `Client` blocks; `AsyncClient` is the same for asyncio."""
 
 from ._async import AsyncClient, AsyncWriter
-from ._errors import ApiError, TidemarkError, TooStale, Unreachable
+from ._errors import ApiError, NotSaved, TidemarkError, TooStale, Unreachable
 from ._requests import Delete, Op, Put, Query
 from ._results import (
     Document,
@@ -31,6 +31,7 @@ __all__ = [
     "Hit",
     "Hold",
     "Index",
+    "NotSaved",
     "Op",
     "OpenedReceipt",
     "Page",

@@ -1,18 +1,25 @@
-"""A writer's logic: batches, retries, deletes that can't wait, and a watermark that never runs ahead."""
+"""A writer's logic: batches, retries, deletes that can't wait, and a watermark that never runs ahead.
+
+A call takes one stamp, which all its puts keep, however late they are sent. If it ends before it has one, no
+later stamp will do, since that could beat a correction that was made in between. Its puts then go with a
+commit that was known when they were given. That may be too low, so those that lose are reported.
+"""
 
 import math
 import random
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
 from itertools import islice
+from numbers import Integral
 from typing import Any
 
 from ._calls import Call, Calls
-from ._errors import ApiError, TidemarkError
+from ._errors import ApiError, NotSaved, TidemarkError
 from ._requests import Delete, Op, Put, copied, encode_op
+from ._results import Saved
 from ._session import Index
 
 # Half of a gateway's limit on ops, and an eighth of that on bytes. Larger batches save little.
@@ -30,9 +37,13 @@ DOUBTFUL_LEAD_MS = 250
 class Place:
     """A call's place in line. Its ops stay there if the call ends before its turn, and go with the next."""
 
+    # The newest commit that the client knew when the call began. Any later correction has a higher stamp.
+    known: int
     ops: list[Op] = field(default_factory=list)
     # When the last of the ops was given, by the monotonic clock.
     given: float = -math.inf
+    # For an async call that has yet to start, if its ops have already come to nothing.
+    failure: NotSaved | None = None
 
     def add(self, ops: Iterable[Op]) -> None:
         try:
@@ -41,12 +52,24 @@ class Place:
             self.given = time.monotonic()
 
 
-@dataclass(frozen=True)
-class Stamped:
-    """The first `puts` of a writer's pending puts have been sent with `stamp`, and may have been saved."""
+@dataclass(eq=False)
+class Run:
+    """Unsaved ops that share a stamp: those of one call, or of consecutive calls that ended without one."""
 
-    puts: int
-    stamp: int
+    places: list[Place]
+    ops: deque[Op]
+    stamp: int | None = None
+    # Whether the stamp is older than the ops, so that they may lose to what they were meant to correct.
+    may_lose: bool = False
+
+    def lacks_stamp(self) -> bool:
+        return self.stamp is None and any(isinstance(op, Put) for op in self.ops)
+
+    def set_stamp(self, stamp: int, *, may_lose: bool) -> None:
+        # One stamp can't order two batches, so a put that a later one replaces is not sent.
+        last = {_version(op): number for number, op in enumerate(self.ops)}
+        self.ops = deque(op for number, op in enumerate(self.ops) if last[_version(op)] == number)
+        self.stamp, self.may_lose = stamp, may_lose
 
 
 class Delivery:
@@ -61,10 +84,11 @@ class Delivery:
         self._batch_bytes = BATCH_BYTES
         self._line: deque[Place] = deque()
         # Ops leave only once saved. So after a failure, no later watermark can pass over them.
-        self._pending: deque[Op] = deque()
-        # When the last of the pending ops was given.
-        self._given = -math.inf
-        self._stamped: Stamped | None = None
+        self._pending: deque[Run] = deque()
+        # The stamp of the last puts that were saved, which later ones must beat.
+        self._saved_stamp = 0
+        # Puts that lost for want of a stamp of their own, until a call has reported them.
+        self._lost: list[Op] = []
         # The latest commit time, and when it was heard by the monotonic clock.
         self._heard: tuple[float, float] | None = None
 
@@ -73,35 +97,52 @@ class Delivery:
             raise ValueError("complete_through needs a time zone, and a writer with a name")
 
     def line_up(self) -> Place:
-        self._line.append(place := Place())
+        self._line.append(place := Place(self._known_commit()))
         return place
+
+    def _known_commit(self) -> int:
+        commit: int = getattr(self._calls.session, self._index)
+        return commit
 
     def _take_ops_through(self, place: Place) -> None:
         # A call that lined up later may have had its turn first.
         taken = None if place in self._line else place
         while taken is not place:
             taken = self._line.popleft()
-            self._pending.extend(taken.ops)
-            self._given = max(self._given, taken.given)
+            self._pending.append(Run([taken], deque(taken.ops)))
+
+    def _pending_ops(self) -> Iterable[Op]:
+        return (op for run in self._pending for op in run.ops)
 
     def discard(self, place: Place) -> list[Op]:
         self._take_ops_through(place)
-        dropped, self._pending = self._pending, deque()
-        self._stamped = None
-        return list(dropped)
+        dropped: list[Op] = []
+        while self._pending:
+            run = self._pending.popleft()
+            dropped += run.ops
+            # Even a call with no ops fails, since its watermark would pass those before it.
+            for taken in run.places if dropped else ():
+                taken.failure = NotSaved("discard() took back ops that this call was to save", taken.ops)
+        return dropped
 
     def write(self, place: Place, complete_through: datetime | None) -> Call[None]:
+        if place.failure:
+            raise place.failure
         self._take_ops_through(place)
-        done = not (self._pending or complete_through)
+        done = not (complete_through or any(run.ops for run in self._pending))
         while not done:
-            done = yield from self._persist(complete_through)
+            done = yield from self._persist(place, complete_through)
+        self._pending.clear()
+        lost, self._lost = self._lost, []
+        if lost:
+            raise _lost_error(lost)
 
-    def _persist(self, complete_through: datetime | None) -> Call[bool]:
+    def _persist(self, place: Place, complete_through: datetime | None) -> Call[bool]:
         """Saves the next batch, and says whether it was the last."""
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
         while True:
             try:
-                return (yield from self._send_next(complete_through))
+                return (yield from self._send_next(place, complete_through))
             except TidemarkError as error:
                 if not error.transient or time.monotonic() >= give_up:
                     raise
@@ -109,14 +150,13 @@ class Delivery:
                 yield max(asked or 0.0, pause) * random.uniform(1.0, 1.5)
                 pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 
-    def _send_next(self, complete_through: datetime | None) -> Call[bool]:
-        # Puts that were given after an attempt need a newer stamp than its own, so they don't join it.
-        ops = _through_puts(self._pending, self._stamped.puts) if self._stamped else self._pending
-        batch = _batch(ops, self._batch_bytes)
-        last = len(batch) == len(self._pending)
+    def _send_next(self, place: Place, complete_through: datetime | None) -> Call[bool]:
+        batch: list[bytes] = []
         watermark: dict[str, object] = {}
         try:
-            stamp = yield from self._stamp(len(batch))
+            run = yield from self._next_run(place)
+            batch = _batch(run.ops, self._batch_bytes)
+            last = len(batch) == len(run.ops) and not any(it.ops for it in islice(self._pending, 1, None))
             if last and complete_through:
                 lead = yield from self._clock_lead_ms()
                 watermark = {
@@ -124,28 +164,69 @@ class Delivery:
                     "complete_through": complete_through,
                     "clock_lead_ms": lead,
                 }
-            yield from self._save(batch, stamp=stamp, **watermark)
+            wait = "searchable" if run.may_lose else None
+            saved = yield from self._save(batch, stamp=run.stamp, wait=wait, **watermark)
         except ApiError as error:
-            # The cluster may have been replaced, and would then refuse this stamp for ever.
-            if error.status == 400 or error.unknown_session:
-                self._stamped, self._given = None, time.monotonic()
             if self._shrink(error, batch):
                 return False
-            if error.status in (429, 503) and any(isinstance(op, Put) for op in self._pending):
+            if error.status in (429, 503) and any(isinstance(op, Put) for op in self._pending_ops()):
                 yield from self._send_deletes()
             raise
+        if run.may_lose and saved.superseded:
+            yield from self._note_lost(run, len(batch), set(saved.superseded))
         for _ in batch:
-            self._pending.popleft()
-        self._stamped = None
+            run.ops.popleft()
+        self._saved_stamp = run.stamp or self._saved_stamp
         return last
 
-    def _stamp(self, ops: int) -> Call[int | None]:
-        """The stamp for a batch of the first pending ops. Every attempt at it gets the same."""
-        if self._stamped is None:
-            if not (puts := sum(isinstance(op, Put) for op in islice(self._pending, ops))):
-                return None
-            self._stamped = Stamped(puts, (yield from self._calls.take_stamp(self._index, self._given)))
-        return self._stamped.stamp
+    def _next_run(self, place: Place) -> Call[Run]:
+        """The first run that has ops, with its stamp. `place` is that of the call whose turn it is."""
+        self._forget_other_history()
+        # This comes first, so that the call has its stamp even if it fails over an earlier call's ops.
+        if self._pending and (own := self._pending[-1]).places == [place] and own.lacks_stamp():
+            own.set_stamp((yield from self._calls.take_stamp(self._index, place.given)), may_lose=False)
+        while self._pending and not self._pending[0].ops:
+            self._pending.popleft()
+        if not self._pending:
+            return Run([], deque())
+        run = self._pending[0]
+        if run.lacks_stamp():
+            while len(self._pending) > 1 and self._pending[1].stamp is None:
+                run.places += self._pending[1].places
+                run.ops += self._pending[1].ops
+                del self._pending[1]
+            run.set_stamp(run.places[0].known, may_lose=True)
+        if run.stamp is not None:
+            # The index has reached this commit, since a batch lands after its stamp.
+            run.stamp = max(run.stamp, self._saved_stamp + 1)
+        return run
+
+    def _forget_other_history(self) -> None:
+        """A session goes back only if the cluster has lost its commits, which then order nothing."""
+        known = self._known_commit()
+        if self._saved_stamp >= known:
+            self._saved_stamp = 0
+        for run in self._pending:
+            if max(run.stamp or 0, run.places[0].known) > known:
+                run.stamp, run.places[0].known = None, 0
+
+    def _note_lost(self, run: Run, sent: int, superseded: set[str]) -> Call[None]:
+        """Notes those of a run's first ops that lost, unless they would have with any stamp."""
+        lost: list[Op] = []
+        for put in [op for op in islice(run.ops, sent) if isinstance(op, Put) and op.id in superseded]:
+            try:
+                [held] = yield from self._calls.read(self._index, [put.id])
+                if (held.revision or 0) > put.revision or (held.deleted_revision or 0) >= put.revision:
+                    continue
+            except ApiError as error:
+                if error.code != "forbidden":
+                    raise
+            lost.append(put)
+        self._lost += lost
+        known_lost = set(map(id, lost))
+        for place in run.places:
+            if own := [op for op in place.ops if id(op) in known_lost]:
+                place.failure = _lost_error(own)
 
     def _shrink(self, error: ApiError, batch: list[bytes]) -> bool:
         """Halves later batches if this one was too large and can be split, and says whether it did."""
@@ -158,20 +239,21 @@ class Delivery:
         self._batch_bytes = sum(map(len, batch)) // 2
         return True
 
-    def _save(self, batch: list[bytes], **options: Any) -> Call[tuple[float, float]]:
+    def _save(self, batch: list[bytes], **options: Any) -> Call[Saved]:
         saved = yield from self._calls.write_encoded(self._index, batch, **options)
         self._heard = (saved.commit_time.timestamp(), time.monotonic())
-        return self._heard
+        return saved
 
     def _clock_lead_ms(self) -> Call[int]:
         """How far this machine's clock may be ahead of commit times: a write is stamped before its answer."""
         if self._heard and (lead := _lead_ms(*self._heard)) <= DOUBTFUL_LEAD_MS:
             return lead
-        return _lead_ms(*(yield from self._save([])))
+        saved = yield from self._save([])
+        return _lead_ms(saved.commit_time.timestamp(), time.monotonic())
 
     def _send_deletes(self) -> Call[None]:
         """Deletes alone are never throttled, and their order among the puts makes no difference."""
-        deletes = deque(op for op in self._pending if isinstance(op, Delete))
+        deletes = deque(op for op in self._pending_ops() if isinstance(op, Delete))
         while batch := _batch(deletes, self._batch_bytes):
             try:
                 yield from self._calls.write_encoded(self._index, batch)
@@ -181,7 +263,8 @@ class Delivery:
                 raise
             for _ in batch:
                 deletes.popleft()
-        self._pending = deque(op for op in self._pending if not isinstance(op, Delete))
+        for run in self._pending:
+            run.ops = deque(op for op in run.ops if not isinstance(op, Delete))
 
 
 def _lead_ms(commit_time: float, heard: float) -> int:
@@ -189,13 +272,19 @@ def _lead_ms(commit_time: float, heard: float) -> int:
     return max(0, math.ceil((time.time() - cluster_time) * 1000))
 
 
-def _through_puts(ops: Iterable[Op], puts: int) -> Iterator[Op]:
-    """The first ops, with no more than that many puts among them."""
-    for op in ops:
-        puts -= isinstance(op, Put)
-        if puts < 0:
-            return
-        yield op
+def _version(op: Op) -> Hashable:
+    """The same for two puts of which the later replaces the earlier."""
+    is_sound_put = isinstance(op, Put) and isinstance(op.id, str) and isinstance(op.revision, Integral)
+    return (op.id, op.revision) if is_sound_put else id(op)
+
+
+def _lost_error(puts: list[Op]) -> NotSaved:
+    return NotSaved(
+        "these puts were kept from a call that failed, and have lost to a seal or to another put of their "
+        f"revision, which may be a later correction: {[put.id for put in puts[:10]]}, {len(puts)} in all. "
+        "Write them again if they are still wanted",
+        puts,
+    )
 
 
 def _batch(ops: Iterable[Op], most_bytes: int) -> list[bytes]:

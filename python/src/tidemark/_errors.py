@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from ._requests import Op
 from ._results import Stage, stages_from
 from ._session import Index
 
@@ -15,6 +16,19 @@ class TidemarkError(Exception):
 
 class Unreachable(TidemarkError):
     """No gateway answered. A write may have been saved all the same; sending it again is safe."""
+
+
+class NotSaved(TidemarkError):
+    """A writer no longer has these `ops`, and they have not taken effect."""
+
+    transient = False
+
+    def __init__(self, message: str, ops: list[Op]) -> None:
+        super().__init__(message, ops)
+        self.ops = ops
+
+    def __str__(self) -> str:
+        return str(self.args[0])
 
 
 class ApiError(TidemarkError):
