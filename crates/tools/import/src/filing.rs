@@ -44,14 +44,15 @@ impl Filing {
         Self::from_row(row, input, place.clone()).map_err(|cause| place.bad(cause))
     }
 
-    fn from_row(row: Row, input: &Input, place: Place) -> Result<Self, String> {
+    fn from_row(mut row: Row, input: &Input, place: Place) -> Result<Self, String> {
+        picking::lift_members(&mut row, input)?;
         let mut has_named = Vec::from_iter(input.named_columns().map(|(option, named)| match option {
             "--text-column" | "--fields" => {
                 picking::has_path(&row, named) || has_name_with_bar(&row, named, input)
             }
             _ => picking::has_column(&row, named) || input.fields.iter().any(|field| field.name == named),
         }));
-        let row = picking::pick(row, input)?;
+        let (row, converted) = picking::pick(row, input)?;
         let has_id_column = row.iter().any(|(name, _)| input.is_id(&column_name(name)));
         let mut columns = Map::new();
         for (name, value) in row {
@@ -89,7 +90,7 @@ impl Filing {
                     .into(),
             );
         }
-        let text = text(&mut columns, input)?;
+        let text = text(&mut columns, &converted, input)?;
         let (vector, tokens) = (vectors(&mut columns, "vector")?, vectors(&mut columns, "tokens")?);
         if text.is_none() && vector.is_none() && tokens.is_none() {
             let found = names(&columns);
@@ -190,12 +191,18 @@ fn revision(value: &Value) -> Result<u64, String> {
 }
 
 /// Of several text columns, all but the last are also kept as fields: a title, say.
-fn text(columns: &mut Map<String, Value>, input: &Input) -> Result<Option<String>, String> {
+fn text(
+    columns: &mut Map<String, Value>,
+    converted: &[&String],
+    input: &Input,
+) -> Result<Option<String>, String> {
     let mut whole: Option<String> = None;
     for (place, name) in input.text_column.iter().enumerate() {
         if let Some(Value::String(part)) = columns.get_mut(name) {
             value::check_line_ends(name, part, input)?;
-            if let Some(plain) = source::markup::converted(name, part, input)? {
+            if !converted.contains(&name)
+                && let Some(plain) = source::markup::converted(name, part, input)?
+            {
                 *part = plain;
             }
         }
@@ -231,28 +238,30 @@ fn vectors<T: for<'de> Deserialize<'de>>(
     columns.remove(name).map(parse).transpose()
 }
 
-/// The members of `fields`, and every column that is nothing else.
-fn fields(mut columns: Map<String, Value>, input: &Input, has_named: &mut [bool]) -> Result<Fields, String> {
-    let object = |value| match value {
+pub fn members_of_fields(value: Value, input: &Input) -> Result<Map<String, Value>, String> {
+    let object = match value {
         Value::String(json) if json.trim_start().starts_with('{') => {
             source::parse_fields(&json, input).map_err(|cause| format!("`fields`: {cause}"))
         }
         other => unwrapped(other, "fields"),
     };
-    match columns.remove("fields").map(object).transpose()? {
-        None => {}
-        Some(Value::Object(members)) => {
-            for (name, value) in members {
-                let column = column_name(&name);
-                has_named.iter_mut().zip(input.named_columns()).for_each(|(has, (option, named))| {
-                    *has |= named == column && option != "--text-column";
-                });
-                if !input.is_ignored(&column) {
-                    insert(&mut columns, name, value)?;
-                }
-            }
+    match object? {
+        Value::Object(members) => Ok(members),
+        other => Err(format!("`fields` is {}, not an object", shown(&other))),
+    }
+}
+
+/// The members of `fields`, and every column that is nothing else.
+fn fields(mut columns: Map<String, Value>, input: &Input, has_named: &mut [bool]) -> Result<Fields, String> {
+    let members = columns.remove("fields").map(|it| members_of_fields(it, input)).transpose()?;
+    for (name, value) in members.unwrap_or_default() {
+        let column = column_name(&name);
+        has_named.iter_mut().zip(input.named_columns()).for_each(|(has, (option, named))| {
+            *has |= named == column && option != "--text-column";
+        });
+        if !input.is_ignored(&column) {
+            insert(&mut columns, name, value)?;
         }
-        Some(other) => return Err(format!("`fields` is {}, not an object", shown(&other))),
     }
     for (name, value) in &mut columns {
         *value = value::field(name, value.take(), input)?;

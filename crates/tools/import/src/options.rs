@@ -1,6 +1,6 @@
 //! How files are read.
 
-use std::{path::PathBuf, str::FromStr};
+use std::{iter, path::PathBuf, str::FromStr};
 
 use tidemark_core::{limits::MAX_REVISION, spelling::is_digits};
 
@@ -94,6 +94,14 @@ pub struct PickedField {
     pub name: String,
     /// A column, a path of keys, or several of those with `|` between them.
     pub source: String,
+}
+
+impl PickedField {
+    /// Whether the column is this field, or one of those that it is read from.
+    fn is_called(&self, column: &str) -> bool {
+        let is_path = |path: &str| path == column || path.strip_prefix("fields.") == Some(column);
+        self.name == column || self.source == column || self.source.split('|').any(is_path)
+    }
 }
 
 impl FromStr for PickedField {
@@ -197,17 +205,19 @@ impl Input {
         self.is_text(column) || column == "title"
     }
 
-    /// The type that the user gave a column. A renamed one has it under both its names.
+    /// A column's name, and those of the fields that it is picked for. Any of them may say what it holds.
+    pub fn names_of<'a>(&'a self, column: &'a str) -> impl Iterator<Item = &'a str> {
+        let fields = self.fields.iter().filter(move |field| field.is_called(&column_name(column)));
+        iter::once(column).chain(fields.map(|field| field.name.as_str()))
+    }
+
+    /// The type that the user gave a column, or else a picked field that it belongs to, under any of its names.
     pub fn kind(&self, column: &str) -> Option<&CellKind> {
-        let given = self.types.iter().rfind(|given| {
-            let names = [&given.column, &column_name(column)];
-            names[0] == names[1]
-                || self
-                    .fields
-                    .iter()
-                    .any(|it| names == [&it.name, &it.source] || names == [&it.source, &it.name])
-        });
-        given.map(|given| &given.kind)
+        let own = self.types.iter().rfind(|given| given.column == column_name(column));
+        let is_shared = |given: &&ColumnType| {
+            self.fields.iter().any(|it| it.is_called(&given.column) && it.is_called(&column_name(column)))
+        };
+        own.or_else(|| self.types.iter().rfind(is_shared)).map(|given| &given.kind)
     }
 
     /// The columns that the input must have somewhere, each with the option that names it.
@@ -231,6 +241,7 @@ impl Input {
     pub fn is_ignored(&self, column: &str) -> bool {
         let is_wanted = || {
             self.has_role(column)
+                || column == "fields"
                 || self.is_picked(column)
                 || self.fields.iter().any(|field| field.name == column)
                 || self.text_column.iter().any(|source| picking::reads(source, column))

@@ -2,11 +2,19 @@
 //!
 //! A *source* is one or more paths with `|` between them, of which the first that has a value counts. A *path* is a column
 //! and then keys, with dots between them, and goes through every element of a list. So `casebody.opinions.text|plain_text`
-//! is the texts of all a case's opinions, or its plain text if it has none.
+//! is the texts of all a case's opinions, or its plain text if it has none. Paths that go through the same list are chosen
+//! between in each element. A value counts only if something is left of it once it is read.
 
-use serde_json::Value;
+use serde_json::{Map, Value};
 
-use crate::{Input, filing::Row, options::column_name};
+use crate::{
+    Input,
+    error::excerpt,
+    filing::{Row, members_of_fields},
+    options::column_name,
+    source::markup,
+    value,
+};
 
 /// Whether a source reads this column. A column's own name may have a dot or a bar.
 pub fn reads(source: &str, column: &str) -> bool {
@@ -49,16 +57,95 @@ pub fn has_path(row: &Row, path: &str) -> bool {
     !find_in(row, path).is_empty()
 }
 
-/// The values of the first of a source's paths that has any.
-fn first_filled<'a>(row: &'a Row, source: &str) -> Vec<&'a Value> {
-    let is_filled = |value: &&Value| match value {
-        Value::String(text) => !text.trim().is_empty(),
-        Value::Array(elements) => !elements.is_empty(),
-        other => !other.is_null(),
+/// Takes a value, and says whether it held anything.
+type Take<'t, 'a> = &'t mut dyn FnMut(&'a Value) -> Result<bool, String>;
+
+/// Offers the values of each path in turn, until one has held anything. Says whether one did.
+fn first_filled<'a>(
+    entries: &[(String, &'a Value)],
+    paths: &[&str],
+    take: Take<'_, 'a>,
+) -> Result<bool, String> {
+    for first in 0..paths.len() {
+        let mut is_filled = false;
+        for (name, value) in entries {
+            let rests = Vec::from_iter(paths[first..].iter().map_while(|path| below(path, name)));
+            is_filled |= first_filled_within(value, &rests, take)?;
+        }
+        if is_filled {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn first_filled_within<'a>(value: &'a Value, paths: &[&str], take: Take<'_, 'a>) -> Result<bool, String> {
+    let deeper = paths.split(|path| path.is_empty()).next().unwrap_or_default();
+    let is_filled = match value {
+        _ if deeper.is_empty() => false,
+        Value::Object(members) => first_filled(
+            &Vec::from_iter(members.iter().map(|(name, it)| (column_name(name), it))),
+            deeper,
+            take,
+        )?,
+        Value::Array(elements) => {
+            return elements
+                .iter()
+                .try_fold(false, |any, it| Ok(first_filled_within(it, paths, take)? || any));
+        }
+        _ => false,
     };
-    let mut each =
-        source.split('|').map(|path| Vec::from_iter(find_in(row, path).into_iter().filter(is_filled)));
-    each.find(|values| !values.is_empty()).unwrap_or_default()
+    Ok(is_filled || (deeper.len() < paths.len() && take(value)?))
+}
+
+fn offer<'a>(row: &'a Row, source: &str, input: &Input, take: Take<'_, 'a>) -> Result<bool, String> {
+    let columns = row.iter().map(|(name, value)| (column_name(name), value));
+    let columns = Vec::from_iter(columns.filter(|(name, _)| !input.ignore.contains(name)));
+    let paths = if has_column(row, source) { vec![source] } else { source.split('|').collect() };
+    first_filled(&columns, &paths, take)
+}
+
+/// A source's texts as plain paragraphs. Each is converted alone, since one may be markup and the next not.
+fn text(row: &Row, source: &str, input: &Input) -> Result<String, String> {
+    let mut parts = Vec::new();
+    offer(row, source, input, &mut |value| {
+        let before = parts.len();
+        for part in elements(vec![value]).filter(|part| !part.is_null()) {
+            let written = part.as_str().ok_or_else(|| {
+                format!("`{source}` is not text; name the key that holds it, as in casebody.opinions.text")
+            })?;
+            let plain = markup::converted(source, written, input)?.unwrap_or_else(|| written.into());
+            parts.extend((!plain.trim().is_empty() && !input.is_null(written.trim())).then_some(plain));
+        }
+        Ok(parts.len() > before)
+    })?;
+    Ok(parts.join("\n\n"))
+}
+
+/// Makes a column of each member of `fields` that `--fields` reads.
+pub fn lift_members(row: &mut Row, input: &Input) -> Result<(), String> {
+    let is_read = !input.fields.is_empty() && !input.is_ignored("fields");
+    let Some(at) =
+        row.iter().position(|(name, it)| is_read && column_name(name) == "fields" && !it.is_null())
+    else {
+        return Ok(());
+    };
+    let members = match members_of_fields(row[at].1.clone(), input) {
+        // It is an ordinary column, which is picked under another name.
+        Err(_) if input.names_of("fields").count() > 1 => return Ok(()),
+        members => members?,
+    };
+    for (name, value) in members.iter().filter(|(_, value)| !value.is_null()) {
+        let column = column_name(name);
+        if input.is_picked(&column) && !input.has_role(&column) {
+            row.retain(|(name, other)| column_name(name) != column || !(other.is_null() || other == value));
+            if has_column(row, &column) {
+                return Err(format!("{} appears twice", excerpt(name)));
+            }
+            row.push((column, value.clone()));
+        }
+    }
+    Ok(())
 }
 
 fn elements(values: Vec<&Value>) -> impl Iterator<Item = &Value> {
@@ -66,21 +153,26 @@ fn elements(values: Vec<&Value>) -> impl Iterator<Item = &Value> {
 }
 
 /// Gives the row a column for each source of its text and each of `--fields`, in place of those that they read.
-pub fn pick(mut row: Row, input: &Input) -> Result<Row, String> {
+/// Also returns the sources of text that it has read, and so converted.
+pub fn pick(mut row: Row, input: &Input) -> Result<(Row, Vec<&String>), String> {
     let mut picked = Row::new();
     let mut sources = Vec::new();
     for source in input.text_column.iter().filter(|it| it.contains(['.', '|']) && !has_column(&row, it)) {
-        let parts: Option<Vec<_>> = elements(first_filled(&row, source)).map(Value::as_str).collect();
-        let parts = parts.ok_or_else(|| {
-            format!("`{source}` is not text; name the key that holds it, as in casebody.opinions.text")
-        })?;
         if row.iter().any(|(name, _)| reads(source, &column_name(name))) {
-            picked.push((source.clone(), parts.join("\n\n").into()));
+            picked.push((source.clone(), text(&row, source, input)?.into()));
         }
         sources.push(source);
     }
     for field in &input.fields {
-        let value = match first_filled(&row, &field.source) {
+        let mut values = Vec::new();
+        offer(&row, &field.source, input, &mut |written| {
+            let read = value::field(&field.name, written.clone(), input)?;
+            let is_filled = elements(vec![&read])
+                .any(|it| !it.is_null() && it != "" && !it.as_object().is_some_and(Map::is_empty));
+            values.extend(is_filled.then_some(written));
+            Ok(is_filled)
+        })?;
+        let value = match values {
             values if values.len() > 1 => elements(values).cloned().collect(),
             values => values.first().map_or(Value::Null, |&value| value.clone()),
         };
@@ -95,5 +187,5 @@ pub fn pick(mut row: Row, input: &Input) -> Result<Row, String> {
         });
         row.append(&mut picked);
     }
-    Ok(row)
+    Ok((row, sources))
 }

@@ -68,8 +68,9 @@ pub fn is_for_names(column: &str) -> bool {
 }
 
 /// Whether a numeral with decimals is a docket's name. A data frame writes 12345 as 12345.0 once its column has a gap.
-fn is_decimal_docket(column: &str, numeral: &str) -> bool {
-    is_for_dockets(column) && numeral.split_once('.').is_some_and(|(_, decimals)| decimals != "0")
+fn is_decimal_docket(column: &str, numeral: &str, input: &Input) -> bool {
+    input.names_of(column).any(is_for_dockets)
+        && numeral.split_once('.').is_some_and(|(_, decimals)| decimals != "0")
 }
 
 /// Whether what a file writes as a number names something, and so must keep its spelling as text.
@@ -78,7 +79,7 @@ pub fn is_name(column: &str, written: &str, input: &Input) -> bool {
         _ if !written.contains(['.', 'e', 'E']) => false,
         _ if input.is_null(written) => true,
         Some(CellKind::Text | CellKind::List(_)) => true,
-        _ => is_numeral(written) && is_decimal_docket(column, written),
+        _ => is_numeral(written) && is_decimal_docket(column, written, input),
     }
 }
 
@@ -101,7 +102,9 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
         || input.kind(column).is_some()
     {
         return Ok(text.into());
-    } else if is_for_names(column) && (spelling::is_other_number(text) || spelling::is_other_date(text)) {
+    } else if input.names_of(column).any(is_for_names)
+        && (spelling::is_other_number(text) || spelling::is_other_date(text))
+    {
         return Err(unclear(
             column,
             text,
@@ -110,7 +113,10 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
     } else if let Ok(flag) = text.to_ascii_lowercase().parse::<bool>() {
         return Ok(flag.into());
     } else if let Some(has_all_digits) = scientific(text) {
-        let number = text.parse::<Number>().ok().filter(|_| has_all_digits && !is_for_dockets(column));
+        let number = text
+            .parse::<Number>()
+            .ok()
+            .filter(|_| has_all_digits && !input.names_of(column).any(is_for_dockets));
         return number.map(Value::Number).ok_or_else(|| unclear(column, text, ROUNDED));
     }
     let Some(number) = exact_number(text) else { return Ok(text.into()) };
@@ -122,7 +128,8 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
     }
     // As a number, section 1.10 would become section 1.1.
     let loses_zero = decimals.ends_with('0') && !decimals.trim_matches('0').is_empty();
-    let is_name = is_decimal_docket(column, text) || (loses_zero && !is_named(column, &QUANTITY_WORDS));
+    let is_name = is_decimal_docket(column, text, input)
+        || (loses_zero && !input.names_of(column).any(|it| is_named(it, &QUANTITY_WORDS)));
     Ok(if is_name { text.into() } else { number.into() })
 }
 

@@ -9,6 +9,9 @@ use bzip2::read::MultiBzDecoder;
 use flate2::read::MultiGzDecoder;
 use lzma_rust2::XzReader;
 
+/// The longest window that `zstd --long` writes, 2 GiB. Only a file that has it takes that much memory.
+const ZSTD_WINDOW_LOG: u32 = 31;
+
 struct Compression {
     name: &'static str,
     ending: &'static str,
@@ -40,8 +43,13 @@ const ALL: [Compression; 4] = [
     Compression {
         name: "zstd",
         ending: ".zst",
-        begins: |bytes| bytes.starts_with(b"\x28\xb5\x2f\xfd"),
-        open: |file| Ok(Box::new(zstd::Decoder::new(file)?)),
+        // `pzstd` begins with a frame that is to be skipped.
+        begins: |bytes| matches!(bytes, [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..]),
+        open: |file| {
+            let mut decoder = zstd::Decoder::new(file)?;
+            decoder.window_log_max(ZSTD_WINDOW_LOG)?;
+            Ok(Box::new(decoder))
+        },
     },
 ];
 

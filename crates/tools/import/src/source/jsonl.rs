@@ -11,7 +11,7 @@ use serde::{Deserializer, de};
 use serde_json::{Value, value::RawValue};
 use tidemark_core::spelling::is_numeral;
 
-use super::{MAX_ROW_BYTES, Reader, Rows, decode};
+use super::{MAX_ROW_BYTES, Reader, Rows, damaged, decode};
 use crate::{Input, Place, filing::Row, options::column_name, value};
 
 pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
@@ -27,7 +27,7 @@ pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
                     Err(place.bad("the line is longer than 64 MiB"))
                 }
                 Ok(_) => decode(&bytes).map(str::trim).map_err(|cause| place.bad(cause)),
-                Err(error) => Err(place.bad(format_args!("the file is damaged or cut short: {error}"))),
+                Err(error) => Err(place.bad(damaged(error))),
             };
             let line = line.and_then(|line| match line == "{" || line.starts_with('[') {
                 true => Err(place
@@ -120,7 +120,7 @@ impl Entries<'_> {
     fn value(&self, column: &str, json: &str) -> Result<Value, String> {
         let value = if self.is_row && column == "fields" && json.starts_with('{') {
             return parse_fields(json, self.input);
-        } else if self.is_row && json.contains('{') && self.input.is_picked(column) {
+        } else if json.contains('{') && self.input.is_picked(column) {
             // The first reading bounds the depth.
             json.parse::<Value>().and_then(|_| self.nested(column, json))
         } else if json.starts_with('[') {

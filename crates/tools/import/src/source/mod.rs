@@ -15,7 +15,7 @@ mod text;
 
 use std::{
     fs::File,
-    io::{BufReader, Read},
+    io::{self, BufReader, Read},
     iter,
     path::Path,
 };
@@ -183,6 +183,11 @@ fn open(place: &Place) -> Result<Reader, BadInput> {
     let bytes =
         compression::contents(file, &lower_case_name(&place.file)).map_err(|error| place.bad(error))?;
     Ok(BufReader::with_capacity(256 << 10, bytes))
+}
+
+/// A reader must not be read after it has failed: a decoder may then report a clean end, or never return.
+fn damaged(error: io::Error) -> String {
+    format!("the file is damaged or cut short: {error}")
 }
 
 fn decode(bytes: &[u8]) -> Result<&str, String> {

@@ -227,9 +227,12 @@ fn value(field: &Field, name: &str, column: &Type, times: &Times, input: &Input)
         Field::TimestampMicros(count) => time(SignedDuration::from_micros(*count)),
         Field::Group(row) => {
             let members: &[Arc<Type>] = column.is_group().then(|| column.get_fields())?;
-            let member = |(name, field): (&String, _)| {
-                let member = members.iter().find(|member| member.name() == name)?;
-                Some((name.clone(), value(field, name, member, times.member(name), input)?))
+            let member = |(key, field): (&String, _)| {
+                let member = members.iter().find(|member| member.name() == key)?;
+                // A value that is picked gets its field's type by its whole path.
+                let path = column_name(&format!("{name}.{key}"));
+                let name = if input.is_picked(&path) { &path } else { key };
+                Some((key.clone(), value(field, name, member, times.member(key), input)?))
             };
             row.get_column_iter().map(member).collect::<Option<Map<_, _>>>().map(Value::Object)
         }

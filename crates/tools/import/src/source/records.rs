@@ -5,7 +5,7 @@
 
 use std::io::{BufRead, Read};
 
-use super::{MAX_ROW_BYTES, Reader, decode, escapes};
+use super::{MAX_ROW_BYTES, Reader, damaged, decode, escapes};
 use crate::{
     BadInput, Input, Place,
     options::{Backslashes, Quotes},
@@ -46,21 +46,20 @@ pub struct Records {
 }
 
 impl Records {
-    pub fn new(file: Place, mut reader: Reader, delimiter: u8, input: &Input) -> Self {
+    pub fn new(file: Place, mut reader: Reader, delimiter: u8, input: &Input) -> Result<Self, BadInput> {
         let mark = "\u{feff}".as_bytes();
-        // A failure here comes again at the first read.
-        if reader.fill_buf().is_ok_and(|start| start.starts_with(mark)) {
+        if reader.fill_buf().map_err(|error| file.bad(damaged(error)))?.starts_with(mark) {
             reader.consume(mark.len());
         }
         let (quotes, is_dump) = (input.stated_quotes(), input.backslashes == Some(Backslashes::Escape));
-        Self { file, bytes: Some(reader), delimiter, quotes, is_dump, line: 1, after_return: false }
+        Ok(Self { file, bytes: Some(reader), delimiter, quotes, is_dump, line: 1, after_return: false })
     }
 
     /// The next byte, with every kind of line end as a line feed.
     fn byte(&mut self) -> Result<Option<u8>, String> {
         loop {
             let byte = self.bytes.as_mut().and_then(|reader| reader.bytes().next()).transpose();
-            let byte = byte.map_err(|error| format!("the file is damaged or cut short: {error}"))?;
+            let byte = byte.map_err(damaged)?;
             match (std::mem::replace(&mut self.after_return, byte == Some(b'\r')), byte) {
                 (true, Some(b'\n')) => {}
                 (_, Some(b'\r' | b'\n')) => {

@@ -30,7 +30,7 @@ const BACKSLASHES_ADVICE: &str = "Give --backslashes escape if the file is a dat
 pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let (mut no_id, mut unreadable) = (None, None);
     for delimiter in DELIMITERS {
-        let mut records = Records::new(file.clone(), open(&file)?, delimiter, input);
+        let mut records = Records::new(file.clone(), open(&file)?, delimiter, input)?;
         let header = match records.next() {
             None => return Ok(Box::new(iter::empty())),
             Some(Ok(header)) => header,

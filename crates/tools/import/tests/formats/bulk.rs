@@ -4,7 +4,7 @@ use std::io::Write;
 
 use serde_json::json;
 
-use crate::{CSV, JSONL, clean, read};
+use crate::{CSV, JSONL, clean, each, gzip, read};
 
 fn compressed(ending: &str, bytes: &[u8]) -> Vec<u8> {
     match ending {
@@ -129,4 +129,58 @@ fn a_joined_column_that_is_too_long_for_a_field_is_only_text() {
         (&filing["text"], &filing["fields"]),
         (&json!(format!("Roe\n\n{body}\n\nNone")), &json!({"title": "Roe"}))
     );
+}
+
+#[test]
+fn a_table_whose_first_read_fails_is_refused() {
+    for content in [CSV.as_bytes(), &gzip(CSV)[..5]] {
+        let error = read("a.csv.gz", content, &[]).unwrap_err();
+        assert!(error.contains("a.csv.gz: the file is damaged"), "{error}");
+    }
+}
+
+#[test]
+fn zstd_may_have_its_longest_window() {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.write_all(CSV.as_bytes()).unwrap();
+    let mut frame = encoder.finish().unwrap();
+    // A frame of no stated size gives its window's exponent here.
+    frame[5] = (31 - 10) << 3;
+    assert_eq!(read("a.csv.zst", frame, &[]), Ok(clean()));
+}
+
+#[test]
+fn a_column_that_is_empty_once_it_is_read_is_not_picked() {
+    for (text, judges) in [("NULL", "NULL"), ("<div> </div>", "[]"), ("<p>&nbsp;</p>", "NULL;")] {
+        let table = format!("id,html,plain,a,b\n1,{text},Void.,{judges},Lynch; Stahl\n");
+        let options = "--null NULL --text-column html|plain --fields judges=a|b --type b=list";
+        let filing = &each("", "a.csv", table, options)[0];
+        assert_eq!(
+            [&filing["text"], &filing["fields"]["judges"]],
+            [&json!("Void."), &json!(["Lynch", "Stahl"])]
+        );
+    }
+}
+
+#[test]
+fn each_element_of_a_list_has_its_own_choice_and_its_own_markup() {
+    let row =
+        json!({"id": 1, "ops": [{"html": "<p>A &amp;lt; B", "plain": "no"}, {"plain": "One.\n\nTwo."}]});
+    let texts = each("/text", "a.jsonl", row.to_string(), "--text-column ops.html|ops.plain");
+    assert_eq!(texts, json!(["A &lt; B\n\nOne.\n\nTwo."]));
+}
+
+#[test]
+fn a_picked_docket_is_read_as_a_column_of_that_name_is() {
+    for (members, options) in [
+        (r#""a": null, "b": 7.10"#, "--fields docket=a|b --type docket=text"),
+        (r#""case": {"no": 7.10}"#, "--fields docket=case.no"),
+        (r#""fields": {"docket": 7.10}"#, "--fields docket"),
+        (r#""fields": {"no": 7.10}"#, "--fields docket=fields.no"),
+    ] {
+        let line = format!(r#"{{"id": 1, "text": "x", {members}}}"#);
+        assert_eq!(each("/fields", "a.jsonl", line, options), json!([{"docket": "7.10"}]), "{options}");
+    }
+    let table = "id,text,a,b,fields\n1,x,,7.00,\n2,x,,,\"{\"\"a\"\": 7.10}\"\n";
+    assert_eq!(each("/fields/docket", "a.csv", table, "--fields docket=a|b"), json!(["7.00", "7.10"]));
 }
