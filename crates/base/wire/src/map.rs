@@ -198,6 +198,8 @@ pub struct Report {
 pub struct ShardDisk {
     /// The slots of each copy that it has or is making, whether or not the map has such a partition.
     pub copies: BTreeSet<SlotRange>,
+    /// Those of them that are a split's children, and have seen it switch.
+    pub served: BTreeSet<SlotRange>,
     /// What is free beyond the shard's reserve. None if the disk has not said.
     pub room_bytes: Option<u64>,
     /// For some seconds it has hung, failed, or had no room for the copy that the shard needs.

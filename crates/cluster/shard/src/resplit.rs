@@ -7,10 +7,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_core::{Commit, Index, Partition};
+use tidemark_core::{Commit, Commits, Index, Partition};
 use tidemark_log::Submission;
 use tidemark_store::Resplit;
-use tidemark_wire::shard::{Room, WatchProgress};
+use tidemark_wire::{
+    Refusal,
+    shard::{Room, WatchProgress},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -56,6 +59,16 @@ pub(crate) async fn resplit(shard: &Shard, replica: &Replica) -> Ended {
             }
         }
     }
+}
+
+/// Refuses unless the last checkpoint has been through every directive up to `commit`.
+pub(crate) async fn ensure_saved(replica: &Replica, commit: Commit) -> Result<(), Refusal> {
+    let wanted = Commits { keyword: commit, ..Commits::default() };
+    replica.reach(wanted, wanted, Instant::now() + PAUSE).await?;
+    if replica.store.checkpointed().keyword < replica.state().last_resplit {
+        return Err(Refusal::NotReady("the shard has yet to save the filings that it has resplit".into()));
+    }
+    Ok(())
 }
 
 /// Counts the documents that are left, and notes that for the status.

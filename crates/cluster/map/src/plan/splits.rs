@@ -3,7 +3,7 @@
 //! Parents and children follow the same log, so either can serve any commit, and no answer depends on when a phase
 //! ends. These rules decide only that searches stay fast, and that no copy goes before others have replaced it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use tidemark_core::{Partition, Partitioning, SLOTS};
 use tidemark_wire::{
@@ -161,12 +161,14 @@ impl Judge<'_> {
                 && self.staying(child).any(|replica| is_settled(&replica))
                 && self.staying(child).all(|replica| self.ready_report(replica).is_some())
         };
+        let children = self.roster.partitionings().serving;
         self.seen.listened() >= self.seen.serving_since + RETIRE_AFTER
-            && self.roster.partitionings().serving.partitions().all(stands_alone)
+            && children.partitions().all(stands_alone)
+            && have_served(children, self.seen)
     }
 
     /// A voter's old disk can set the map back to before a switch, although the parents are gone. That shows
-    /// as a partition that nobody serves, beside a copy of every child.
+    /// as a partition that nobody serves, beside a copy of every child that has served. A cancelled split has none.
     fn forgotten_split(&self) -> Option<Partitioning> {
         let serving = self.roster.partitionings().serving;
         let is_gone = |parent| {
@@ -176,14 +178,14 @@ impl Judge<'_> {
         if self.seen.listened() < REPLACE_AFTER || !serving.partitions().any(is_gone) {
             return None;
         }
-        // Parents that stand down for a recovery look gone too, and a disk lists a child before any of it is copied.
-        let mut filling = self.roster.partitionings().filling().into_iter().flat_map(|it| it.partitions());
-        if filling.any(|child| self.copies.checkpoints(child).is_empty()) {
-            return None;
-        }
-        let on_disks = BTreeSet::from_iter(self.seen.recent().flat_map(|it| &it.report.disk.copies));
         let mut finer =
             (2..=SLOTS / serving.count()).map(|by| Partitioning { factor: serving.factor * by, ..serving });
-        finer.rfind(|children| children.partitions().all(|child| on_disks.contains(&children.slots(child))))
+        finer.rfind(|children| have_served(*children, self.seen))
     }
+}
+
+/// Whether each child has a copy, on a shard that is up, which has seen the map switch to it.
+fn have_served(children: Partitioning, seen: &Observations) -> bool {
+    let has_served = |slots| seen.recent().any(|it| it.report.disk.served.contains(&slots));
+    children.partitions().all(|child| has_served(children.slots(child)))
 }

@@ -117,6 +117,9 @@ impl Cluster {
             self.seen.advance(Duration::from_secs(second.min(1)));
             for heartbeat in self.running.values_mut() {
                 heartbeat.map_version = self.version;
+                let (serving, report) = (self.roster.partitionings().serving, &mut heartbeat.report);
+                let child = report.partition.filter(|it| report.ready && it.factor > 1 && serving.has(*it));
+                report.disk.served.extend(child.map(|it| serving.slots(it)));
                 self.seen.hear(heartbeat.clone(), started_by(heartbeat, &self.roster, self.version));
             }
             follow_checkpoints(&self.roster, &mut self.seen);

@@ -145,6 +145,7 @@ impl Applier<'_> {
             let (room, turn) = (&room, &turn);
             let decide = move |(step, bytes): (Step, usize)| async move {
                 if self.replica.store.resplit_in(&step[0].1).is_some() {
+                    self.replica.update(|state| state.last_resplit = step[0].0.stamp.commit);
                     // All the room is free only once the steps before this one have been published.
                     drop(room.acquire_many(TEXT_BYTES_IN_HAND as u32).await);
                 }

@@ -232,14 +232,18 @@ impl<'a> Courier<'a> {
         deadline: Instant,
     ) -> Result<Vec<Standing>, Obstacle> {
         let shard = self.shard;
-        let mut peers = shard.ready_replicas(partition);
-        peers.retain(|peer| *peer != shard.address);
+        // A child with no ready replica will go on from its parent's files, so those are what may lack something.
+        let peers = shard.lenders(partition);
         if peers.is_empty() {
             return Err(Obstacle::NoPeer);
         }
         let peer = &peers[shard.env.random() as usize % peers.len()];
-        let request =
-            Addressed::<GetStandings>::new(shard.map().slots(partition), vec![calls::encode(&call)]);
+        let map = shard.map();
+        let held = map.member(peer).and_then(|it| it.partition).filter(|it| it.covers(partition));
+        let request = Addressed::<GetStandings>::new(
+            map.slots(held.ok_or(Obstacle::NoPeer)?),
+            vec![calls::encode(&call)],
+        );
         let malformed = || CallError::from(LinkError::Malformed);
         let (_, reply) =
             shard.rpc.call(peer, &request, deadline).await?.answers.pop().ok_or_else(malformed)?;

@@ -10,7 +10,14 @@
 //!
 //! No copy goes before it has handed over what a forced recovery may have lost.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+mod served;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use tidemark_core::{Commits, Index, Partition, SlotRange};
@@ -27,7 +34,12 @@ use tokio::{
 };
 
 use super::{kept, refill};
-use crate::{health::Task, replica::Ended, room::Needs, shard::Shard};
+use crate::{
+    health::Task,
+    replica::{Ended, Replica},
+    room::Needs,
+    shard::Shard,
+};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -136,10 +148,11 @@ impl<'a> Custody<'a> {
     }
 
     pub async fn tend_kept_copies(&self) -> Infallible {
-        let mut replaced_since = BTreeMap::new();
+        let (mut replaced_since, mut noted) = (BTreeMap::new(), Weak::new());
         loop {
             sleep(2 * PAUSE).await;
             let mut shelf = self.shelf.lock().await;
+            note_switch(self.shard, &shelf, &mut noted).await;
             let mut claim = Claim::Nothing;
             for slots in shelf.kept.clone() {
                 let is_replaced = match partition_of(self.shard, slots) {
@@ -331,6 +344,20 @@ impl<'a> Custody<'a> {
     }
 }
 
+/// Has a ready child note that it [serves](served), once for each opening of its store. A failure waits for the next call.
+async fn note_switch(shard: &Shard, shelf: &Shelf, noted: &mut Weak<Replica>) {
+    let Ok(replica) = shard.ready_replica() else { return };
+    let (partition, slots, opening) = (replica.partition, replica.slots, Arc::downgrade(&replica));
+    if partition.factor > 1
+        && shard.map().serving().has(partition)
+        && !noted.ptr_eq(&opening)
+        && shard.on_disk(move |disk| served::note(disk, slots)).await.is_ok()
+    {
+        *noted = opening;
+        report_copies(shard, shelf).await;
+    }
+}
+
 /// Tells the map which copies the disk has, and the shard's erasure how clean the kept ones are.
 async fn report_copies(shard: &Shard, shelf: &Shelf) {
     let mut left = shelf.kept.clone();
@@ -338,7 +365,9 @@ async fn report_copies(shard: &Shard, shelf: &Shelf) {
     let cuts = move |disk: &dyn Disk| left.into_iter().map(|slots| Shelf::erased(disk, slots)).collect();
     shard.erasure.note_kept(shard.on_disk(cuts).await);
     let copies = shelf.in_use.iter().chain(&shelf.kept).copied().collect();
-    shard.membership.update_report(|report| report.disk.copies = copies);
+    let shelf = shelf.clone();
+    let served = shard.on_disk(move |disk| served::copies(disk, &shelf)).await;
+    shard.membership.update_report(|report| (report.disk.copies, report.disk.served) = (copies, served));
 }
 
 fn is_damage(ended: &Ended) -> bool {

@@ -10,13 +10,16 @@ use tidemark_wire::{
 };
 use tokio::time::sleep_until;
 
-use crate::shard::Shard;
+use crate::{resplit, shard::Shard};
 
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, request: LendFiles, _| {
         let replica = shard.ready_replica()?;
         if !replica.slots.covers(request.slots) {
             return Err(Refusal::NotReady("the shard holds another partition".into()));
+        }
+        if let Some(commit) = request.resplit_through {
+            resplit::ensure_saved(&replica, commit).await?;
         }
         replica.loans.reserve(request.loan, replica.store.erased())?;
         let lend = move || {

@@ -110,3 +110,27 @@ async fn the_job_waits_while_any_replica_is_short_of_disk_and_the_status_says_so
     until_none_is_left(&client).await;
     assert!(!status(&client).await.resplit_lacks_room);
 }
+
+#[tokio::test(start_paused = true)]
+async fn children_get_the_new_words_from_a_parent_that_was_away_during_the_job() {
+    const OLD: u64 = 300;
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let shards = replicas(&cluster, 0).await;
+    sleep(seconds(10)).await;
+    cluster.kill(&shards[1]);
+    sleep(seconds(6)).await;
+    put_old_filings(&cluster, &client, OLD).await;
+    sleep(seconds(12)).await;
+    let answer = client.search(query()).await.unwrap();
+    assert_eq!(answer.total, Some(OLD));
+    let hold = HoldRequest { at: Some(answer.at()), ttl_seconds: 3600, ..HoldRequest::default() };
+    client.place_hold(hold).await.unwrap();
+
+    cluster.add_shards_for(3, true).await.unwrap();
+    sleep(seconds(3)).await;
+    cluster.kill(&shards[0]);
+    cluster.begin_split(2).await.unwrap();
+    cluster.boot(&shards[1]);
+    assert_eq!(cluster.until_split_ends().await.unwrap(), 2);
+    assert_repeats(&client, &query(), &answer).await;
+}

@@ -317,3 +317,61 @@ fn a_map_that_is_set_back_to_before_a_split_finds_the_children_on_their_disks() 
         });
     }
 }
+
+#[test]
+fn a_cancelled_split_stays_cancelled_although_its_parent_is_away() {
+    for has_copied in [false, true] {
+        block_on(async {
+            let story = Story::begin(one_partition()).await;
+            let cluster = &story.cluster;
+            let parents = cluster.with_role(Role::Shard);
+            cluster.add_shards_for(2, true).await.unwrap();
+            sleep(seconds(3)).await;
+            // Either fault stalls the split.
+            let spare = cluster.with_role(Role::Shard).into_iter().find(|it| !parents.contains(it)).unwrap();
+            let mut away = if has_copied { vec![spare] } else { parents.clone() };
+            away.iter().for_each(|shard| cluster.kill(shard));
+            cluster.begin_split(2).await.unwrap();
+            sleep(seconds(35)).await;
+            cluster.cancel_split(1).await.unwrap();
+            if has_copied {
+                parents.iter().for_each(|shard| cluster.kill(shard));
+                away.extend(parents);
+            }
+            sleep(seconds(40)).await;
+            assert_eq!(cluster.map().await.unwrap().settings.partitions, 1, "copied: {has_copied}");
+            away.iter().for_each(|shard| cluster.boot(shard));
+            story.ends_with(1).await;
+        });
+    }
+}
+
+#[test]
+fn children_hand_over_to_a_parent_that_a_recovery_chose_while_their_split_was_forgotten() {
+    block_on(async {
+        let story = Story::begin(Shape { gateways: 1, ..Shape::default() }).await;
+        let cluster = &story.cluster;
+        let logs = cluster.with_role(Role::Log);
+        let away = [logs[0].clone(), holders(&cluster.map().await.unwrap(), PARENT).remove(0)];
+        away.iter().for_each(|node| cluster.kill(node));
+        sleep(seconds(10)).await;
+        cluster.add(Role::Shard, true);
+        story.begin_split(4, true).await;
+        cluster.until_split_ends().await.unwrap();
+        let map = cluster.map().await.unwrap();
+        let idle =
+            map.with_role(Role::Shard).filter(|it| it.partition.is_none() && !away.contains(&it.address));
+        idle.for_each(|parent| cluster.retire(&parent.address));
+        for _ in 0..20 {
+            story.add_filing().await;
+        }
+        sleep(seconds(10)).await;
+
+        logs[1..].iter().for_each(|log| cluster.retire(log));
+        cluster.all().iter().for_each(|node| cluster.kill(node));
+        cluster.all().iter().for_each(|node| cluster.boot(node));
+        story.force_recovery(&logs[0]).await;
+        story.until_map(has_switched).await;
+        story.ends_with(4).await;
+    });
+}
