@@ -1,16 +1,20 @@
 //! Bulk loading: parts of a size that the link takes.
 //!
-//! A loader is for content that was fixed before the loader was made, such as that of files. Each of its writes is then
-//! sent after the content's time, so the commit of one is a sound stamp for the next. Only the first needs an empty write.
+//! A loader is for content that was fixed before the loader was made, such as that of files. So it takes one stamp in each
+//! index and keeps it, and even a load of hours undoes no correction that is made meanwhile. Only an id that the load repeats
+//! gets more: one commit for each earlier call that had it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidemark_api::{
     ApiError, ErrorCode, HeldDocument, Op, ReadRequest, Session, Status, WriteRequest, WriteResponse,
 };
-use tidemark_core::{Commit, Index};
-use tokio::time::Instant;
+use tidemark_core::{Commit, DocKey, Index, PerIndex};
+use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{Client, Error, deliver::Pauses};
 
@@ -34,6 +38,9 @@ pub struct Loader {
     /// How long one part is retried.
     patience: Duration,
     learned: Mutex<Learned>,
+    stamps: PerIndex<OnceCell<Commit>>,
+    /// How many calls have saved each id, by the start of its key.
+    saves: Mutex<HashMap<[u8; 8], PerIndex<u32>>>,
     slow_turn: tokio::sync::Mutex<()>,
 }
 
@@ -56,40 +63,62 @@ pub struct Loaded {
 impl Loader {
     pub fn new(client: Client, patience: Duration) -> Self {
         let learned = Learned { most_bytes: usize::MAX, slow_bytes: None, written: Session::default() };
-        Self { client, patience, learned: learned.into(), slow_turn: Default::default() }
+        Self {
+            client,
+            patience,
+            learned: learned.into(),
+            stamps: PerIndex::default(),
+            saves: Mutex::default(),
+            slow_turn: Default::default(),
+        }
     }
 
-    /// Takes the first stamp for an index now, and not with the first batch. If this fails, that batch tries again.
+    /// Takes the stamp for an index now, and not with the first batch. If this fails, that batch tries again.
     pub async fn begin(&self, index: Index) {
-        if let Ok(saved) = self.client.write(index, &WriteRequest::default()).await {
+        let take = async || {
+            let saved = self.client.write(index, &WriteRequest::default()).await?;
             self.learned.lock().note_written(saved.session);
-        }
+            Ok::<_, Error>(saved.commit)
+        };
+        let _ = self.stamps[index].get_or_try_init(take).await;
     }
 
     /// Saves the ops in as many batches as it takes. They replace those of this loader's earlier calls that have returned.
     /// The write must have no watermark, since its first part would claim the rest.
     pub async fn load(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {
         assert!(write.complete_through.is_none(), "a write with a watermark can't be split");
-        let written = || self.learned.lock().written.0[index];
-        if written() == Commit::ZERO {
-            self.next_commit(index).await?;
-        }
-        let mut session = Session::default();
-        session.0[index] = written();
-        write.stamp = Some(session.0[index]);
-        // With the session, the load stops if the cluster has lost its earlier parts.
-        write.session = Some(session);
+        let take = async || self.next_commit(index).await.map(|session| session.0[index]);
+        let stamp = *self.stamps[index].get_or_try_init(take).await?;
         write.land_within = Some(LAND_WITHIN);
-        // All parts have one stamp, so the ops of one id keep their order only within a part.
+        // Parts share a stamp, so the ops of one id keep their order only within a part.
         write.ops.sort_by(|one, other| one.id.cmp(&other.id));
-        let mut rest = VecDeque::from(std::mem::take(&mut write.ops));
-        let mut loaded = Loaded::default();
-        while !rest.is_empty() {
-            let saved = self.save_part(index, &mut write, &mut rest).await?;
-            self.learned.lock().note_written(saved.session);
-            loaded.session = loaded.session.merge(saved.session);
-            loaded.superseded.extend(saved.superseded.unwrap_or_default());
+        let (mut by_saves, mut keys) = (BTreeMap::<u32, VecDeque<Op>>::new(), Vec::new());
+        for op in std::mem::take(&mut write.ops) {
+            let key = *DocKey::of(&op.id).0.first_chunk().expect("a key has 16 bytes");
+            by_saves
+                .entry(self.saves.lock().get(&key).map_or(0, |saves| saves[index]))
+                .or_default()
+                .push_back(op);
+            keys.push(key);
         }
+        let mut loaded = Loaded::default();
+        for (saves, mut rest) in by_saves {
+            // The index has reached this commit, since each of those saves landed after its own stamp.
+            write.stamp = Some(Commit(stamp.0 + u64::from(saves)));
+            // With the session, the load stops if the cluster has lost its earlier parts.
+            let mut session = Session::default();
+            session.0[index] = self.learned.lock().written.0[index];
+            write.session = Some(session);
+            while !rest.is_empty() {
+                let saved = self.save_part(index, &mut write, &mut rest).await?;
+                self.learned.lock().note_written(saved.session);
+                loaded.session = loaded.session.merge(saved.session);
+                loaded.superseded.extend(saved.superseded.unwrap_or_default());
+            }
+        }
+        keys.dedup();
+        let mut saves = self.saves.lock();
+        keys.into_iter().for_each(|key| saves.entry(key).or_default()[index] += 1);
         Ok(loaded)
     }
 

@@ -183,7 +183,7 @@ impl Report {
             (
                 self.outcome.not_taken,
                 "filing",
-                "not taken: that revision is sealed, or the cluster holds a higher one",
+                "not taken: that revision is sealed, or the cluster holds a higher one or a later correction",
             ),
         ] {
             self.warnings.extend((number > 0).then(|| format!("{} {what}.", count(number, noun))));

@@ -536,3 +536,21 @@ async fn batches_shrink_to_fit_a_proxys_limit() {
     desk.write("huge.jsonl", [row(0, 200_000)]);
     assert_says(&desk.run(&limited, "import huge.jsonl").await.unwrap_err(), &["huge.jsonl, line 1", "413"]);
 }
+
+#[tokio::test]
+async fn a_load_replaces_its_own_puts_but_no_correction_that_was_made_after_it_began() {
+    let cluster = Cluster::start().await;
+    let put = |id, text| json!({"op": "put", "id": id, "revision": 1, "text": text});
+    let client = tidemark_client::Client::for_url(&cluster.url).unwrap();
+    let loader = tidemark_client::Loader::new(client, std::time::Duration::from_secs(60));
+    let load = async |ops: Value| {
+        let write = serde_json::from_str(&json!({"ops": ops}).to_string()).unwrap();
+        loader.load(tidemark_core::Index::Keyword, write).await.unwrap()
+    };
+    load(json!([put("a", "draft")])).await;
+    cluster.write("keyword", json!([put("b", "corrected")])).await;
+    load(json!([put("a", "second draft")])).await;
+    load(json!([put("a", "final"), put("b", "draft")])).await;
+    let held = loader.read(tidemark_core::Index::Keyword, &["a".into(), "b".into()]).await.unwrap();
+    assert_eq!(Vec::from_iter(held.into_iter().flat_map(|it| it.text)), ["final", "corrected"]);
+}
