@@ -96,3 +96,29 @@ fn a_folder_is_read_for_html_files_only_by_option() {
     assert_eq!(read_path(folder.path(), &[]).unwrap()[1], Value::Null);
     assert_eq!(read_path(folder.path(), &["--markup", "html"]).unwrap()[1]["text"], "Two.");
 }
+
+#[test]
+fn words_begin_and_end_where_a_browser_shows() {
+    assert_converted(&[
+        ("<p>due<span class='star-pagination'> *12 </span>process</p>", "due *12 process"),
+        ("<p>due<page-number>*12 </page-number>(process)</p>", "due *12 (process)"),
+        ("<p>lien<ins>s</ins> of the 5<sup>TH</sup> <strike>un</strike>paid</p>", "liens of the 5TH unpaid"),
+    ]);
+}
+
+#[test]
+fn tags_are_told_from_remarks_by_their_attributes() {
+    assert_converted(&[
+        ("<p>due <a title='<b>x</b> is 3\" long'>process</a></p>", "due process"),
+        ("<script defer nomodule>run()</script><?page 3?><div own>So.</div>", "So."),
+        ("<p>See <table deleted>.</p><table><tr><td>1</table>", "See <table deleted>.\n\n1"),
+    ]);
+}
+
+#[test]
+fn a_parallel_reporters_page_keeps_two_stars() {
+    assert_converted(&[
+        ("<p>a <page-number>**77</page-number> b</p>", "a **77 b"),
+        ("<p>li<a class='page-label' data-citation-index='2'>*77</a>en b</p>", "lien **77 b"),
+    ]);
+}

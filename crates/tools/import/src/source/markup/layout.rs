@@ -21,7 +21,7 @@ pub fn plain_text(html: &str) -> Option<String> {
             Token::StartTag(tag) => {
                 let name = String::from_utf8_lossy(&tag.name);
                 let role = role(&name, &tag);
-                layout.open(&name, role);
+                layout.open(&name, role, is_of_parallel_reporter(&tag));
                 if (tag.self_closing && name != "br") || name == "hr" {
                     layout.close(&name);
                 } else if role == Role::Hidden {
@@ -53,11 +53,18 @@ fn role(name: &str, tag: &StartTag<()>) -> Role {
     }
 }
 
+fn is_of_parallel_reporter(tag: &StartTag<()>) -> bool {
+    let index =
+        |name: &str| str::from_utf8(tag.attributes.get(name.as_bytes())?).ok()?.trim().parse::<u32>().ok();
+    index("citation-index").or(index("data-citation-index")) > Some(1)
+}
+
 /// A page's or a footnote's mark, until its end tag.
 struct Mark {
     element: String,
     role: Role,
     label: String,
+    is_parallel: bool,
 }
 
 #[derive(Default)]
@@ -67,22 +74,31 @@ struct Layout {
     /// The role of the `pre` element that is open.
     preformatted: Option<Role>,
     mark: Option<Mark>,
+    /// The `del` or `ins` that has just ended, with no text since.
+    ended_change: Option<String>,
 }
 
 impl Layout {
-    fn open(&mut self, element: &str, role: Role) {
+    fn open(&mut self, element: &str, role: Role, is_parallel: bool) {
+        // A redline's old word and its new one are two, though nothing parts them.
+        if is_change(element) && self.ended_change.take().is_some_and(|ended| ended != element) {
+            self.part(Role::Words);
+        }
         self.part(role);
         match role {
             _ if element == "pre" => self.preformatted = Some(role),
             Role::Paragraph => self.open_paragraphs += 1,
             Role::PageMark | Role::Raised if self.mark.is_none() => {
-                self.mark = Some(Mark { element: element.into(), role, label: String::new() });
+                self.mark = Some(Mark { element: element.into(), role, label: String::new(), is_parallel });
             }
             _ => {}
         }
     }
 
     fn close(&mut self, element: &str) {
+        if is_change(element) {
+            self.ended_change = Some(element.into());
+        }
         if self.mark.as_ref().is_some_and(|mark| mark.element == element) {
             return self.end_mark();
         }
@@ -105,6 +121,7 @@ impl Layout {
 
     /// Outside any paragraph, line ends are kept, since they may be all that parts the text's paragraphs.
     fn add(&mut self, text: &str) {
+        self.ended_change = None;
         if let Some(mark) = &mut self.mark {
             return mark.label.push_str(text);
         }
@@ -119,16 +136,25 @@ impl Layout {
     }
 
     fn end_mark(&mut self) {
-        let Some(Mark { role, label, .. }) = self.mark.take() else { return };
+        let Some(Mark { role, label, is_parallel, .. }) = self.mark.take() else { return };
         let bare = label.trim_matches(|it: char| it.is_whitespace() || "*[]()".contains(it));
         let bare = bare.trim_start_matches("Page ").trim_start_matches("fn");
         let is_label = (1..=MAX_LABEL_BYTES).contains(&bare.len());
         if role == Role::PageMark && is_label {
-            self.writer.mark_page(bare);
+            // A browser shows the space inside the element, so the page does not begin within a word.
+            if label.trim() != label {
+                self.writer.widen(Gap::Word);
+            }
+            // Only one star marks a page of the opinion's own reporter.
+            let stars = label.matches('*').count().max(1 + usize::from(is_parallel));
+            self.writer.mark_page(&("*".repeat(stars) + bare));
+            if label.ends_with(char::is_whitespace) {
+                self.add(" ");
+            }
         } else if is_label && bare.bytes().all(|byte| byte.is_ascii_digit()) {
             self.writer.mark_footnote(bare);
             self.add(&label[label.trim_end().len()..]);
-        } else if label.is_empty() || RAISED_ENDINGS.contains(&label.trim()) {
+        } else if label.is_empty() || RAISED_ENDINGS.iter().any(|it| it.eq_ignore_ascii_case(label.trim())) {
             self.add(&label);
         } else {
             self.writer.widen(Gap::Word);
@@ -136,6 +162,10 @@ impl Layout {
             self.writer.widen(Gap::Word);
         }
     }
+}
+
+fn is_change(element: &str) -> bool {
+    ["del", "ins"].contains(&element)
 }
 
 /// What parts the text so far from the next character.
@@ -185,13 +215,13 @@ impl Writer {
         self.gap <= Gap::Word && self.text.ends_with(is_meant)
     }
 
-    fn mark_page(&mut self, page: &str) {
+    fn mark_page(&mut self, mark: &str) {
         if self.gap == Gap::None && self.follows(char::is_alphanumeric) {
-            return self.late_marks.extend([" *", page]);
+            return self.late_marks.extend([" ", mark]);
         } else if self.follows(|last| !last.is_whitespace()) {
             self.widen(Gap::Space);
         }
-        self.push_word(&format!("*{page}"));
+        self.push_word(mark);
     }
 
     fn mark_footnote(&mut self, number: &str) {

@@ -3,7 +3,14 @@
 //! A browser hides whatever stands between `<` and `>`. Filings put words there, as in `<clerk@example.org>` or
 //! `<name withheld>`, and often leave them unescaped. Those must stay searchable.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+
+/// How far a tag may go on after a `<` in one of its values. This keeps the cost of a text in step with its length.
+const MAX_BYTES_AFTER_BRACKET: usize = 2 << 10;
+/// The attributes that HTML lets stand without a value, now or once.
+const BARE_ATTRIBUTES: &str = "allowfullscreen alt async autofocus autoplay border checked class compact contenteditable \
+    controls crossorigin default defer disabled download hidden inert ismap itemscope loop multiple muted nohref nomodule \
+    noresize noshade novalidate nowrap open playsinline popover readonly required reversed sandbox scoped selected style";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
@@ -29,6 +36,9 @@ impl Role {
             "a" | "abbr" | "acronym" | "b" | "bdi" | "big" | "cite" | "code" | "dfn" | "em" | "font"
             | "i" | "kbd" | "mark" | "nobr" | "s" | "samp" | "small" | "span" | "strong" | "sub" | "tt"
             | "u" | "var" | "wbr" => Self::Inline,
+            "bdo" | "blink" | "data" | "del" | "ins" | "label" | "output" | "ruby" | "strike" | "time" => {
+                Self::Inline
+            }
             "bold" | "emphasis" | "extracted-citation" | "italic" | "underline" => Self::Inline,
             "col" | "img" | "input" | "link" | "meta" | "td" | "th" => Self::Words,
             "br" => Self::LineBreak,
@@ -49,15 +59,20 @@ impl Role {
 
 pub struct Tags<'a> {
     text: &'a str,
-    /// The names that have an end tag somewhere, in lower case.
-    closed: HashSet<String>,
+    /// The names that have an end tag somewhere, in lower case, each with how many more ends than starts it has.
+    closed: HashMap<String, isize>,
     last_comment_end: usize,
 }
 
 impl<'a> Tags<'a> {
     pub fn of(text: &'a str) -> Self {
         let end_tags = text.split('<').skip(1).filter_map(|rest| rest.strip_prefix('/')?.split_once('>'));
-        let closed = end_tags.map(|(name, _)| name.trim_end().to_ascii_lowercase()).collect();
+        let mut closed = HashMap::new();
+        end_tags.for_each(|(name, _)| *closed.entry(name.trim_end().to_ascii_lowercase()).or_default() += 1);
+        for name in text.split('<').skip(1).filter_map(|rest| rest.split([' ', '\t', '\r', '\n', '>']).next())
+        {
+            closed.entry(name.to_ascii_lowercase()).and_modify(|ends| *ends -= 1);
+        }
         let last_comment_end = text.contains("<!--").then(|| text.rfind("-->")).flatten().unwrap_or(0);
         Self { text, closed, last_comment_end }
     }
@@ -66,17 +81,13 @@ impl<'a> Tags<'a> {
         self.text.match_indices('<').find_map(|(at, _)| self.at(at))
     }
 
-    /// The tag that begins at this byte, if one does. It never looks past the next `<`.
+    /// The tag that begins at this byte, if one does.
     pub fn at(&self, at: usize) -> Option<&'a str> {
-        let rest = self.text[at..].strip_prefix('<')?.split('<').next()?;
+        let rest = self.text[at..].strip_prefix('<')?;
         if rest.starts_with("!--") {
             return (at < self.last_comment_end).then_some("<!--");
         }
-        let mut is_quoted = false;
-        let length = rest.bytes().position(|byte| {
-            is_quoted ^= byte == b'"';
-            byte == b'>' && !is_quoted
-        })?;
+        let length = length_of_tag(rest.as_bytes())?;
         self.is_tag(&rest[..length]).then(|| &self.text[at..at + length + 2])
     }
 
@@ -87,26 +98,42 @@ impl<'a> Tags<'a> {
             .unwrap_or_default()
             .trim_matches('/')
             .to_ascii_lowercase();
-        if ["!doctype", "![if", "![endif]"].contains(&&*name) || name.starts_with("?xml") {
+        let is_instruction = name.starts_with("?xml")
+            || (name.starts_with('?') && inside.ends_with('?') && name.contains(char::is_alphabetic));
+        if is_instruction
+            || ["!doctype", "![if", "![endif]", "!entity", "!element", "!attlist"].contains(&&*name)
+        {
             return true;
         }
         let is_name = name.starts_with(|first: char| first.is_ascii_alphabetic())
             && name.chars().all(|it| it.is_ascii_alphanumeric() || "-_:.".contains(it));
-        // As in `if a<b and c>d`.
-        let is_prose = !inside.contains('=') && inside.trim_end_matches('/').split_whitespace().count() > 2;
+        // As in `if a<b and c>d` or `<table omitted>`, unless an end tag is left over for it.
+        let is_word = |word: &str| {
+            !word.starts_with("data-") && !BARE_ATTRIBUTES.split(' ').any(|it| it.eq_ignore_ascii_case(word))
+        };
+        let is_prose = !inside.contains('=')
+            && inside.trim_end_matches('/').split_whitespace().skip(1).any(is_word)
+            && self.closed.get(&name).is_none_or(|&spare_ends| spare_ends < 0);
         let is_known = Role::of(&name).is_some_and(|role| role != Role::Hidden);
         // The address `<example.org/>` is no empty element.
-        let is_marked = (inside.ends_with('/') && !name.contains('.')) || inside.contains("=\"");
-        is_name && !is_prose && (is_known || is_marked || self.closed.contains(&name))
+        let is_marked =
+            (inside.ends_with('/') && !name.contains('.')) || inside.contains("=\"") || inside.contains("='");
+        is_name && !is_prose && (is_known || is_marked || self.closed.contains_key(&name))
     }
 
     /// The text as HTML, with `&lt;` for each `<` that begins no tag, and without XML's marks for character data.
     pub fn with_other_brackets_escaped(&self) -> String {
         let mut html = String::with_capacity(self.text.len());
-        let mut copied = 0;
-        for (at, _) in self.text.match_indices('<').filter(|&(at, _)| self.at(at).is_none()) {
-            html.extend([&self.text[copied..at], "&lt;"]);
-            copied = at + 1;
+        let (mut copied, mut tag_end) = (0, 0);
+        for (at, _) in self.text.match_indices('<') {
+            if at < tag_end {
+                continue;
+            } else if let Some(tag) = self.at(at) {
+                tag_end = at + tag.len();
+            } else {
+                html.extend([&self.text[copied..at], "&lt;"]);
+                copied = at + 1;
+            }
         }
         html.push_str(&self.text[copied..]);
         if self.text.contains("<![CDATA[") {
@@ -114,5 +141,26 @@ impl<'a> Tags<'a> {
         } else {
             html
         }
+    }
+}
+
+/// How many bytes stand before the `>` that ends a tag. As in HTML, a quote counts only at the start of a value.
+fn length_of_tag(rest: &[u8]) -> Option<usize> {
+    let next_bracket = rest.iter().position(|&byte| byte == b'<').unwrap_or(rest.len());
+    let rest = &rest[..rest.len().min(next_bracket + MAX_BYTES_AFTER_BRACKET)];
+    let (mut at, mut begins_value) = (0, false);
+    loop {
+        let byte = *rest.get(at)?;
+        match byte {
+            b'>' => return Some(at),
+            b'<' => return None,
+            // A quote that is never closed is left to the tokenizer, which refuses its tag.
+            b'"' | b'\'' if begins_value => {
+                at += rest[at + 1..].iter().position(|&it| it == byte).map_or(0, |it| it + 1)
+            }
+            _ => {}
+        }
+        begins_value = byte == b'=' || (begins_value && byte.is_ascii_whitespace());
+        at += 1;
     }
 }
