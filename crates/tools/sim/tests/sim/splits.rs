@@ -369,8 +369,14 @@ fn children_hand_over_to_a_parent_that_a_recovery_chose_while_their_split_was_fo
 
         logs[1..].iter().for_each(|log| cluster.retire(log));
         cluster.all().iter().for_each(|node| cluster.kill(node));
-        cluster.all().iter().for_each(|node| cluster.boot(node));
-        story.force_recovery(&logs[0]).await;
+        // Without one child the map can't switch, so the parent has time to offer its basis.
+        let late = holders(&map, CHILD);
+        cluster.all().iter().filter(|it| !late.contains(it)).for_each(|node| cluster.boot(node));
+        let boot_late = async {
+            sleep(seconds(60)).await;
+            late.iter().for_each(|shard| cluster.boot(shard));
+        };
+        tokio::join!(story.force_recovery(&logs[0]), boot_late);
         story.until_map(has_switched).await;
         story.ends_with(4).await;
     });
