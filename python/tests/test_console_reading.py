@@ -285,3 +285,17 @@ def test_a_phone_in_dark_mode_shows_whole_names_and_readable_menus(browser, url)
         expect(page.get_by_text("Indexes")).to_be_visible()
         assert page.evaluate(overflowing) == []
         picture(page, "phone-cluster")
+
+
+def test_with_models_what_was_understood_gives_the_same_hits(browser, tmp_path):
+    filing = tmp_path / "filing.jsonl"
+    filing.write_text('{"id": "a", "text": "water rights under Rule 11"}')
+    options = ["--models", MODEL, "--partitions", "1", "--replicas", "1"]
+    with running_cluster(tmp_path / "cluster", *options) as url, browsing(browser, url) as page:
+        subprocess.run([PROGRAM, "import", filing, "--url", url], check=True)
+        search(page, "water under Rule 11")
+        first, again = (
+            page.request.post(f"{url}/v1/search", data={"text": text, "timeout_ms": 20_000}).json()["hits"]
+            for text in ["water under Rule 11", page.locator("#understood code").inner_text()]
+        )
+        assert first == again != []

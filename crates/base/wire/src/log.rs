@@ -427,13 +427,22 @@ pub struct SequencerStatus {
     pub followers: Vec<(String, Commit)>,
 }
 
-/// Asks an index's leader for the last commit that a release before 0.4.0 made. It is 0 if none did.
+/// The last commit that a release, or one before it, made. It is 0 if none did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastCommits {
+    /// Of version 0.3.0.
+    pub third: Commit,
+    /// Of version 0.4.0.
+    pub fourth: Commit,
+}
+
+/// Asks an index's leader which commits earlier releases made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLastEarlierCommit;
 
 impl Call for GetLastEarlierCommit {
     const METHOD: u16 = 315;
-    type Reply = Commit;
+    type Reply = LastCommits;
 }
 
 /// Asks an index's leader for its holds.

@@ -23,7 +23,10 @@ use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
-    log::{Action, Arrival, Decision, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus, Submit},
+    log::{
+        Action, Arrival, Decision, Hold, Kept, LastCommits, Leads, Order, Owner, Records, SequencerStatus,
+        Submit,
+    },
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
 };
@@ -55,25 +58,25 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    const FORMAT: u8 = 8;
+    const FORMAT: u8 = 9;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
             1 => Ok(format1::tick(bytes)?),
-            2..=7 => Ok(postcard::from_bytes(bytes)?),
+            2..=8 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
 
     fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
         match format {
-            1 => Ok(format1::state(bytes)?),
-            2..=5 => Ok(state::format5::state(bytes)?),
-            6 => Ok(postcard::from_bytes(bytes)?),
-            7 => return Ok(postcard::from_bytes(bytes)?),
+            1 => Ok(format1::state(bytes)?.without_legal_ranking()),
+            2..=5 => Ok(state::format5::state(bytes)?.without_legal_ranking()),
+            6 => Ok(postcard::from_bytes::<Self>(bytes)?.without_legal_ranking()),
+            7 | 8 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
-        .map(Self::without_legal_ranking)
+        .map(Self::with_earlier_readings)
     }
 
     fn after_forced_recovery(group: GroupId, survivors: &BTreeSet<Address>) -> Option<Tick> {
@@ -220,7 +223,7 @@ impl Sequencer {
         Ok(self.group.read(|state| state.holds(owner.as_ref())))
     }
 
-    pub async fn last_earlier_commit(&self) -> Result<Commit, Refusal> {
+    pub async fn last_earlier_commit(&self) -> Result<LastCommits, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(State::last_earlier_commit))

@@ -21,7 +21,7 @@ pub use matching::Places;
 pub use name::{CaseName, Likeness, NameWord};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Authorities, Citing, Condition, Connector, EarlierQuery, FieldName, FieldQuery, Fielded, Pattern,
+    Authorities, Citing, Condition, Connector, EarlierQuery, FieldName, FieldQuery, Fielded, Manner, Pattern,
     Problem, Query, QueryError, Reach, Release, Slot, Syntax, Term, TermId, Tester, citations_in,
 };
 pub use snippet::{Passage, Snippet, Snippets, snippet};

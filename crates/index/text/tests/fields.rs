@@ -1,12 +1,15 @@
 //! Conditions on fields in a query's text.
 
 use proptest::prelude::*;
-use tidemark_text::{Fielded, Problem, Query, Syntax};
+use tidemark_text::{Fielded, Manner, Problem, Query, Release, Syntax};
+
+const BESIDE_A_FIELD: Manner = Manner { release: None, plurals: false, is_operand: true };
 
 fn understood(text: &str) -> Result<Option<String>, Problem> {
     let fielded = Fielded::of(text).map_err(|error| error.problem)?;
     let rest = |fielded: Fielded| {
-        let (_, rest) = Query::understand(&fielded.rest, Syntax::Legal).map_err(|error| error.problem)?;
+        let (_, rest) = Query::understand_as(&fielded.rest, Syntax::Legal, BESIDE_A_FIELD)
+            .map_err(|error| error.problem)?;
         Ok(fielded.understood(&rest))
     };
     fielded.map(rest).transpose()
@@ -69,6 +72,49 @@ fn a_field_that_a_hit_need_not_meet_is_refused() {
         assert_eq!(understood(text), Err(Problem::Field), "{text}");
     }
     assert_eq!(understood(&"title:roe ".repeat(17)), Err(Problem::TooManyFields));
+}
+
+#[test]
+fn a_fields_parentheses_make_operators_of_words_in_lower_case() {
+    assert_eq!(understood("ti(roe and wade)"), Ok(Some("ti(roe AND wade)".into())));
+    assert_eq!(understood("ju(white or black)"), Ok(Some("judges:(white OR black)".into())));
+    assert_eq!(understood("ti(roe not wade)"), Err(Problem::UnclearExclusion));
+    assert_eq!(understood("ti(fish and game board)"), Err(Problem::UnclearInField));
+}
+
+#[test]
+fn a_name_or_provision_beside_a_field_is_one_item() {
+    for item in ["Mapp v. Ohio", "Title IX", "Sixth Amendment", "section 1985"] {
+        let rest = Fielded::of(&format!("ti(roe) AND {item}")).unwrap().unwrap().rest;
+        let (query, _) = Query::understand_as(&rest, Syntax::Legal, BESIDE_A_FIELD).unwrap();
+        assert!(
+            query.matches(item) && !query.matches("Doe v. Poe: a title, an amendment, a section"),
+            "{item}"
+        );
+    }
+    assert_eq!(understood("ju(white) AND Clayton Act § 7"), Err(Problem::UnreadCitation));
+}
+
+#[test]
+fn a_prefix_that_would_miss_part_of_its_item_is_refused() {
+    for text in ["citation:367 U.S. 643", "title:Mapp v. Ohio ju(white)", "title:In re Gault"] {
+        assert_eq!(understood(text), Err(Problem::PartlyInField), "{text}");
+    }
+    assert!(understood("judges:white Mapp v. Ohio").is_ok());
+    for text in ["lien -#fees", "#(fees OR costs)", "lien !#\"late fees\""] {
+        assert_eq!(Query::understand(text, Syntax::Legal).unwrap_err().problem, Problem::MisplacedExactMark);
+    }
+}
+
+#[test]
+fn a_hold_of_0_4_0_keeps_its_reading() {
+    let release = Some(Release::Fourth);
+    for (text, field) in [("ti(roe and wade)", "roe and wade"), ("citation:367 U.S. 643", "367")] {
+        assert_eq!(Fielded::as_of(text, release).unwrap().unwrap().fields[0].text, field);
+    }
+    let manner = Manner { release, plurals: true, is_operand: false };
+    let (query, _) = Query::understand_as("dui corps -#fees", Syntax::Legal, manner).unwrap();
+    assert_eq!(["DUIs", "Corp.", "fees"].map(|text| query.matches(text)), [false, true, true]);
 }
 
 proptest! {

@@ -7,7 +7,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use tidemark_api::Reason;
 use tidemark_core::{DocKey, PerIndex};
-use tidemark_text::{Authorities, CaseName, Citing, Query, Syntax, citations_in};
+use tidemark_text::{Authorities, CaseName, Citing, Manner, Query, Syntax, citations_in};
 use tidemark_wire::shard::Case;
 
 use super::{
@@ -35,11 +35,11 @@ pub struct Legal {
 }
 
 impl Legal {
-    pub fn of(text: &str, syntax: Syntax, query: &Query) -> Self {
+    pub fn of(text: &str, syntax: Syntax, query: &Query, manner: Manner) -> Self {
         if syntax == Syntax::Plain {
             return Self { name: CaseName::find(text).filter(|name| name.is_marked), ..Self::default() };
         }
-        let Authorities { cited, citing, name, has_operators } = Authorities::of(text, query);
+        let Authorities { cited, citing, name, has_operators } = Authorities::read_as(text, query, manner);
         Self { cited: cited.map(Arc::new), citing, name, has_operators }
     }
 

@@ -11,7 +11,7 @@ use tidemark_core::{
         MAX_TOLERATED_MISSING,
     },
 };
-use tidemark_text::{EarlierQuery, FieldQuery, Fielded, Query, QueryError, Release};
+use tidemark_text::{EarlierQuery, FieldQuery, Fielded, Manner, Query, QueryError, Release};
 use tidemark_vector::Vectors;
 use tidemark_wire::map::Settings;
 
@@ -82,13 +82,22 @@ fn refusal(error: QueryError) -> ApiError {
     }
 }
 
-/// Nothing, if the text has no condition on a field.
+/// Nothing, if the text has no condition on a field. Every release that accepts a text leaves the same rest of it.
 pub fn split_fields(text: &str, syntax: Option<Syntax>) -> Result<Option<Fielded>, ApiError> {
+    fields_as(text, syntax, None)
+        .or_else(|error| fields_as(text, syntax, Some(Release::Fourth)).or(Err(error)))
+}
+
+fn fields_as(
+    text: &str,
+    syntax: Option<Syntax>,
+    release: Option<Release>,
+) -> Result<Option<Fielded>, ApiError> {
     // Most texts are spared a second parsing.
     if syntax == Some(Syntax::Plain) || !text.contains([':', '(']) {
         return Ok(None);
     }
-    Fielded::of(text).map_err(refusal)
+    Fielded::as_of(text, release).map_err(refusal)
 }
 
 /// The query, without its conditions on fields.
@@ -118,6 +127,12 @@ fn earlier_reading() -> Warning {
     let message = "These commits are from before version 0.4.0, so the query was read as 0.3.0 read it, and gives the \
                    same answer. A search of newer commits reads it in another way, and may find other filings.";
     Warning { code: WarningCode::EarlierReading, field: None, message: message.into() }
+}
+
+fn fourth_reading() -> Warning {
+    let message = "These commits are from before version 0.5.0, so the query was read as 0.4.0 read it, and gives the \
+                   same answer. A search of newer commits reads it in another way, and may find other filings.";
+    Warning { message: message.into(), ..earlier_reading() }
 }
 
 fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, ApiError> {
@@ -176,15 +191,44 @@ fn first_excluded(condition: &Condition) -> Option<&str> {
 impl Plan {
     /// With `release`, a first page reads its text as that earlier release did.
     pub fn new(
+        request: SearchRequest,
+        settings: &Settings,
+        cluster: u128,
+        release: Option<Release>,
+    ) -> Result<Self, ApiError> {
+        let is_first_page = request.cursor.is_none();
+        if is_first_page && release.is_none() {
+            return Self::as_of(request, settings, cluster, None);
+        }
+        let newest = Self::as_of(request.clone(), settings, cluster, None);
+        // A cursor is bound to the reading that began its list.
+        if !is_first_page && newest.is_ok() {
+            return newest;
+        }
+        let mut earlier = match Self::as_of(request, settings, cluster, release.or(Some(Release::Fourth))) {
+            Err(_) if !is_first_page => return newest,
+            earlier => earlier?,
+        };
+        if !newest.is_ok_and(|it| it.query == earlier.query && it.field_queries == earlier.field_queries) {
+            earlier.warning.get_or_insert_with(fourth_reading);
+        }
+        Ok(earlier)
+    }
+
+    fn as_of(
         mut request: SearchRequest,
         settings: &Settings,
         cluster: u128,
         release: Option<Release>,
     ) -> Result<Self, ApiError> {
-        let fielded =
-            request.text.as_deref().map(|text| split_fields(text, request.syntax)).transpose()?.flatten();
+        // Version 0.4.0 was the first with fields and plurals, which it gave to older commits too.
+        let mut manner =
+            Manner { release: release.map(|_| Release::Fourth), plurals: request.plurals, is_operand: false };
+        let fielded = request.text.as_deref().map(|text| fields_as(text, request.syntax, manner.release));
+        let fielded = fielded.transpose()?.flatten();
         if let Some(fielded) = &fielded {
             request.text = Some(fielded.rest.clone());
+            manner.is_operand = manner.release.is_none();
         }
         let lists_by_filter = wordless::lists_by_filter(&request, fielded.is_some())?;
         let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
@@ -210,11 +254,13 @@ impl Plan {
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
         let syntax = text_syntax(request.syntax);
-        let understand = if plurals { Query::understand_with_plurals } else { Query::understand };
-        let read = request.text.as_deref().map(|text| understand(text, syntax)).transpose();
+        let read = request.text.as_deref().map(|text| Query::understand_as(text, syntax, manner)).transpose();
+        let may_be_encoded = settings.models.is_some() && request.vector.is_some();
         let read = read.map(|read| {
             read.map(|(query, rest)| match &fielded {
                 Some(fielded) => (query.binding(), fielded.understood(&rest)),
+                // A model reads such a text as it was sent, and would take a brace for a word.
+                None if may_be_encoded && !query.binds() => (query, request.text.clone().unwrap_or_default()),
                 None => (query, rest),
             })
         });
@@ -275,7 +321,7 @@ impl Plan {
         let read = request.text.as_deref().zip(query.as_deref());
         let legal = read
             .filter(|(_, query)| is_legal && !query.terms().is_empty())
-            .map(|(text, query)| Box::new(Legal::of(text, syntax, query)));
+            .map(|(text, query)| Box::new(Legal::of(text, syntax, query, manner)));
         let resume = match (request.cursor, exhaustive.as_deref_mut()) {
             (None, _) => None,
             (Some(cursor), Some(Exhaustive { sort: Some(_), after, .. })) => {

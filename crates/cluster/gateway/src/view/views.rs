@@ -65,7 +65,7 @@ pub struct Views {
     /// The keyword commits of the holds that version 0.1.0 placed.
     pub first_holds: OnceLock<BTreeSet<Commit>>,
     /// The last keyword commit that a release before 0.4.0 made.
-    pub last_earlier_commit: OnceLock<Commit>,
+    pub last_earlier_commit: OnceLock<tidemark_wire::log::LastCommits>,
     content: ContentRoom,
     open_requests: Semaphore,
     /// The newest commits that a search has been answered at, and when they last rose.

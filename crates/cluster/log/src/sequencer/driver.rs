@@ -174,7 +174,7 @@ impl Driver {
             // has given up on may yet commit.
             last_stamped = time.max(newest.time.max(last_stamped).plus_millis(1));
             let tick = Tick {
-                rules: Rules::Format5,
+                rules: Rules::Format6,
                 index: self.index,
                 time: last_stamped,
                 since,

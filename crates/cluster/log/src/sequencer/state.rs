@@ -29,7 +29,8 @@ use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Awaited, Hold, Kept, Leads, Order, Owner, Records, Rejection, SequencerStatus, StandIn, Write,
+        Action, Awaited, Hold, Kept, LastCommits, Leads, Order, Owner, Records, Rejection, SequencerStatus,
+        StandIn, Write,
     },
     recovery::{Lack, Recoveries},
 };
@@ -79,6 +80,7 @@ pub enum Rules {
     Format3,
     Format4,
     Format5,
+    Format6,
 }
 
 /// What the leader proposes. Each tick but an interruption or a skip makes exactly one commit.
@@ -136,6 +138,9 @@ pub struct State {
     /// What the next recovery must count as lost. Snapshots of format 7 end before it.
     #[serde(deserialize_with = "or_default")]
     lack: Option<Lack>,
+    /// The last commit that a release before 0.5.0 made. No record depends on it. Snapshots of format 8 end before it.
+    #[serde(deserialize_with = "or_default")]
+    last_fourth_commit: Commit,
 }
 
 impl State {
@@ -185,6 +190,9 @@ impl State {
         }
         if tick.rules < Rules::Format5 {
             self.ranking.last_without_formula = commit;
+        }
+        if tick.rules < Rules::Format6 {
+            self.last_fourth_commit = commit;
         }
         self.clocks.note_tick(previous.time, record.stamp.time, since.is_some(), tick.readings);
         // Collecting keeps a writer's last lead, which after sorting is its largest.
@@ -499,8 +507,14 @@ impl State {
         self.holds.list(owner)
     }
 
-    pub fn last_earlier_commit(&self) -> Commit {
-        self.last_earlier_commit
+    pub fn last_earlier_commit(&self) -> LastCommits {
+        LastCommits { third: self.last_earlier_commit, fourth: self.last_fourth_commit }
+    }
+
+    /// For a snapshot that a release before 0.5.0 wrote.
+    pub fn with_earlier_readings(mut self) -> Self {
+        self.last_fourth_commit = self.newest.commit;
+        self
     }
 
     /// For a snapshot that an earlier release wrote.

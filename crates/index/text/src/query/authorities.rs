@@ -1,7 +1,7 @@
 //! The citations that a query asks for, which the legal ranking looks up and puts first.
 
 use super::{
-    Condition, Pattern, Query, Syntax,
+    Condition, Manner, Pattern, Query, Syntax,
     lexer::Token,
     reading::{self, Reading},
     spelling::Phrase,
@@ -57,12 +57,17 @@ fn spaced(text: &str) -> Option<String> {
 impl Authorities {
     /// `query` is what `text` was parsed to.
     pub fn of(text: &str, query: &Query) -> Self {
+        Self::read_as(text, query, Manner::default())
+    }
+
+    /// `query` is what `text` was parsed to in this `manner`.
+    pub fn read_as(text: &str, query: &Query, manner: Manner) -> Self {
         let parse = |text: &str| {
-            Query::parse_into(text, Syntax::Legal, Terms::default(), !query.forms.is_empty(), None)
+            Query::parse_into(text, Syntax::Legal, Terms::of(manner), !query.forms.is_empty(), None)
         };
         let reworded = spaced(text).and_then(|text| Some((parse(&text).ok()?, text)));
-        let Some((other, text)) = reworded else { return Self::as_read(text, query) };
-        let authorities = Self::as_read(&text, &other);
+        let Some((other, text)) = reworded else { return Self::as_read(text, query, manner) };
+        let authorities = Self::as_read(&text, &other, manner);
         let citing = match authorities.citing {
             Citing::None => Citing::None,
             Citing::All => Citing::Reworded(other),
@@ -71,12 +76,12 @@ impl Authorities {
         Self { citing, ..authorities }
     }
 
-    fn as_read(text: &str, query: &Query) -> Self {
+    fn as_read(text: &str, query: &Query, manner: Manner) -> Self {
         // Prose without a number or a sign needs no second reading.
         if !query.binds && query.groups.is_empty() {
             return Self { name: CaseName::find(text), ..Self::default() };
         }
-        let Ok(Reading { tokens, terms }) = reading::read(text, Terms::default()) else {
+        let Ok(Reading { tokens, terms }) = reading::read(text, Terms::of(manner)) else {
             return Self::default();
         };
         let mut written = Vec::new();
@@ -106,7 +111,9 @@ impl Authorities {
             name: CaseName::find(&text[..first_citation.unwrap_or(text.len())]),
             cited: Query::of_citations(&written),
             citing,
-            has_operators: tokens.iter().any(|(_, token)| !token.is_unquoted() && !is_grouping(token)),
+            has_operators: tokens.iter().any(|(_, token)| {
+                (!token.is_unquoted() && !is_grouping(token)) || (manner.is_operand && token.has_name())
+            }),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::{Serialize, Serializer, ser::SerializeTupleVariant};
 
-use super::{Condition, Pattern, Query, QueryError, Syntax};
+use super::{Condition, Manner, Pattern, Query, QueryError, Syntax};
 use crate::{
     Mark,
     citations::split_series,
@@ -30,6 +30,8 @@ const REPORTERS: &[&[&str]] = &[
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
+    /// Version 0.4.0, whose grammar is today's but for fields, `#` and plurals.
+    Fourth,
     /// Version 0.3.0.
     Third,
     /// Version 0.2.0, which also did not look for sections in ranges.
@@ -47,7 +49,8 @@ pub struct EarlierQuery {
 
 impl EarlierQuery {
     pub fn parse(text: &str, syntax: Syntax, release: Release) -> Result<Self, QueryError> {
-        let (query, understood) = Query::understand_as(text, syntax, Some(release), false)?;
+        let (query, understood) =
+            Query::understand_as(text, syntax, Manner { release: Some(release), ..Manner::default() })?;
         let tidied = |mut query: Query| {
             query.drop_unused_terms();
             query
@@ -78,6 +81,7 @@ impl Serialize for EarlierQuery {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let Query { terms, condition, binds, groups, has_first_snippets, .. } = &self.query;
         match self.release {
+            Release::Fourth => (terms, condition, binds, groups, false, false).serialize(out),
             Release::Third => (terms, condition, binds, groups, has_first_snippets).serialize(out),
             Release::Second => (terms, condition.as_ref().map(Earlier), binds, each(groups)).serialize(out),
         }

@@ -53,6 +53,18 @@ pub enum Problem {
         "a field must be required of every hit, so it cannot stand in a group, or beside OR, NOT or a connector; put those inside it, as in title:(roe OR doe)"
     )]
     OptionalField,
+    #[error(
+        "this field would take only the first word of a citation or a name; put all that it is to have in parentheses, as in title:(Roe v. Wade)"
+    )]
+    PartlyInField,
+    #[error(
+        "the and, or or not in this field may be a word or an operator; write it in capitals, or put the words in quotes"
+    )]
+    UnclearInField,
+    #[error(
+        "# goes directly before a word or a quote, with no other sign; write NOT #damages, or #damages OR #awards"
+    )]
+    MisplacedExactMark,
     #[error("a query may have at most {MAX_FIELD_QUERIES} conditions on fields")]
     TooManyFields,
     #[error(

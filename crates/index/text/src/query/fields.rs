@@ -3,7 +3,7 @@
 //! They restrict the search as a filter does, and add nothing to a score. So each must be required of every hit.
 
 use super::{
-    Problem, Query, QueryError, Syntax,
+    Manner, Problem, Query, QueryError, Release, Syntax,
     lexer::{Token, is_quote, last_stretch},
     reading,
     terms::Terms,
@@ -41,14 +41,19 @@ pub struct Fielded {
 impl Fielded {
     /// For a text in the legal syntax. Nothing, if it has no condition on a field.
     pub fn of(text: &str) -> Result<Option<Self>, QueryError> {
+        Self::as_of(text, None)
+    }
+
+    /// With `release`, the fields are read as that earlier one read them.
+    pub fn as_of(text: &str, release: Option<Release>) -> Result<Option<Self>, QueryError> {
         let mut fielded = Self { fields: Vec::new(), rest: with_operators_in_capitals(text)? };
         while let Some((start, error)) = first_field(&fielded.rest) {
-            fielded.take(start).map_err(|problem| QueryError { problem, ..error })?;
+            fielded.take(start, release).map_err(|problem| QueryError { problem, ..error })?;
         }
         Ok((!fielded.fields.is_empty()).then_some(fielded))
     }
 
-    fn take(&mut self, start: usize) -> Result<(), Problem> {
+    fn take(&mut self, start: usize, release: Option<Release>) -> Result<(), Problem> {
         if self.fields.len() == MAX_FIELD_QUERIES {
             return Err(Problem::TooManyFields);
         }
@@ -60,7 +65,10 @@ impl Fielded {
         if !is_at_top(before) || [previous, next].into_iter().any(may_be_optional) || is_exclusion(previous) {
             return Err(Problem::OptionalField);
         }
-        self.fields.push(FieldQuery { name, text: checked(written)? });
+        if release.is_none() && is_cut_short(value, written.len()) {
+            return Err(Problem::PartlyInField);
+        }
+        self.fields.push(FieldQuery { name, text: checked(written, release)? });
 
         // An `AND` that joins it to the rest goes with it.
         let mut taken = start..self.rest.len() - after.len();
@@ -169,10 +177,19 @@ fn depths(text: &str) -> impl Iterator<Item = (usize, usize)> {
     })
 }
 
+fn is_enclosed(value: &str) -> bool {
+    value.starts_with(|first| first == '(' || is_quote(first))
+}
+
+/// Whether the first `length` bytes of `text` are a bare word that begins a longer item, as in `citation:410 U.S. 113`.
+fn is_cut_short(text: &str, length: usize) -> bool {
+    let end = || first_field(text).map_or(text.len(), |(next, _)| next);
+    !is_enclosed(text) && reading::is_inside_item(&text[..end()], length)
+}
+
 /// Of the word, phrase or group that `text` begins with.
 fn value_length(text: &str) -> Option<usize> {
-    let is_enclosed = text.starts_with(|first| first == '(' || is_quote(first));
-    let ends = |end: usize| is_enclosed || text[end..].chars().next().is_none_or(char::is_whitespace);
+    let ends = |end: usize| is_enclosed(text) || text[end..].chars().next().is_none_or(char::is_whitespace);
     depths(text).find(|&(end, depth)| depth == 0 && ends(end)).map(|(end, _)| end)
 }
 
@@ -200,13 +217,24 @@ fn is_exclusion(word: &str) -> bool {
 }
 
 /// The query of a field, without its parentheses.
-fn checked(written: &str) -> Result<String, Problem> {
+fn checked(written: &str, release: Option<Release>) -> Result<String, Problem> {
     let text = written.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')).unwrap_or(written).trim();
-    let (query, understood) = Query::understand(text, Syntax::Legal).map_err(|error| error.problem)?;
+    let manner = Manner { release, ..Manner::default() };
+    let understand = |text| Query::understand_as(text, Syntax::Legal, manner).map_err(|error| error.problem);
+    let (query, understood) = understand(text)?;
     if query.terms().is_empty() {
         return Err(Problem::EmptyPhrase);
     }
     // Any one of loose words is enough, and nearly every title has the `v.` of `title:(roe v. wade)`.
     let is_name = !query.binds() && CaseName::find(text).is_some_and(|name| name.is_marked);
+    let may_be_operator = |word: &str| ["and", "or", "not"].iter().any(|it| word.eq_ignore_ascii_case(it));
+    if release.is_none() && !query.binds() && text.split_whitespace().skip(1).any(may_be_operator) {
+        // The parentheses make operators of such words, as they do outside a field.
+        match understand(written)? {
+            (group, understood) if group.binds() => return Ok(understood),
+            _ if !is_name => return Err(Problem::UnclearInField),
+            _ => {}
+        }
+    }
     Ok(if is_name { format!("\"{text}\"") } else { understood })
 }

@@ -59,6 +59,10 @@ impl Token {
         !self.begins_item() && !self.ends_item()
     }
 
+    pub fn has_name(&self) -> bool {
+        matches!(self, Self::Cited(cited) if cited.has_name)
+    }
+
     pub fn is_unquoted(&self) -> bool {
         matches!(self, Self::Bare(..) | Self::Cited(_))
     }

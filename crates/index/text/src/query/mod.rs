@@ -44,6 +44,16 @@ pub enum Syntax {
     Plain,
 }
 
+/// What decides how a text is read, besides its syntax.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Manner {
+    /// If there is one, the text is read as this earlier release read it.
+    pub release: Option<Release>,
+    pub plurals: bool,
+    /// The text is what stood beside a query's fields, so it is read as one side of an `AND` is.
+    pub is_operand: bool,
+}
+
 /// A place in [`Query::terms`].
 pub type TermId = usize;
 
@@ -149,28 +159,30 @@ impl Query {
 
     /// As [`Self::parse`], and also says how the text was understood, in a form that parses to the same query.
     pub fn understand(text: &str, syntax: Syntax) -> Result<(Self, String), QueryError> {
-        Self::understand_as(text, syntax, None, false)
+        Self::understand_as(text, syntax, Manner::default())
     }
 
     /// As [`Self::understand`], and each word that has no `#` before it also finds its plural or singular.
     pub fn understand_with_plurals(text: &str, syntax: Syntax) -> Result<(Self, String), QueryError> {
-        Self::understand_as(text, syntax, None, true)
+        Self::understand_as(text, syntax, Manner { plurals: true, ..Manner::default() })
     }
 
-    fn understand_as(
-        text: &str,
-        syntax: Syntax,
-        release: Option<Release>,
-        plurals: bool,
-    ) -> Result<(Self, String), QueryError> {
+    pub fn understand_as(text: &str, syntax: Syntax, manner: Manner) -> Result<(Self, String), QueryError> {
+        let Manner { release, plurals, .. } = manner;
+        if syntax == Syntax::Legal
+            && release.is_none()
+            && let Some(at) = plurals::misplaced_mark(text)
+        {
+            return Err(QueryError::new(text, at, Problem::MisplacedExactMark));
+        }
         let mut understood = String::new();
-        let query = Self::parse_into(text, syntax, Terms::of(release), plurals, Some(&mut understood))?;
+        let query = Self::parse_into(text, syntax, Terms::of(manner), plurals, Some(&mut understood))?;
         // Writing a query out can take it past a limit, or drop a sign that decided how a word was read. So it is parsed
         // again, unless it has only gained braces around the whole. Those matter only to a parenthesis before a page.
         let inside_braces = understood.strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
         let is_same = understood == text
             || (inside_braces == Some(text) && !text.trim_end_matches(')').contains(')'))
-            || Self::parse_into(&understood, syntax, Terms::of(release), plurals, None)
+            || Self::parse_into(&understood, syntax, Terms::of(manner), plurals, None)
                 .is_ok_and(|again| again == query);
         Ok((query, if is_same { understood } else { text.to_owned() }))
     }

@@ -22,7 +22,10 @@ use super::{
     spelling::{Phrase, earlier_word, runs, unsplit_words},
     terms::Terms,
 };
-use crate::{citations::Role, matching::distinct};
+use crate::{
+    citations::{Grammar, Role},
+    matching::distinct,
+};
 
 pub(super) fn parse_plain(
     text: &str,
@@ -62,9 +65,12 @@ pub(super) fn parse_legal(
     if let Some(&(at, _)) = connectors.nth(MAX_CONNECTORS) {
         return Err(QueryError::new(text, at, Problem::TooManyConnectors));
     }
-    let binds =
-        tokens.iter().any(|(_, token)| !token.is_unquoted() && !matches!(token, Token::Open | Token::Close));
-    let has_operator = tokens.iter().any(|(_, token)| token.is_operator());
+    let binds = terms.is_operand
+        || tokens
+            .iter()
+            .any(|(_, token)| !token.is_unquoted() && !matches!(token, Token::Open | Token::Close));
+    let has_operator =
+        tokens.iter().any(|(_, token)| token.is_operator() || (terms.is_operand && token.has_name()));
     let citations = if binds { None } else { only_citations(&tokens) };
     let mut parser =
         Parser { text, tokens: tokens.into_iter().peekable(), terms, plurals, binds, depth: 0, negations: 0 };
@@ -80,9 +86,10 @@ pub(super) fn parse_legal(
     }
     let binds = binds || citations.is_some();
     let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
-    let Terms { list: terms, groups, forms, release, .. } = parser.terms;
+    let grammar = parser.terms.grammar();
+    let Terms { list: terms, groups, forms, .. } = parser.terms;
     let mut query = Query { terms, condition, binds, groups, forms, ..Query::default() };
-    if has_operator && release.is_none() {
+    if has_operator && grammar == Grammar::Current {
         query.drop_unused_terms();
     }
     Ok(query)

@@ -7,8 +7,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Pattern, Query, Slot, TermId, spelling::Phrase, terms::Terms};
-use crate::{Statistics, Words, inflection::other_forms};
+use super::{
+    Pattern, Query, Slot, TermId, lexer::is_quote, operator::HYPHENS, spelling::Phrase, terms::Terms,
+};
+use crate::{
+    Statistics, Words,
+    inflection::{Inflection, other_forms},
+};
 
 /// A term that was added as the plural or singular of one that the query has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +67,9 @@ impl Terms {
         if term.root || term.group.is_some() {
             return Vec::new();
         }
-        let added = Vec::from_iter(other_forms(&term.text).iter().map(|form| self.id(form, false, None)));
+        let rules = if self.release.is_some() { Inflection::First } else { Inflection::Second };
+        let added =
+            Vec::from_iter(other_forms(&term.text, rules).iter().map(|form| self.id(form, false, None)));
         if self.forms.iter().all(|form| form.written != written) {
             self.forms.extend(added.iter().map(|&added| Form { written, added }));
         }
@@ -73,6 +80,20 @@ impl Terms {
 /// Whether the word that begins at `start` is marked as exact. The mark covers all of `#co-defendant`.
 pub(super) fn is_exact(query: &str, start: usize) -> bool {
     query[..start].trim_end_matches(|sign: char| sign.is_ascii_alphabetic() || sign == '-').ends_with('#')
+}
+
+/// The offset of an unquoted `#` that would be lost, as in `#(a OR b)`, or that would hide the sign before it, as in `-#a`.
+pub(super) fn misplaced_mark(query: &str) -> Option<usize> {
+    let mut is_quoted = false;
+    query.char_indices().find_map(|(at, sign)| {
+        is_quoted ^= is_quote(sign);
+        let after = query[at..].strip_prefix('#').filter(|_| !is_quoted)?;
+        let before = query[..at].strip_suffix(|last| HYPHENS.contains(&last) || "–!%&".contains(last));
+        let hides_sign = before
+            .is_some_and(|it| it.chars().next_back().is_none_or(|last| last.is_whitespace() || last == '('))
+            && after.starts_with(|next: char| next.is_alphabetic() || is_quote(next));
+        (hides_sign || after.starts_with('(')).then_some(at)
+    })
 }
 
 fn exact_words(query: &str, place: Range<usize>) -> Vec<String> {

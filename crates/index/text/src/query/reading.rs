@@ -23,7 +23,7 @@ pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
     if loose.terms.grammar() == Grammar::Current && loose.may_have_operator() {
         let compounds = citations::compounds(&cited::pieces(text, &loose.tokens, &loose.terms));
         if !compounds.is_empty() {
-            let mut joined = tokenize(text, Terms::default(), &compounds)?;
+            let mut joined = tokenize(text, loose.terms.emptied(), &compounds)?;
             let outcome = joined.join(text);
             let outcome = joined.check_names(text, &compounds).and(outcome);
             if joined.has_operator() && (outcome.is_ok() || joined.has_sure_operator(text)) {
@@ -34,14 +34,23 @@ pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
     loose.join(text).map(|()| loose)
 }
 
+/// Whether a citation, a case name or a provision begins before this offset and ends after it.
+pub(super) fn is_inside_item(text: &str, at: usize) -> bool {
+    let Ok(Reading { tokens, terms }) = tokenize(text, Terms::default(), &[]) else { return false };
+    let pieces = cited::pieces(text, &tokens, &terms);
+    let compounds = citations::compounds(&pieces);
+    let mut places = pieces.iter().map(|it| &it.place).chain(compounds.iter().map(|it| &it.place));
+    places.any(|place| place.start < at && at < place.end)
+}
+
 impl Reading {
     fn has_operator(&self) -> bool {
-        self.tokens.iter().any(|(_, token)| token.is_operator())
+        self.terms.is_operand || self.tokens.iter().any(|(_, token)| token.is_operator())
     }
 
     /// Only such a query is refused for a name or a citation that cannot be read.
     fn has_sure_operator(&self, text: &str) -> bool {
-        self.tokens.iter().any(|token| sentence::is_sure_operator(text, token))
+        self.terms.is_operand || self.tokens.iter().any(|token| sentence::is_sure_operator(text, token))
     }
 
     fn has_root(&self) -> bool {
@@ -101,8 +110,7 @@ impl Reading {
             return Err(QueryError::new(text, name.place.start, Problem::UnclearName));
         }
         // In `privacy NOT Roe v. Wade; Doe v. Bolton`, the second case would be required.
-        let is_case = |token: &Token| matches!(token, Token::Cited(cited) if cited.has_name);
-        match self.tokens.windows(2).find(|pair| is_case(&pair[0].1) && is_case(&pair[1].1)) {
+        match self.tokens.windows(2).find(|pair| pair[0].1.has_name() && pair[1].1.has_name()) {
             Some(pair) => Err(QueryError::new(text, pair[1].0, Problem::ListOfCases)),
             None => Ok(()),
         }

@@ -25,8 +25,11 @@ pub(super) async fn release_that_reads(
     if known.get().is_none() {
         // Most texts have one reading, and need not wait for a log that may be electing a leader.
         let syntax = text_syntax(request.syntax);
-        let has_two_readings =
-            || EarlierQuery::parse(text, syntax, Release::Third).is_ok_and(|it| it.is_outdated);
+        let has_two_readings = || {
+            request.plurals
+                || text.contains([':', '(', '#'])
+                || EarlierQuery::parse(text, syntax, Release::Third).is_ok_and(|it| it.is_outdated)
+        };
         if text.len() <= INLINE_TEXT_BYTES && !has_two_readings() {
             return Ok(None);
         }
@@ -37,7 +40,11 @@ pub(super) async fn release_that_reads(
         })?;
         known.get_or_init(|| last);
     }
-    Ok(known.get().is_some_and(|&last| at.keyword <= last).then_some(Release::Third))
+    Ok(match known.get() {
+        Some(last) if at.keyword <= last.third => Some(Release::Third),
+        Some(last) if at.keyword <= last.fourth => Some(Release::Fourth),
+        _ => None,
+    })
 }
 
 /// A hold that version 0.1.0 placed keeps that version's snippets, since its Cite links repeat a search under the hold.

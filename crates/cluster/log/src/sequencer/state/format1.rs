@@ -170,6 +170,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         last_earlier_commit: newest.commit,
         ranking: Default::default(),
         lack: None,
+        last_fourth_commit: newest.commit,
         lifts: Default::default(),
         holds: holds.into(),
         writers,

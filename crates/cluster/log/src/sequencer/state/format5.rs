@@ -107,6 +107,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         recoveries: old.recoveries,
         provenance,
         last_earlier_commit: old.newest.commit,
+        last_fourth_commit: old.newest.commit,
         lifts: BTreeMap::new(),
         ranking: Default::default(),
         lack: None,

@@ -525,9 +525,9 @@ fn a_snapshot_of_format_6_is_read_with_no_lifts_and_no_legal_ranking() {
     log.run(write(1)).unwrap();
     let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
     assert_eq!(
-        bytes.split_off(bytes.len() - 4),
-        [0, 1, 0, 0],
-        "no lifts, one unranked commit, no change of roles and no lack"
+        bytes.split_off(bytes.len() - 5),
+        [0, 1, 0, 0, 1],
+        "no lifts, one unranked commit, no change of roles, no lack and one earlier commit"
     );
     assert_eq!(
         <State as tidemark_consensus::StateMachine>::read_older_snapshot(6, &bytes).unwrap(),
@@ -536,11 +536,16 @@ fn a_snapshot_of_format_6_is_read_with_no_lifts_and_no_legal_ranking() {
 }
 
 #[test]
-fn a_snapshot_of_format_7_is_read_with_its_legal_ranking() {
+fn a_snapshot_of_format_7_or_8_is_read_with_its_legal_ranking() {
     let mut log = Log::default();
     log.run(write(1)).unwrap();
     log.state.ranking.last_without_formula = Commit::ZERO;
     let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    assert_eq!(bytes.pop(), Some(1), "one earlier commit");
+    assert_eq!(
+        <State as tidemark_consensus::StateMachine>::read_older_snapshot(8, &bytes).unwrap(),
+        log.state
+    );
     assert_eq!(bytes.pop(), Some(0), "no lack");
     assert_eq!(
         <State as tidemark_consensus::StateMachine>::read_older_snapshot(7, &bytes).unwrap(),
