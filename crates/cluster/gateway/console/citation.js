@@ -13,7 +13,7 @@ const LINK_CHARACTERS = 16_000;
 function linkTo(rank, pages) {
   const receipts = pages.map((page) => page.receipt).join(".");
   const { before, receipt } = pages.at(-1);
-  const params = receipts.length <= LINK_CHARACTERS ? { rank, pages: receipts } : { rank, before, pages: receipt };
+  const params = !pages[0].before && receipts.length <= LINK_CHARACTERS ? { rank, pages: receipts } : { rank, before, pages: receipt };
   return new URL(`#receipt?${new URLSearchParams(params)}`, location).href;
 }
 
@@ -21,8 +21,9 @@ function linkTo(rank, pages) {
  * The `parts` of the dialog. Closing it loses nothing: the tab keeps the label, and the first page the hold.
  * `isUnsealed` asks the cluster. If the hit is sealed, that also takes these parts away.
  */
-export function citationView(hit, rank, pages, isUnsealed) {
+export async function citationView(hit, rank, pages, isUnsealed) {
   const [first] = pages;
+  await forgetEndedHold(first);
   const { request } = first;
   const href = linkTo(rank, pages);
   const filter = describeFilter(request.filter);
@@ -50,10 +51,11 @@ export function citationView(hit, rank, pages, isUnsealed) {
   };
   copy.onclick = async () => {
     copy.textContent = "Checking…";
-    if (!(await isUnsealed().catch(() => false))) {
+    if (!(await forgetEndedHold(first).then(isUnsealed).catch(() => false))) {
       copy.textContent = "Not copied: try again";
       return;
     }
+    write();
     whole.select();
     // A page that is not served over HTTPS or from this machine has no clipboard.
     const copied = await navigator.clipboard?.writeText(whole.value).then(() => true, () => false);
@@ -69,6 +71,12 @@ export function citationView(hit, rank, pages, isUnsealed) {
     holdForm(first, label, isUnsealed, write),
   ];
   return { parts };
+}
+
+async function forgetEndedHold(page) {
+  if (!page.hold) return;
+  const { holds } = await call("v1/holds");
+  page.hold = holds.find(({ id }) => id === page.hold?.id);
 }
 
 const describeHold = (hold) => `Hold ${hold.id} keeps this text until ${time(hold.expires)}.`;

@@ -30,6 +30,7 @@ export class Counts {
     if (total > this.#total) return;
     this.#total = total;
     this.#sentence.textContent = total === 1 ? "1 filing matches." : `${count(total)} filings match.`;
+    if (this.#request.collapse && total > 1) this.#sentence.append(` The list has only the first of each ${this.#request.collapse}, so it may be shorter.`);
     const courts = Object.entries(facets.court).sort(([, a], [, b]) => b - a);
     if (!courts.length) return this.#courts.replaceChildren();
     this.#courts.replaceChildren(

@@ -54,10 +54,22 @@ export function filterOf(params) {
   return Object.fromEntries(filter);
 }
 
-function excludedBy(typed) {
+/** Each value of “Leave out”: its field's `name`, the value as it was `typed`, and what is `sought` for it. */
+export function exclusionsOf(typed) {
   const [, name, value] = typed.trim().match(NAME_AND_VALUE) ?? [];
   if (!name) throw new Error("Write what to leave out as name=value, such as court=ca9.");
-  return { [name]: name === "court" ? splitCourts(value).flatMap(spellings) : valueOf(name, value, "Leave out") };
+  if (name !== "court") return [{ name, typed: value, sought: valueOf(name, value, "Leave out") }];
+  const courts = splitCourts(value);
+  if (!courts.length || courts.some((court) => !court.isExact && NEEDS_QUOTES.test(court.name))) {
+    throw new Error('“Leave out” takes one field, as in court=ca9, ca5. Put a court that has signs in its name in straight quotes (").');
+  }
+  return courts.map((court) => ({ name, typed: court.name, sought: spellings(court) }));
+}
+
+function excludedBy(typed) {
+  const all = exclusionsOf(typed);
+  const [{ name, sought }] = all;
+  return { [name]: name === "court" ? all.flatMap((court) => court.sought) : sought };
 }
 
 function valueOf(name, typed, control = "Other field") {

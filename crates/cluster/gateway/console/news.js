@@ -9,10 +9,10 @@ import { showRequest } from "./search.js";
 export async function showNews(listing, params, length) {
   const [cited] = (await openLink(listing, params)) ?? [];
   if (!cited) return;
-  const { text, syntax, ranking, plurals, passages, filter, same_revision, sort } = cited.request;
+  const { text, syntax, ranking, plurals, passages, filter, same_revision, sort, collapse } = cited.request;
   const stages = INDEXES.map((index) => cited.stages[index]);
   const request = {
-    ...{ text, syntax, ranking, plurals, passages, same_revision },
+    ...{ text, syntax, ranking, plurals, passages, same_revision, collapse },
     filter: filter ?? {},
     sort: sort ?? { filed: "desc" },
     since: stages.map((stage) => stage.commit).join("."),
@@ -21,5 +21,5 @@ export async function showNews(listing, params, length) {
     timeout_ms: SEARCH_MS,
   };
   const when = time(stages.map((stage) => stage.commit_time).sort().at(-1));
-  await showRequest(listing, request, `Filings that have come or changed since the search of ${when} for ${describeSearch(request)}.`, length);
+  await showRequest(listing, request, `Filings that have come or changed since the search of ${when} for ${describeSearch(request)}${collapse ? `, one for each ${collapse}` : ""}.`, length);
 }

@@ -4,7 +4,7 @@ import { INDEXES, SEARCH_MS, call, session } from "./api.js";
 import { COUNTING, Counts } from "./counts.js";
 import { countFilings, showCourts } from "./courts.js";
 import { byId, count, element, notice, time } from "./dom.js";
-import { CANDIDATES, courtsOf, describeFilter, filterOf, spellings } from "./filter.js";
+import { CANDIDATES, courtsOf, describeFilter, exclusionsOf, filterOf, spellings } from "./filter.js";
 import { describeFreshness } from "./freshness.js";
 import { markCited } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
@@ -79,6 +79,7 @@ class Search {
       this.#request ??= requestOf(this.#params);
       const items = this.#addFirst(await this.#askFirst(notices));
       await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
+      await this.#noteIdleExclusions();
       while (this.#listing.length < length && this.#last.cursor) this.#add(await this.#ask(notices, { cursor: this.#last.cursor }));
     } catch (error) {
       notices.append(this.#refusal(error));
@@ -192,6 +193,7 @@ class Search {
     next?.focus({ preventScroll: true });
     note.scrollIntoView({ block: "center" });
     await this.#noteEmptyCourts();
+    await this.#noteIdleExclusions();
   }
 
   /** A link that names its commits runs its search again, under a hold. Seals since can change that ranking. */
@@ -220,6 +222,17 @@ class Search {
       const choose = element("button", { onclick: () => showCourts() }, "List the courts");
       const said = total ? notice("info", none) : notice("warning", `${none} No filing has that court. Check its spelling. `, choose);
       this.#listing.part("notices").append(said);
+    }
+  }
+
+  /** A misspelt field or value leaves nothing out, which the hits alone would not show. */
+  async #noteIdleExclusions() {
+    if (!this.#params.get("except")) return;
+    for (const { name, typed, sought } of exclusionsOf(this.#params.get("except"))) {
+      const { hits, warnings = [] } = await countFilings({ filter: { [name]: sought } });
+      if (hits.length) continue;
+      const cause = warnings.map(({ message }) => message).join(" ") || "No filing has that value.";
+      this.#listing.part("notices").append(notice("warning", `“${name}=${typed}” leaves nothing out. ${cause}`));
     }
   }
 
