@@ -23,6 +23,7 @@ impl Call for GetParkingRoom {
 }
 
 /// Has a log node add the next piece to a parked file, and sync it. After any failure the file is of no use.
+/// The last piece is the CRC-32 of all the others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParkPiece {
     pub ticket: Ticket,

@@ -5,7 +5,9 @@
 //!
 //! While the shard is away, every log node with room copies the file. An operator replaces the next disk once every node is
 //! ready. So while one disk has the last copy of a file, neither its node nor one that has just started is ready.
-//! A copy that can't be read counts as none, since they would wait for it for ever.
+//!
+//! A file ends in its CRC-32. A node verifies its copy when it starts, when it makes one, and then again and again. One that
+//! is damaged or can't be read counts as none. It stays until a sound one replaces it, as the shard may use its other pieces.
 
 use std::{
     cmp::Reverse,
@@ -18,7 +20,10 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidemark_env::{Disk, Env, Lane, disk::is_unreadable};
+use tidemark_env::{
+    Disk, Env, File, Lane,
+    disk::{checksum_of, ends_in_checksum, is_unreadable},
+};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Address, Refusal,
@@ -41,6 +46,11 @@ const PIECE_BYTES: u64 = 2 << 20;
 const PIECE_TIME: Duration = Duration::from_secs(15);
 /// How long a node that has just started waits for a silent one. By then, that one has seen for itself what it alone has.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Files that 0.4.0 or an earlier release parked lack this ending, and the checksum.
+const ENDING: &str = ".checked";
+/// Verifying rests this many times as long as it took, which leaves the disk to the log.
+const SCRUB_REST: u32 = 100;
+const LONGEST_SCRUB_REST: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Need {
@@ -64,9 +74,9 @@ struct Parked {
     is_at_risk: bool,
 }
 
-/// The read that the disk last failed, of each file that has one.
+/// The files that failed their last check or read, each with its size then. One that has grown since was still being sent.
 #[derive(Clone, Default)]
-struct BadReads(Arc<Mutex<BTreeMap<u128, ReadParked>>>);
+struct Unsound(Arc<Mutex<BTreeMap<u128, u64>>>);
 
 /// Returns whether the parked files let this node be ready.
 pub fn start(
@@ -82,25 +92,34 @@ pub fn start(
     router.route(move |call: ParkPiece, _| {
         on_disk(node.clone(), move |disk| append(disk, &path(call.ticket), &call))
     });
-    let bad_reads = BadReads::default();
-    let node = env.clone();
-    let bad = bad_reads.clone();
+    let unsound = Unsound::default();
+    let (node, known) = (env.clone(), unsound.clone());
     router.route(move |call: ReadParked, _| {
-        let bad = bad.clone();
-        on_disk(node.clone(), move |disk| bad.read(disk, call))
+        let known = known.clone();
+        on_disk(node.clone(), move |disk| known.read(disk, call))
     });
-    let node = env.clone();
-    let bad = bad_reads.clone();
+    let (has_scrubbed, mut is_scrubbed) = watch::channel(false);
+    let (node, known, may_list) = (env.clone(), unsound.clone(), is_scrubbed.clone());
     router.route(move |ListParked, _| {
-        let bad = bad.clone();
-        on_disk(node.clone(), move |disk| bad.list_others(disk))
+        let (node, known, mut may_list) = (node.clone(), known.clone(), may_list.clone());
+        async move {
+            may_list
+                .wait_for(|&may| may)
+                .await
+                .map_err(|_| Refusal::NotReady("the node is stopping".into()))?;
+            on_disk(node, move |disk| known.list_others(disk)).await
+        }
     });
-    env.spawn(bad_reads.retry(env.clone()));
+    env.spawn(unsound.clone().scrub(env.clone(), has_scrubbed));
     env.spawn(remove_unneeded(env.clone(), rpc.clone(), map.clone()));
     let files = watch::Sender::new(Vec::new());
     let (verdict, allows_ready) = watch::channel(false);
-    env.spawn(copy_needed(env.clone(), me.clone(), rpc.clone(), files.subscribe()));
-    env.spawn(keep_watch(me, rpc, map, files, verdict));
+    env.spawn(copy_needed(env.clone(), me.clone(), rpc.clone(), files.subscribe(), unsound));
+    env.spawn(async move {
+        if is_scrubbed.wait_for(|&is| is).await.is_ok() {
+            keep_watch(me, rpc, map, files, verdict).await;
+        }
+    });
     allows_ready
 }
 
@@ -113,12 +132,47 @@ async fn on_disk<T: Send + 'static>(
     outcome.map_err(|error| Refusal::InDoubt(error.to_string()))
 }
 
-fn path(Ticket { partition, id }: Ticket) -> String {
+fn path(ticket: Ticket) -> String {
+    earlier_path(ticket) + ENDING
+}
+
+/// In this order, a file is found even while it is renamed.
+fn open(disk: &dyn Disk, ticket: Ticket) -> io::Result<Arc<dyn File>> {
+    match disk.open(&earlier_path(ticket)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => disk.open(&path(ticket)),
+        outcome => outcome,
+    }
+}
+
+fn remove(disk: &dyn Disk, ticket: Ticket) -> io::Result<()> {
+    disk.remove(&earlier_path(ticket)).and_then(|()| disk.remove(&path(ticket)))
+}
+
+fn is_sound(file: &dyn File) -> io::Result<bool> {
+    ends_in_checksum(file.size()?, |offset, length| file.read_past_cache(offset, length))
+}
+
+/// Gives a file of an earlier release its checksum. Every host's copy grows alike.
+fn upgrade(disk: &dyn Disk, ticket: Ticket) -> io::Result<()> {
+    let file = match disk.open(&earlier_path(ticket)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        outcome => outcome?,
+    };
+    if !is_sound(&*disk.open(&earlier_path(ticket))?)? {
+        let size = file.size()?;
+        file.append(&checksum_of(size, |offset, length| file.read_at(offset, length))?.to_le_bytes())
+            .inspect_err(|_| drop(file.truncate(size)))?;
+    }
+    file.sync()?;
+    disk.rename(&earlier_path(ticket), &path(ticket)).and_then(|()| disk.sync_dir(FOLDER))
+}
+
+fn earlier_path(Ticket { partition, id }: Ticket) -> String {
     format!("{FOLDER}/{}-{id:032x}", u32::from(partition))
 }
 
 fn ticket_in(name: &str) -> Option<Ticket> {
-    let (partition, id) = name.split_once('-')?;
+    let (partition, id) = name.trim_end_matches(ENDING).split_once('-')?;
     Some(Ticket { partition: partition.parse::<u32>().ok()?.into(), id: u128::from_str_radix(id, 16).ok()? })
 }
 
@@ -143,13 +197,11 @@ fn append(disk: &dyn Disk, path: &str, call: &ParkPiece) -> io::Result<()> {
     disk.sync_dir(FOLDER)
 }
 
-impl BadReads {
+impl Unsound {
     fn read(&self, disk: &dyn Disk, call: ReadParked) -> io::Result<Option<Bytes>> {
         match read(disk, call) {
             Err(error) if is_unreadable(&error) => {
-                if self.0.lock().insert(call.ticket.id, call).is_none() {
-                    tracing::error!(%error, partition = %call.ticket.partition, "a parked file cannot be read");
-                }
+                self.add(call.ticket, size(disk, call.ticket), &error);
                 Ok(None)
             }
             outcome => outcome,
@@ -158,33 +210,59 @@ impl BadReads {
 
     fn list_others(&self, disk: &dyn Disk) -> io::Result<Vec<(Ticket, u64)>> {
         let mut files = list(disk)?;
-        files.retain(|(ticket, _)| !self.0.lock().contains_key(&ticket.id));
+        files.retain(|(ticket, bytes)| self.0.lock().get(&ticket.id) != Some(bytes));
         Ok(files)
     }
 
-    /// A file counts again once its disk has recovered, or another host's copy has replaced it.
-    async fn retry(self, env: Env) {
-        loop {
-            sleep(LOOK_EVERY).await;
-            let failed = self.0.lock().clone();
-            for (id, call) in failed {
-                if on_disk(env.clone(), move |disk| read(disk, call)).await.is_ok() {
-                    self.0.lock().remove(&id);
-                }
+    fn add(&self, ticket: Ticket, bytes: u64, error: &io::Error) {
+        if self.0.lock().insert(ticket.id, bytes).is_none() {
+            tracing::warn!(%error, partition = %ticket.partition, "a parked file does not count as a copy");
+        }
+    }
+
+    fn check_all(&self, disk: &dyn Disk) -> io::Result<()> {
+        let files = list(disk)?;
+        self.0.lock().retain(|id, _| files.iter().any(|(ticket, _)| ticket.id == *id));
+        for (ticket, _) in files {
+            let (upgraded, bytes) = (upgrade(disk, ticket), size(disk, ticket));
+            match upgraded.and_then(|()| verify(disk, &path(ticket))) {
+                Ok(()) => _ = self.0.lock().remove(&ticket.id),
+                Err(error) => self.add(ticket, bytes, &error),
             }
+        }
+        Ok(())
+    }
+
+    async fn scrub(self, env: Env, has_scrubbed: watch::Sender<bool>) {
+        loop {
+            let (began, known) = (Instant::now(), self.clone());
+            if let Err(error) = on_disk(env.clone(), move |disk| known.check_all(disk)).await {
+                tracing::warn!(%error, "cannot list the parked files");
+            } else {
+                has_scrubbed.send_replace(true);
+            }
+            sleep((began.elapsed() * SCRUB_REST).clamp(LOOK_EVERY, LONGEST_SCRUB_REST)).await;
         }
     }
 }
 
+fn verify(disk: &dyn Disk, path: &str) -> io::Result<()> {
+    is_sound(&*disk.open(path)?)?.then_some(()).ok_or_else(|| io::Error::other("it is unfinished or damaged"))
+}
+
+fn size(disk: &dyn Disk, ticket: Ticket) -> u64 {
+    open(disk, ticket).and_then(|file| file.size()).unwrap_or(0)
+}
+
 fn read(disk: &dyn Disk, call: ReadParked) -> io::Result<Option<Bytes>> {
-    match disk.open(&path(call.ticket)).and_then(|file| file.read_at(call.offset, call.length as usize)) {
+    match open(disk, call.ticket).and_then(|file| file.read_at(call.offset, call.length as usize)) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
         outcome => outcome.map(Some),
     }
 }
 
 fn list(disk: &dyn Disk) -> io::Result<Vec<(Ticket, u64)>> {
-    let sized = |ticket| (ticket, disk.open(&path(ticket)).and_then(|file| file.size()).unwrap_or(0));
+    let sized = |ticket| (ticket, size(disk, ticket));
     Ok(disk.list(FOLDER)?.iter().filter_map(|name| ticket_in(name)).map(sized).collect())
 }
 
@@ -194,7 +272,7 @@ async fn remove_unneeded(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap
         for (ticket, _) in on_disk(env.clone(), list).await.unwrap_or_default() {
             let map = map.borrow().clone();
             if need(&map, ticket, &reliances(&rpc, &map, ticket).await) == Need::None
-                && let Err(error) = on_disk(env.clone(), move |disk| disk.remove(&path(ticket))).await
+                && let Err(error) = on_disk(env.clone(), move |disk| remove(disk, ticket)).await
             {
                 tracing::warn!(%error, "cannot remove a parked file");
             }
@@ -258,7 +336,7 @@ async fn survey(me: &Address, rpc: &Rpc, map: &ClusterMap) -> (Vec<Parked>, bool
 }
 
 /// Copies the files whose shards are away, and those that are at risk while their shards fetch them back.
-async fn copy_needed(env: Env, me: Address, rpc: Rpc, found: watch::Receiver<Vec<Parked>>) {
+async fn copy_needed(env: Env, me: Address, rpc: Rpc, found: watch::Receiver<Vec<Parked>>, unsound: Unsound) {
     let remove_draft = || on_disk(env.clone(), |disk| disk.remove(DRAFT));
     let _ = remove_draft().await;
     let mut earlier = Vec::new();
@@ -272,7 +350,10 @@ async fn copy_needed(env: Env, me: Address, rpc: Rpc, found: watch::Receiver<Vec
                 continue;
             }
             for host in &file.hosts {
-                let Err(error) = copy(&env, &rpc, host, file.ticket, file.bytes).await else { break };
+                let Err(error) = copy(&env, &rpc, host, file.ticket, file.bytes).await else {
+                    unsound.0.lock().remove(&file.ticket.id);
+                    break;
+                };
                 tracing::warn!(%error, from = %host, "cannot copy a parked file");
                 let _ = remove_draft().await;
             }
@@ -291,8 +372,13 @@ async fn copy(env: &Env, rpc: &Rpc, host: &Address, ticket: Ticket, bytes: u64) 
         let call = ParkPiece { ticket, offset, piece, later_bytes };
         on_disk(env.clone(), move |disk| append(disk, DRAFT, &call)).await?;
     }
-    on_disk(env.clone(), move |disk| disk.rename(DRAFT, &path(ticket)).and_then(|()| disk.sync_dir(FOLDER)))
-        .await
+    on_disk(env.clone(), move |disk| {
+        verify(disk, DRAFT)?;
+        disk.rename(DRAFT, &path(ticket))?;
+        disk.remove(&earlier_path(ticket))?;
+        disk.sync_dir(FOLDER)
+    })
+    .await
 }
 
 async fn reliances(rpc: &Rpc, map: &ClusterMap, ticket: Ticket) -> Vec<Reliance> {

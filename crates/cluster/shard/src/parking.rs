@@ -7,7 +7,8 @@
 //! 3. Before the store opens, the file is fetched if it is missing, and the note is removed.
 //!
 //! The file is encrypted, and only the note has the key. So a host keeps nothing that a later erasure must reach: the
-//! content is gone with the note, and until then it counts as being on this shard's disk.
+//! content is gone with the note, and until then it counts as being on this shard's disk. A plain CRC-32 of the
+//! encrypted bytes follows them, by which a host can verify its copy.
 
 use std::{io, ops::Range, time::Duration};
 
@@ -122,7 +123,7 @@ pub(crate) async fn park(
         .min(file.old_bytes)
         .max(file.old_bytes / MOST_PARTS)
         .next_multiple_of(PIECE_BYTES);
-    let mut offset = 0;
+    let (mut offset, mut checksum) = (0, crc32fast::Hasher::new());
     while offset == 0 || offset < parked.bytes {
         let build = build.clone();
         let build = move || build(offset..offset + part_bytes);
@@ -130,10 +131,13 @@ pub(crate) async fn park(
             shard.meter.run(Lane::Compact(file.index), Work::Compact(file.index), build).await?;
         parked.bytes = bytes;
         for piece in part.chunks(PIECE_BYTES as usize) {
-            parked.send(shard, offset / PIECE_BYTES, part.slice_ref(piece)).await?;
+            let encrypted = parked.encrypt(shard, offset / PIECE_BYTES, part.slice_ref(piece)).await;
+            checksum.update(&encrypted);
+            parked.send(shard, offset / PIECE_BYTES, encrypted).await?;
             offset += piece.len() as u64;
         }
     }
+    parked.send(shard, parked.pieces(), Bytes::copy_from_slice(&checksum.finalize().to_le_bytes())).await?;
     try_join_all(parked.hosts.iter().map(|host| parked.verify(shard, host))).await?;
     Ok(parked)
 }
@@ -156,17 +160,21 @@ impl Parked {
         (LessSafeKey::new(key), Nonce::assume_unique_for_key(nonce))
     }
 
-    async fn send(&self, shard: &Shard, piece: u64, contents: Bytes) -> Result<(), CallError> {
+    async fn encrypt(&self, shard: &Shard, piece: u64, contents: Bytes) -> Bytes {
         let (key, nonce) = self.cipher(piece);
         let encrypt = move || {
             let mut bytes = contents.to_vec();
             key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes).expect("a piece is small");
             Bytes::from(bytes)
         };
+        shard.env.run(Lane::Heavy, encrypt).await
+    }
+
+    async fn send(&self, shard: &Shard, piece: u64, bytes: Bytes) -> Result<(), CallError> {
         let call = ParkPiece {
             ticket: self.ticket,
             offset: self.offset_of(piece),
-            piece: shard.env.run(Lane::Heavy, encrypt).await,
+            piece: bytes,
             later_bytes: self.offset_of(self.pieces()).saturating_sub(self.offset_of(piece + 1)),
         };
         let deadline = Instant::now() + PIECE_TIME;

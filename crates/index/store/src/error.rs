@@ -10,6 +10,9 @@ pub enum StoreError {
     /// Wipe the store and fill it again from a peer or the log.
     #[error("{file} is damaged: {cause}")]
     Damaged { file: String, cause: String },
+    /// The store can't go on, but its files may be sound. Opening it again will tell.
+    #[error("a read of {file} failed: {cause}")]
+    FailedRead { file: String, cause: String },
     /// The file is sound, and must be left alone.
     #[error("{file} has format version {version}, newer than this program reads; upgrade tidemark")]
     Newer { file: String, version: u32 },

@@ -1,6 +1,9 @@
 //! The store as a whole: opening, positions and upkeep.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -90,8 +93,8 @@ pub struct Store {
     pub(crate) tabler: Tabler,
     pub(crate) links: Links,
     pub(crate) cards: Cards,
-    /// The path of the file last scrubbed.
-    scrubbed: Mutex<String>,
+    /// The files that this round of scrubbing has yet to verify, each with its index unless it is the cold store's.
+    unscrubbed: Mutex<BTreeMap<String, Option<Index>>>,
     /// How many of the writes by other programs have been looked into.
     pub(crate) verified_writes: AtomicU64,
     pub(crate) verifying_writes: Mutex<()>,
@@ -128,7 +131,7 @@ impl Store {
             long_texts: LongTexts::default(),
             links: Links::default(),
             cards: Cards::default(),
-            scrubbed: Mutex::default(),
+            unscrubbed: Mutex::default(),
             verified_writes: AtomicU64::new(0),
             verifying_writes: Mutex::default(),
         };
@@ -293,21 +296,22 @@ impl Store {
     }
 
     /// Verifies one file against its checksum, on the device and as it is mapped. Successive calls go round them all.
+    ///
+    /// A round takes only the files that were there when it began, so it ends however quickly new ones are saved.
     pub fn scrub(&self) -> Result<(), StoreError> {
-        let mut scrubbed = self.scrubbed.lock();
-        let next_after = |after: &str| {
-            let next =
-                |index| Some((with_index!(self, index, |store| store.path_after(after))?, Some(index)));
-            let cold = self.documents.tombstones.cold();
-            let of_cold = cold.paths().filter(|path| path.as_str() > after).map(|path| (path, None));
-            Index::ALL.into_iter().filter_map(next).chain(of_cold).min()
-        };
-        let next = next_after(&scrubbed);
-        if next.is_none() {
-            self.scrub_recoveries()?;
+        let mut unscrubbed = self.unscrubbed.lock();
+        let mut files =
+            BTreeMap::from_iter(self.documents.tombstones.cold().paths().map(|path| (path, None)));
+        for index in Index::ALL {
+            let paths = with_index!(self, index, |store| store.paths());
+            files.extend(paths.into_iter().map(|path| (path, Some(index))));
         }
-        let Some((path, index)) = next.or_else(|| next_after("")) else { return Ok(()) };
-        scrubbed.clone_from(&path);
+        unscrubbed.retain(|path, _| files.contains_key(path));
+        if unscrubbed.is_empty() {
+            self.scrub_recoveries()?;
+            *unscrubbed = files;
+        }
+        let Some((path, index)) = unscrubbed.pop_first() else { return Ok(()) };
         match index {
             Some(index) => with_index!(self, index, |store| store.scrub(&path)),
             None => self.scrub_tombstones(&path),

@@ -8,6 +8,7 @@
 //! or kept in part.
 
 mod cache_room;
+mod checksum;
 mod memory;
 mod page_ins;
 mod ranking;
@@ -23,6 +24,7 @@ mod witness;
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+pub use checksum::{checksum_of, ends_in_checksum};
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;
 pub use resident::{cached_parts, lock_in_memory, unlock_in_memory};

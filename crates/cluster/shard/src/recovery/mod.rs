@@ -113,7 +113,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
                 | Ended::Rejoined
                 | Ended::Replacing(..)
                 | Ended::Diverged(..)
-                | Ended::Store(StoreError::Io { .. })
+                | Ended::Store(StoreError::Io { .. } | StoreError::FailedRead { .. })
         );
         unsettled = keeps_files.then_some(partition);
         match ended {
@@ -122,7 +122,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
                 just_cleaned = rewriting::replace_file(shard, partition, *swap, goal).await
             }
             Ended::Store(error @ (StoreError::Newer { .. } | StoreError::Mismatch(_))) => return Err(error),
-            Ended::Store(StoreError::Io { .. }) => sleep(RETRY_PAUSE).await,
+            Ended::Store(StoreError::Io { .. } | StoreError::FailedRead { .. }) => sleep(RETRY_PAUSE).await,
             Ended::Store(StoreError::Damaged { .. })
             | Ended::LeftBehind(_)
             | Ended::Empty

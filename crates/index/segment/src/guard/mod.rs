@@ -26,9 +26,12 @@ mod reads;
 mod restoring;
 mod witnessing;
 
-use std::sync::{
-    Arc, OnceLock, Weak,
-    atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed},
+use std::{
+    io,
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 pub(crate) use checksums::{BLOCK_BYTES, SECTION as CHECKSUMS};
@@ -52,7 +55,8 @@ const NEVER: u64 = u64::MAX;
 /// Knows whether any of a store's files has been found damaged, and whether they are being paged in.
 pub struct Guard {
     disk: Arc<dyn Disk>,
-    damaged: OnceLock<String>,
+    /// With the error, if the file could not be read at all.
+    damaged: OnceLock<(String, Option<io::Error>)>,
     /// The clock by which a page counts as lately used.
     tick: AtomicU8,
     is_paging: AtomicBool,
@@ -85,11 +89,21 @@ impl Guard {
 
     /// The path of the first such file.
     pub fn damaged(&self) -> Option<&str> {
-        self.damaged.get().map(String::as_str)
+        self.damaged.get().map(|(path, _)| path.as_str())
     }
 
     pub fn condemn(&self, path: &str) {
-        self.damaged.get_or_init(|| path.into());
+        self.damaged.get_or_init(|| (path.into(), None));
+    }
+
+    /// Stops the store as damage does, since a job has gone on without those bytes. But the file may well be sound.
+    pub fn note_failed_read(&self, path: &str, error: io::Error) {
+        self.damaged.get_or_init(|| (path.into(), Some(error)));
+    }
+
+    /// The error, if all that is known against the [damaged](Self::damaged) file is that a read of it failed.
+    pub fn failed_read(&self) -> Option<&io::Error> {
+        self.damaged.get()?.1.as_ref()
     }
 
     /// How much jobs have had to verify of what they read. It stands still while the data is in memory.

@@ -285,9 +285,9 @@ impl<F: IndexFormat> IndexStore<F> {
         Ok(())
     }
 
-    /// The path of the saved file that comes next after `after`.
-    pub fn path_after(&self, after: &str) -> Option<String> {
-        self.saved_paths(&self.saved.lock()).filter(|path| path.as_str() > after).min()
+    /// Those of the files that are saved just now.
+    pub fn paths(&self) -> Vec<String> {
+        self.saved_paths(&self.saved.lock()).collect()
     }
 
     /// Opens a saved file, unless it has been replaced.

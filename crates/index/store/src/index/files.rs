@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index};
 use tidemark_env::{
     Disk, File,
-    disk::{HUGE_PAGE_BYTES, folder_of},
+    disk::{ends_in_checksum, folder_of},
 };
 use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Assignment, Generation};
@@ -158,16 +158,7 @@ fn verify_reads(
     file: &dyn File,
     read: impl Fn(u64, usize) -> io::Result<Bytes>,
 ) -> Result<(), StoreError> {
-    const CHUNK_BYTES: u64 = HUGE_PAGE_BYTES as u64;
-    let matches = || -> io::Result<bool> {
-        let Some(covered) = file.size()?.checked_sub(4) else { return Ok(false) };
-        let mut checksum = crc32fast::Hasher::new();
-        for offset in (0..covered).step_by(CHUNK_BYTES as usize) {
-            checksum.update(&read(offset, CHUNK_BYTES.min(covered - offset) as usize)?);
-        }
-        Ok(read(covered, 4)?[..] == checksum.finalize().to_le_bytes())
-    };
-    if matches().map_err(StoreError::io(path))? {
+    if file.size().and_then(|size| ends_in_checksum(size, read)).map_err(StoreError::io(path))? {
         Ok(())
     } else {
         Err(StoreError::damaged(path)(Damaged::Checksum))

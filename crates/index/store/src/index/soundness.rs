@@ -22,7 +22,11 @@ pub fn checked_in_order<T: 'static>(guard: &Guard, job: impl FnOnce() -> T) -> R
 }
 
 fn ensure_sound(guard: &Guard) -> Result<(), StoreError> {
-    guard.damaged().map_or(Ok(()), |path| Err(StoreError::damaged(path)(Damaged::Checksum)))
+    let Some(path) = guard.damaged() else { return Ok(()) };
+    Err(match guard.failed_read() {
+        Some(error) => StoreError::FailedRead { file: path.into(), cause: error.to_string() },
+        None => StoreError::damaged(path)(Damaged::Checksum),
+    })
 }
 
 impl Store {

@@ -12,7 +12,7 @@ use tidemark_env::{Disk, state_file};
 use tidemark_segment::Guard;
 
 use super::{Deleted, TombstoneFile, deleted::united};
-use crate::StoreError;
+use crate::{StoreError, index};
 
 pub const FOLDER: &str = "store/tombstones";
 pub const MANIFEST: &str = "store/tombstones/manifest";
@@ -73,13 +73,16 @@ impl<F> Cold<F> {
 }
 
 impl Cold {
-    /// Reads the manifest, and the directory at the end of each file. With no manifest it is empty.
+    /// Verifies each file, since an open store counts as a copy, and keeps only its directory. With no manifest it is empty.
     pub fn open(disk: &dyn Disk, guard: &Arc<Guard>) -> Result<Self, StoreError> {
         let manifest: Option<Cold<u64>> =
             state_file::load(disk, MANIFEST, VERSION).map_err(StoreError::state_file(MANIFEST))?;
         let manifest = manifest.unwrap_or_default();
         if manifest.stacks.is_empty() {
             return Err(StoreError::Damaged { file: MANIFEST.into(), cause: "it has no stack".into() });
+        }
+        for path in manifest.files().copied().map(file_path) {
+            index::verify_on_device(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
         }
         manifest.try_map(|&number| TombstoneFile::open(disk, guard, number).map(Arc::new))
     }

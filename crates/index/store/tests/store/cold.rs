@@ -237,14 +237,11 @@ fn damage_to_a_cold_file_is_found_by_scrubbing_and_by_a_look_up_and_revives_noth
     let (mut history, disk, store) = aged();
     let view = history.view();
     history.commit_to_all((0..600).map(|document| put(document, 5)));
-    let paths =
-        disk.snapshot().into_keys().filter(|path| path.starts_with("store/tombstones") && path != MANIFEST);
-    // The oldest is in a stack.
-    let path = paths.min().unwrap();
+    let path = stacked_file(&disk);
     for is_written in [false, true] {
         let disk = copy_of(&store);
-        disk.flip_bit(&path, 20).unwrap();
         let copy = open(&disk);
+        disk.flip_bit(&path, 20).unwrap();
         let found = (0..200).find_map(|_| copy.scrub().err());
         assert!(matches!(found, Some(StoreError::Damaged { file, .. }) if file == path));
         if is_written {
@@ -256,4 +253,58 @@ fn damage_to_a_cold_file_is_found_by_scrubbing_and_by_a_look_up_and_revives_noth
     }
     let standings = store.standings(&GetStandings { view, keys: vec![key(0)] });
     assert_eq!(standings.unwrap()[0].sealed, Revision(5));
+}
+
+fn cold_files(disk: &MemoryDisk) -> impl Iterator<Item = String> {
+    disk.snapshot().into_keys().filter(|path| path.ends_with(".tombstones"))
+}
+
+/// The oldest is in a stack.
+fn stacked_file(disk: &MemoryDisk) -> String {
+    cold_files(disk).min().unwrap()
+}
+
+#[test]
+fn a_store_does_not_open_with_damage_in_any_cold_file() {
+    let (_, disk, store) = aged();
+    for path in cold_files(&disk) {
+        let disk = copy_of(&store);
+        disk.flip_bit(&path, 20).unwrap();
+        let error = Store::open(Arc::new(disk), eager_config()).err();
+        assert!(
+            matches!(&error, Some(StoreError::Damaged { file, .. }) if *file == path),
+            "{path}: {error:?}"
+        );
+    }
+}
+
+#[test]
+fn scrubbing_reaches_the_cold_files_although_a_segment_is_saved_after_each_of_its_steps() {
+    let (mut history, disk, store) = aged();
+    let path = stacked_file(&disk);
+    disk.rot_under_cache(&path, 2).unwrap();
+    let found = (0..disk.snapshot().len() as u32).find_map(|step| {
+        history.commit_to_all([put(50_000 + step, 1)]);
+        history.feed(&store);
+        store.checkpoint(Index::Dense).unwrap();
+        store.scrub().err()
+    });
+    assert!(matches!(&found, Some(StoreError::Damaged { file, .. }) if *file == path), "{found:?}");
+}
+
+#[test]
+fn a_failed_read_of_a_cold_file_is_not_taken_for_damage_and_revives_nothing() {
+    let (mut history, disk, store) = aged();
+    let path = stacked_file(&disk);
+    disk.set_bad_sector(&path, Some(0)).unwrap();
+    history.commit_to_all((0..600).map(|document| put(document, 5)));
+    history.feed(&store);
+    let error = store.checkpoint(Index::Keyword).err();
+    assert!(matches!(&error, Some(StoreError::FailedRead { file, .. }) if *file == path), "{error:?}");
+
+    disk.set_bad_sector(&path, None).unwrap();
+    drop(store);
+    let store = open(&disk);
+    history.feed(&store);
+    assert_deleted(&store, history.view(), 0..600, Some(5));
 }

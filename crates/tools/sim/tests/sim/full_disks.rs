@@ -460,6 +460,51 @@ async fn log_nodes_are_not_all_ready_while_one_disk_has_the_last_copy_of_a_parke
     assert_erased_and_whole(&cluster, &client).await;
 }
 
+/// Restarts a log node with its parked file changed, and waits until every log node is ready.
+async fn return_with(cluster: &Arc<Cluster>, log: &Address, change: impl FnOnce(&mut DiskImage, String)) {
+    cluster.cut_power(log);
+    let mut image = cluster.bed.disk(log).snapshot();
+    let path = image.keys().find(|path| path.starts_with("parked/")).unwrap().clone();
+    change(&mut image, path);
+    cluster.bed.disk(log).restore(&image);
+    cluster.boot(log);
+    let logs = cluster.with_role(Role::Log);
+    let are_ready = async || logs.iter().all(|log| cluster.is_ready(log)).then_some(()).ok_or("not ready");
+    within(seconds(60), are_ready).await.unwrap();
+    sleep(seconds(10)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_a_parked_file_is_mended_and_not_passed_on() {
+    let (cluster, client, shard) = lone_replica_in_the_swap(0).await;
+    let logs = cluster.with_role(Role::Log);
+    within(seconds(30), async || (hosts(&cluster) == logs).then_some(()).ok_or("uncopied")).await.unwrap();
+    return_with(&cluster, &logs[0], |image, path| image.get_mut(&path).unwrap()[0] ^= 1).await;
+    for log in &logs[1..] {
+        return_with(&cluster, log, |image, _| image.clear()).await;
+    }
+    cluster.boot(&shard);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_was_parked_without_a_checksum_is_still_copied_and_fetched() {
+    let (cluster, client, shard) = lone_replica_in_the_swap(0).await;
+    let logs = cluster.with_role(Role::Log);
+    within(seconds(30), async || (hosts(&cluster) == logs).then_some(()).ok_or("uncopied")).await.unwrap();
+    return_with(&cluster, &logs[0], |image, path| {
+        let bytes = image.remove(&path).unwrap();
+        image.insert(path.strip_suffix(".checked").unwrap().into(), bytes[..bytes.len() - 4].to_vec());
+        logs[1..].iter().for_each(|log| cluster.bed.disk(log).remove("parked").unwrap());
+    })
+    .await;
+    return_with(&cluster, &logs[0], |image, _| image.clear()).await;
+    cluster.boot(&shard);
+    until_erased(&client).await;
+    assert_erased_and_whole(&cluster, &client).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_unreadable_last_copy_of_a_parked_file_holds_no_log_node_back_and_is_copied_once_it_reads() {
     let (cluster, client, shard) = lone_replica_in_the_swap(0).await;

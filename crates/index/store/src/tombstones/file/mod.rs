@@ -90,7 +90,7 @@ fn verified(part: &[u8]) -> Option<&[u8]> {
     (crc32fast::hash(contents) == u32::from_le_bytes(*checksum)).then_some(contents)
 }
 
-/// A read that fails condemns the store and finds nothing, so every use must be a checked job.
+/// A read that fails stops the store and finds nothing, so every use must be a checked job.
 pub struct TombstoneFile {
     pub number: u64,
     pub bytes: u64,
@@ -193,7 +193,8 @@ impl TombstoneFile {
 
     fn read(&self, Range { start, end }: Range<u64>) -> Option<Bytes> {
         let length = end.checked_sub(start).filter(|_| end <= self.bytes)?;
-        self.file.read_at(start, length as usize).ok()
+        let read = self.file.read_at(start, length as usize);
+        read.map_err(|error| self.guard.note_failed_read(&cold::file_path(self.number), error)).ok()
     }
 
     fn or_condemn<T>(&self, read: Option<T>) -> Option<T> {
@@ -269,7 +270,7 @@ mod tests {
         let all = random_documents(150, hashed);
         let (disk, _) = written(&all);
         let path = cold::file_path(1);
-        // Only scrubbing and copying read the last checksum.
+        // Only a check of the whole file reads the last checksum.
         for bit in (0..(disk.read(&path).unwrap().len() as u64 - 4) * 8).step_by(7) {
             let guard = Arc::new(Guard::new(Arc::new(disk.clone())));
             disk.flip_bit(&path, bit).unwrap();
