@@ -39,7 +39,9 @@ fn main() {
     let court = Restriction { courts: vec![7], ..Default::default() };
     for restriction in [court, Restriction { filed: Some((Day(9000), Day(11_000))), ..Default::default() }] {
         let filter = restriction.filter();
-        time(&format!("{restriction:?} to a test of one row"), || segment.matcher(&filter));
-        time(&format!("{restriction:?} to a bitmap"), || segment.matcher(&filter).rows());
+        time(&format!("{restriction:?} to a test of one row"), || {
+            segment.matcher(&filter, &|| false).unwrap()
+        });
+        time(&format!("{restriction:?} to a bitmap"), || segment.matcher(&filter, &|| false).unwrap().rows());
     }
 }

@@ -13,12 +13,17 @@ use tidemark_core::{
     spelling::{self, DAY_BYTES},
 };
 
+use tidemark_segment::Stopped;
 use tidemark_text::{Query, Syntax};
 
 use crate::{FieldWords, compound::Compound, likeness, segment::Field, term};
 
 /// The terms for each of [`Shapes::starts`].
 const SPACING: usize = 8;
+/// Testing terms of this size in all takes well under a millisecond.
+const BYTES_BETWEEN_CHECKS: usize = 8 << 10;
+/// Seeking a value, or passing a run of terms, takes about as long as testing this much.
+const STEP_BYTES: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Shape {
@@ -46,7 +51,13 @@ pub(crate) struct Shapes {
 }
 
 /// A filter with its values spelled as terms, which is done once for all segments.
-pub struct Sought<'f>(pub(crate) Vec<(&'f str, SoughtTerms<'f>)>, pub(crate) Vec<Compound<'f>>);
+///
+/// It carries its search's `stop`, so no filter can be put to a segment without one.
+pub struct Sought<'f> {
+    pub(crate) fields: Vec<(&'f str, SoughtTerms<'f>)>,
+    pub(crate) compounds: Vec<Compound<'f>>,
+    stop: &'f dyn Fn() -> bool,
+}
 
 pub(crate) enum SoughtTerms<'f> {
     AnyOf(Vec<SoughtValue<'f>>),
@@ -76,7 +87,7 @@ pub(crate) struct SoughtRange {
 }
 
 impl<'f> Sought<'f> {
-    pub fn new(filter: &'f Filter) -> Self {
+    pub fn new(filter: &'f Filter, stop: &'f dyn Fn() -> bool) -> Self {
         let mut fields = Vec::with_capacity(filter.0.len());
         let mut compounds = Vec::new();
         for (name, condition) in &filter.0 {
@@ -93,26 +104,28 @@ impl<'f> Sought<'f> {
                     add(SoughtTerms::Words(Query::parse(text, Syntax::Legal).unwrap_or_default().into()))
                 }
                 Condition::Exists => add(SoughtTerms::Every),
-                Condition::Not(filter) => compounds.push(Compound::Not(Self::new(filter))),
-                Condition::Any(filters) => {
-                    compounds.push(Compound::Any(filters.iter().map(Self::new).collect()))
-                }
+                Condition::Not(filter) => compounds.push(Compound::Not(Self::new(filter, stop))),
+                Condition::Any(filters) => compounds
+                    .push(Compound::Any(filters.iter().map(|filter| Self::new(filter, stop)).collect())),
             }
         }
-        Self(fields, compounds)
+        Self { fields, compounds, stop }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Stopped> {
+        if (self.stop)() { Err(Stopped) } else { Ok(()) }
     }
 
     /// Whether it has a `$not` or an `$any`. Only a [`crate::Matcher`] applies those, so a row that passes the tests of
     /// all its fields may still fail.
     pub fn has_compounds(&self) -> bool {
-        !self.1.is_empty()
+        !self.compounds.is_empty()
     }
 
     pub(crate) fn or_in_doubt(self) -> Self {
-        Self(
-            self.0.into_iter().map(|(name, terms)| (name, SoughtTerms::OrInDoubt(terms.into()))).collect(),
-            self.1,
-        )
+        let fields =
+            self.fields.into_iter().map(|(name, terms)| (name, SoughtTerms::OrInDoubt(terms.into())));
+        Self { fields: fields.collect(), ..self }
     }
 }
 
@@ -147,9 +160,18 @@ impl SoughtRange {
 
 impl SoughtTerms<'_> {
     /// The places of the field's terms that meet the condition, as ranges that are disjoint and not empty.
-    pub fn in_field(&self, field: &Field<'_>) -> Vec<Range<usize>> {
-        let mut search = Search { field, shapes: field.shapes(), found: Vec::new() };
+    pub fn in_field(&self, field: &Field<'_>, whole: &Sought<'_>) -> Result<Vec<Range<usize>>, Stopped> {
+        whole.check()?;
+        let mut search = Search {
+            field,
+            shapes: field.shapes(),
+            found: Vec::new(),
+            whole,
+            unchecked_bytes: 0,
+            outcome: Ok(()),
+        };
         search.terms(self);
+        search.outcome?;
         let mut found = search.found;
         found.retain(|range| !range.is_empty());
         found.sort_unstable_by_key(|range| range.start);
@@ -158,7 +180,7 @@ impl SoughtTerms<'_> {
             kept.end = if touches { kept.end.max(next.end) } else { kept.end };
             touches
         });
-        found
+        Ok(found)
     }
 }
 
@@ -195,17 +217,40 @@ struct Search<'a> {
     field: &'a Field<'a>,
     shapes: &'a Shapes,
     found: Vec<Range<usize>>,
+    whole: &'a Sought<'a>,
+    unchecked_bytes: usize,
+    /// After a stop every loop ends at once, and `found` is of no use.
+    outcome: Result<(), Stopped>,
 }
 
 impl Search<'_> {
+    /// Counts the work that is about to be done, and says whether to do it.
+    fn may_spend(&mut self, bytes: usize) -> bool {
+        self.unchecked_bytes += bytes;
+        if self.unchecked_bytes >= BYTES_BETWEEN_CHECKS {
+            self.unchecked_bytes = 0;
+            self.outcome = self.outcome.and_then(|()| self.whole.check());
+        }
+        self.outcome.is_ok()
+    }
+
     fn terms(&mut self, sought: &SoughtTerms<'_>) {
         match sought {
-            SoughtTerms::AnyOf(values) => values.iter().for_each(|value| self.value(value)),
+            SoughtTerms::AnyOf(values) => {
+                for value in values {
+                    if self.may_spend(STEP_BYTES) {
+                        self.value(value);
+                    }
+                }
+            }
             SoughtTerms::Range(range) => self.range(range),
             SoughtTerms::Words(query) => {
-                let places =
-                    FieldWords::of(*self.field).matching(query, &|| Ok(())).expect("nothing stops it");
-                self.found.extend(places.into_iter().map(|place| place as usize..place as usize + 1));
+                match FieldWords::of(*self.field).matching(query, &|| self.whole.check()) {
+                    Ok(places) => {
+                        self.found.extend(places.into_iter().map(|it| it as usize..it as usize + 1))
+                    }
+                    Err(stopped) => self.outcome = Err(stopped),
+                }
             }
             SoughtTerms::Every => self.found.push(0..self.field.term_count()),
             SoughtTerms::OrInDoubt(inner) => {
@@ -301,6 +346,9 @@ impl Search<'_> {
             [places.clone(), wider.unwrap_or(places)]
         });
         for (shape, run) in &shapes.runs {
+            if !self.may_spend(STEP_BYTES) {
+                return;
+            }
             let clip = |places: &Range<usize>| places.start.max(run.start)..places.end.min(run.end);
             match (shape, &plain, &days) {
                 (Shape::Figure | Shape::Word, Some(plain), _) => self.found.push(clip(plain)),
@@ -320,8 +368,18 @@ impl Search<'_> {
     }
 
     fn test(&mut self, places: impl Iterator<Item = usize>, passes: impl Fn(&Scalar) -> bool) {
-        let passing = places.filter(|&place| passes(&term::to_scalar(self.field.term(place))));
-        self.found.extend(passing.map(|place| place..place + 1));
+        for place in places {
+            let term = self.field.term(place);
+            if !self.may_spend(term.len()) {
+                return;
+            }
+            if passes(&term::to_scalar(term)) {
+                match self.found.last_mut().filter(|last| last.start < place && last.end == place) {
+                    Some(last) => last.end += 1,
+                    None => self.found.push(place..place + 1),
+                }
+            }
+        }
     }
 
     /// The terms among `all`, which are those of the ends' kind, whose first `compared_bytes` lie between two ends.

@@ -3,9 +3,11 @@
 use std::{cell::OnceCell, ops::Range};
 
 use fixedbitset::FixedBitSet;
+use tidemark_segment::Stopped;
 
 use crate::{
     FieldsSegment, PIECE_ROWS, Sought,
+    dictionary::SoughtTerms,
     segment::Field,
     sweep::{Codes, Column},
 };
@@ -38,15 +40,16 @@ impl FieldsSegment {
     pub fn tests_of<'f>(
         &self,
         sought: &Sought<'f>,
-    ) -> impl Iterator<Item = (&'f str, Option<FieldTest<'_>>)> {
-        sought.0.iter().map(|(name, condition)| {
-            let test = self.field(name).and_then(|field| {
-                let terms = Some(condition.in_field(&field)).filter(|terms| !terms.is_empty())?;
+    ) -> Result<Vec<(&'f str, Option<FieldTest<'_>>)>, Stopped> {
+        let test = |name, condition: &SoughtTerms<'_>| {
+            let Some(field) = self.field(name) else { return Ok(None) };
+            let terms = condition.in_field(&field, sought)?;
+            Ok((!terms.is_empty()).then(|| {
                 let codes = field.column().map(|_| Codes::new(&terms));
-                Some(FieldTest { field, terms, codes, rows: OnceCell::new() })
-            });
-            (*name, test)
-        })
+                FieldTest { field, terms, codes, rows: OnceCell::new() }
+            }))
+        };
+        sought.fields.iter().map(|(name, condition)| Ok((*name, test(name, condition)?))).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::Filter;
-use tidemark_segment::{GROUP_ROWS, RowFilter, prefetch};
+use tidemark_segment::{GROUP_ROWS, RowFilter, Stopped, prefetch};
 
 use crate::{
     FieldsSegment, Sought,
@@ -80,32 +80,35 @@ struct Sieve {
 }
 
 impl FieldsSegment {
-    pub fn matcher(&self, filter: &Filter) -> Matcher<'_> {
-        self.matcher_of(&Sought::new(filter))
+    pub fn matcher(&self, filter: &Filter, stop: &dyn Fn() -> bool) -> Result<Matcher<'_>, Stopped> {
+        self.matcher_of(&Sought::new(filter, stop))
     }
 
     /// The rows that don't match, but would by another reading of a value. It may read every value of a field.
-    pub fn rows_in_doubt(&self, filter: &Filter) -> FixedBitSet {
-        let mut rows = self.matcher_of(&Sought::new(filter).or_in_doubt()).rows();
-        rows.difference_with(&self.matcher(filter).rows());
-        rows
+    pub fn rows_in_doubt(&self, filter: &Filter, stop: &dyn Fn() -> bool) -> Result<FixedBitSet, Stopped> {
+        let mut rows = self.matcher_of(&Sought::new(filter, stop).or_in_doubt())?.rows();
+        rows.difference_with(&self.matcher(filter, stop)?.rows());
+        Ok(rows)
     }
 
     /// Takes a few dictionary searches for a column, and a step for each matching row of any other field.
-    pub fn matcher_of(&self, sought: &Sought<'_>) -> Matcher<'_> {
+    pub fn matcher_of(&self, sought: &Sought<'_>) -> Result<Matcher<'_>, Stopped> {
         let (rows, mut tests) = (self.rows(), Vec::new());
         let mut listed: Option<(usize, FixedBitSet)> = None;
-        for (name, condition) in &sought.0 {
-            let wanted = self.unnoted_field(name).map(|field| (field, condition.in_field(&field)));
+        for (name, condition) in &sought.fields {
+            let wanted = self
+                .unnoted_field(name)
+                .map(|field| Ok((field, condition.in_field(&field, sought)?)))
+                .transpose()?;
             let Some((field, terms)) = wanted.filter(|(_, terms)| !terms.is_empty()) else {
-                return Matcher {
+                return Ok(Matcher {
                     rows,
                     at_most: 0,
                     share: 0.0,
                     tests: vec![Test::Rows(FixedBitSet::new())],
                     groups: OnceCell::new(),
                     asked_through: Cell::new(0),
-                };
+                });
             };
             let at_most: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
             let test = |column| {
@@ -142,8 +145,9 @@ impl FieldsSegment {
                 }
             }
         }
-        for compound in &sought.1 {
-            let mut own = compound.rows(self);
+        for compound in &sought.compounds {
+            sought.check()?;
+            let mut own = compound.rows(self)?;
             if let Some((_, earlier)) = &listed {
                 own &= earlier;
             }
@@ -154,14 +158,14 @@ impl FieldsSegment {
         let at_most = tests.first().map_or(rows, |&(at_most, _)| at_most.min(rows));
         let shares = tests.iter().map(|&(at_most, _)| (at_most as f32 / rows.max(1) as f32).min(1.0));
         let share = shares.product::<f32>().max(if at_most == 0 { 0.0 } else { f32::MIN_POSITIVE });
-        Matcher {
+        Ok(Matcher {
             rows,
             at_most,
             share,
             tests: tests.into_iter().map(|(_, test)| test).collect(),
             groups: OnceCell::new(),
             asked_through: Cell::new(0),
-        }
+        })
     }
 }
 

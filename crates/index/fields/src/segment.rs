@@ -359,7 +359,7 @@ mod tests {
     fn a_merged_segment_gets_the_indexes_that_filters_use_and_passes_on_no_others() {
         let [searched, merged, later] = [(); 3].map(|()| segment());
         let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Integer(7)]))]);
-        assert_eq!(searched.matcher(&filter).rows().count_ones(..), 4);
+        assert_eq!(searched.matcher(&filter, &|| false).unwrap().rows().count_ones(..), 4);
         merged.warm_like(&[&searched]);
         later.warm_like(&[&merged]);
         let indexed = |segment: &FieldsSegment| {

@@ -78,16 +78,18 @@ impl Tagging {
     }
 
     /// The tags, other than [`SEVERAL`], that these segments' rows may have if they pass a filter. Nothing, if it has no
-    /// condition on the field.
+    /// condition on the field, or its search has been stopped.
     pub fn passing<'a>(
         &self,
         sought: &Sought<'_>,
         segments: impl Iterator<Item = &'a FieldsSegment>,
     ) -> Option<Vec<u8>> {
-        let (_, condition) = sought.0.iter().find(|(name, _)| *name == self.name)?;
+        let (_, condition) = sought.fields.iter().find(|(name, _)| *name == self.name)?;
         let mut passes = [false; NO_VALUE as usize];
         for field in segments.filter_map(|segment| segment.unnoted_field(&self.name)) {
-            for codes in condition.in_field(&field).into_iter().filter(|codes| !codes.is_empty()) {
+            for codes in
+                condition.in_field(&field, sought).ok()?.into_iter().filter(|codes| !codes.is_empty())
+            {
                 let first = self.tag(&field, codes.start);
                 let last = if codes.len() == 1 { first } else { self.tag(&field, codes.end - 1) };
                 passes[first.into()..=last.into()].fill(true);

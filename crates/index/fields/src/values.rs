@@ -128,6 +128,14 @@ impl<'a> Field<'a> {
 }
 
 impl FieldsSegment {
+    /// About how much memory it takes to order or count the values of `rows`, at `value_bytes` for each distinct one.
+    pub fn ordering_bytes(&self, name: &str, rows: &FixedBitSet, value_bytes: usize) -> usize {
+        let Some(field) = self.unnoted_field(name) else { return self.rows() * size_of::<u32>() };
+        let terms = field.term_count();
+        let values_a_row = field.span(&(0..terms)).len().div_ceil(self.rows().max(1));
+        terms.min(rows.count_ones(..) * values_a_row) * value_bytes + (self.rows() + terms) * size_of::<u32>()
+    }
+
     /// Each value that `rows` have, as filters spell it, with the number of rows that have it; in the order of bytes.
     pub fn count_values(
         &self,

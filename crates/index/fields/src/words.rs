@@ -18,6 +18,7 @@ use crate::{
 /// Holds repeat searches, so values are split by these rules whatever later ones do for texts.
 pub const FIELD_RULES: Rules = Rules::Sixth;
 const VALUES_BETWEEN_CHECKS: usize = 1 << 10;
+const BYTES_BETWEEN_CHECKS: usize = 16 << 10;
 
 pub(crate) struct WordIndex {
     /// Every word in order, with nothing between them.
@@ -187,19 +188,26 @@ impl<'a> FieldWords<'a> {
             cover.map_or_else(|| (0..self.field.term_count() as u32).collect(), |it| it.concat());
         places.sort();
         places.dedup();
+        // A root may have a list for each value, and looking into one takes about as long as reading a byte.
+        let list_count: usize = narrowing.lists.iter().map(Vec::len).sum();
         let mut tester = None;
         let mut found = Vec::new();
-        for some in places.chunks(VALUES_BETWEEN_CHECKS) {
-            stop()?;
-            let mut matches = |place: u32| {
-                let Some(condition) = query.condition() else { return true };
+        let mut unchecked_bytes = 0;
+        for (count, place) in places.into_iter().enumerate() {
+            if count % VALUES_BETWEEN_CHECKS == 0 || unchecked_bytes >= BYTES_BETWEEN_CHECKS {
+                stop()?;
+                unchecked_bytes = 0;
+            }
+            let matches = query.condition().is_none_or(|condition| {
                 narrowing.may_meet(condition, place)
-                    && (!condition.needs_positions()
-                        || tester
-                            .get_or_insert_with(|| query.tester())
-                            .matches(&self.value(place), FIELD_RULES))
-            };
-            found.extend(some.iter().filter(|&&place| matches(place)));
+                    && (!condition.needs_positions() || {
+                        let value = self.value(place);
+                        unchecked_bytes += value.len();
+                        tester.get_or_insert_with(|| query.tester()).matches(&value, FIELD_RULES)
+                    })
+            });
+            unchecked_bytes += list_count;
+            found.extend(matches.then_some(place));
         }
         Ok(found)
     }

@@ -19,8 +19,11 @@ fn built(rows: &[String]) -> FieldsSegment {
 fn verdicts(condition: Condition, values: &[&str]) -> String {
     let rows = Vec::from_iter(values.iter().map(|value| format!(r#"{{"f": {value}}}"#)));
     let (segment, filter) = (built(&rows), Filter(vec![("f".into(), condition)]));
-    let (matching, in_doubt) = (segment.matcher(&filter).rows(), segment.rows_in_doubt(&filter));
-    assert_eq!(segment.matcher_of(&Sought::new(&filter)).rows(), matching);
+    let (matching, in_doubt) = (
+        segment.matcher(&filter, &|| false).unwrap().rows(),
+        segment.rows_in_doubt(&filter, &|| false).unwrap(),
+    );
+    assert_eq!(segment.matcher_of(&Sought::new(&filter, &|| false)).unwrap().rows(), matching);
     let verdict = |row: usize| {
         assert_eq!(filter.matches_json(&rows[row]), matching[row], "{}", rows[row]);
         match (matching[row], in_doubt[row]) {
@@ -100,7 +103,7 @@ fn a_row_is_in_doubt_only_if_every_other_condition_may_hold() {
     let rows = ["ca1", "ca2"].map(|court| json!({"court": court, "filed": "4/2/1950"}).to_string());
     let filed = ("filed".to_owned(), range(json!("1950-01"), Value::Null));
     let filter = Filter(vec![("court".into(), is(json!("ca2"))), filed]);
-    assert_eq!(Vec::from_iter(built(&rows).rows_in_doubt(&filter).ones()), [1]);
+    assert_eq!(Vec::from_iter(built(&rows).rows_in_doubt(&filter, &|| false).unwrap().ones()), [1]);
 }
 
 #[test]

@@ -27,10 +27,14 @@ fn built(rows: &[Value]) -> (FieldsSegment, Vec<u8>) {
 fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
     let passes = |row: &Value| filter.matches(row.as_object().unwrap());
     let expected: Vec<usize> = (0..rows.len()).filter(|&row| passes(&rows[row])).collect();
-    let matcher = segment.matcher(filter);
+    let matcher = segment.matcher(filter, &|| false).unwrap();
     assert_eq!(matcher.rows().ones().collect::<Vec<_>>(), expected, "{filter:?}");
     assert_eq!((0..rows.len()).filter(|&row| matcher.matches(row as u32)).collect::<Vec<_>>(), expected);
-    assert_eq!(segment.matcher(filter).rows(), matcher.rows(), "rows kept from the first time differ");
+    assert_eq!(
+        segment.matcher(filter, &|| false).unwrap().rows(),
+        matcher.rows(),
+        "rows kept from the first time differ"
+    );
     assert!(matcher.at_most() >= expected.len());
 
     let of_fields = filter.0.iter().filter(|(name, _)| !name.starts_with('$'));
@@ -66,7 +70,8 @@ fn assert_test_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) 
     let all = Vec::from_iter(0..rows.len() as u32);
     let passes = |&row: &u32| filter.matches(rows[row as usize].as_object().unwrap());
     let expected = Vec::from_iter(all.iter().copied().filter(passes));
-    let Some(test) = segment.tests_of(&Sought::new(filter)).next().unwrap().1 else {
+    let Some(test) = segment.tests_of(&Sought::new(filter, &|| false)).unwrap().into_iter().next().unwrap().1
+    else {
         return assert_eq!(expected, [0; 0], "{filter:?}");
     };
     let sifted = |marker: Marker<'_>, list: &[u32]| {
@@ -220,7 +225,7 @@ fn filters_agree_where_whole_groups_of_rows_pass_or_fail() {
     let years =
         [("1900", "1938"), ("1950", "1951")].map(|(from, to)| one("filed", range(json!(from), json!(to))));
     for filter in courts.iter().chain(&years) {
-        assert!(segment.matcher(filter).groups().is_some(), "{filter:?}");
+        assert!(segment.matcher(filter, &|| false).unwrap().groups().is_some(), "{filter:?}");
         assert_agrees(&segment, &rows, filter);
         for other in [&years[0], &one("judge", any_of(json!(3)))] {
             assert_agrees(&segment, &rows, &Filter([&filter.0[..], &other.0].concat()));
@@ -238,13 +243,13 @@ fn rows_are_sorted_by_a_date_and_a_category_until_searches_favour_another_field(
         .map(|(name, value)| one(name, range(value.clone(), value)));
     let sorted_by = || {
         let (tiled, _) = built(&in_tiles(&rows, &segment));
-        filters.each_ref().map(|filter| tiled.matcher(filter).groups().is_some())
+        filters.each_ref().map(|filter| tiled.matcher(filter, &|| false).unwrap().groups().is_some())
     };
     assert_eq!(sorted_by(), [true, true, false]);
     // A case has too few rows to gain from any order.
-    (0..100).for_each(|case| drop(segment.matcher(&one("case", any_of(json!(case))))));
+    (0..100).for_each(|case| drop(segment.matcher(&one("case", any_of(json!(case))), &|| false).unwrap()));
     assert_eq!(sorted_by(), [true, true, false]);
-    (0..100).for_each(|_| drop(segment.matcher(&filters[2])));
+    (0..100).for_each(|_| drop(segment.matcher(&filters[2], &|| false).unwrap()));
     assert_eq!(sorted_by(), [true, false, true]);
 }
 
@@ -264,7 +269,7 @@ fn every_bound_is_found_among_thousands_of_values_that_start_alike() {
     }
     for filter in conditions.into_iter().map(|condition| Filter(vec![("value".into(), condition)])) {
         let expected = (0..rows.len()).filter(|&row| filter.matches(rows[row].as_object().unwrap()));
-        assert!(segment.matcher(&filter).rows().ones().eq(expected), "{filter:?}");
+        assert!(segment.matcher(&filter, &|| false).unwrap().rows().ones().eq(expected), "{filter:?}");
     }
 }
 
@@ -290,7 +295,7 @@ fn found(condition: Condition, values: &Value) -> Value {
     let rows: Vec<Value> = values.as_array().unwrap().iter().map(|value| json!({"f": value})).collect();
     let (segment, filter) = (built(&rows).0, Filter(vec![("f".into(), condition)]));
     assert_agrees(&segment, &rows, &filter);
-    segment.matcher(&filter).rows().ones().map(|row| values[row].clone()).collect()
+    segment.matcher(&filter, &|| false).unwrap().rows().ones().map(|row| values[row].clone()).collect()
 }
 
 fn any_of(value: Value) -> Condition {

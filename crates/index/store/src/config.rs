@@ -41,6 +41,8 @@ pub struct StoreConfig {
     /// One key in this many is in the sample that tells whether a search's matches are few enough to score them all.
     /// It changes answers, so every replica and every later release must have the same value.
     pub sampled_one_in: usize,
+    /// What the sorts, groups and facets under way may take together. It is part of the 3.5 GB that a shard is sized for.
+    pub ordering_bytes: usize,
     /// Opening, training, building the table of cells and a step of a dense move may each use this many threads.
     /// With 1, the store starts none.
     pub most_threads: usize,
@@ -66,6 +68,7 @@ impl StoreConfig {
             min_projected_rows: 4096,
             scarce_documents: 16_384,
             sampled_one_in: 2048,
+            ordering_bytes: 1536 << 20,
             most_threads: 1,
             is_first_trainer: slots.start == 0,
         }

@@ -249,6 +249,11 @@ mod tests {
 
         let segment = KeywordFormat::open(&Sections::open(file.into()).unwrap()).unwrap();
         let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Text(cases[1].into())]))]);
-        assert_eq!(Vec::from_iter(segment.fields.matcher(&filter).rows().ones().map(|row| order[row])), [1]);
+        assert_eq!(
+            Vec::from_iter(
+                segment.fields.matcher(&filter, &|| false).unwrap().rows().ones().map(|row| order[row])
+            ),
+            [1]
+        );
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     formats::KeywordFormat,
     index::{self, IndexStore, Reopened, Shared},
     projection::Projector,
-    read::LongTexts,
+    read::{Budget, LongTexts},
     stages::{Cards, Links},
     view::RecentViews,
 };
@@ -89,6 +89,8 @@ pub struct Store {
     pub(crate) tally_upkeep: Mutex<()>,
     pub(crate) recent_views: RecentViews,
     pub(crate) long_texts: LongTexts,
+    /// For sorts, groups and facets.
+    pub(crate) orderings: Budget,
     pub(crate) projector: Projector,
     pub(crate) tabler: Tabler,
     pub(crate) links: Links,
@@ -129,6 +131,7 @@ impl Store {
             tabler: Tabler::new(has_rows),
             recent_views: RecentViews::default(),
             long_texts: LongTexts::default(),
+            orderings: Budget::default(),
             links: Links::default(),
             cards: Cards::default(),
             unscrubbed: Mutex::default(),

@@ -158,8 +158,8 @@ pub fn run(corpus: &Corpus, options: &Options) {
         for (filter, (_, fields)) in
             filters.iter().flat_map(|filter| loaded.iter().map(move |own| (filter, own)))
         {
-            fields.matcher(filter).rows();
-            fields.matcher(filter).sift(0, &mut [0]);
+            fields.matcher(filter, &|| false).unwrap().rows();
+            fields.matcher(filter, &|| false).unwrap().sift(0, &mut [0]);
         }
         let [mut counting, mut recounting] = [Duration::ZERO; 2];
         let share_at = |query, at| {
@@ -177,8 +177,9 @@ pub fn run(corpus: &Corpus, options: &Options) {
             let mut best =
                 Best { hidden: &hidden, depth: options.depth, scores: BinaryHeap::new(), offered: 0 };
             let search = || {
-                let matchers =
-                    loaded.iter().map(|(_, fields)| (!filter.0.is_empty()).then(|| fields.matcher(filter)));
+                let matchers = loaded.iter().map(|(_, fields)| {
+                    (!filter.0.is_empty()).then(|| fields.matcher(filter, &|| false).unwrap())
+                });
                 let matchers = Vec::from_iter(matchers);
                 let sources = segments.iter().zip(&matchers).map(|(segment, matcher)| Source {
                     segment,

@@ -96,7 +96,7 @@ fn tiled_segments_answer_as_one_in_order_of_length_does() {
     ];
     for ranges in &filters {
         let filter = filter_of(ranges);
-        let matchers = fields.each_ref().map(|fields| fields.matcher(&filter));
+        let matchers = fields.each_ref().map(|fields| fields.matcher(&filter, &|| false).unwrap());
         let is_sorted_by = ranges[..2].iter().any(Option::is_some);
         assert_eq!(matchers[1].groups().is_some(), is_sorted_by, "{ranges:?}");
         let filters = matchers.each_ref().map(|matcher| (!filter.0.is_empty()).then_some(matcher as _));

@@ -107,10 +107,11 @@ impl Published {
         filter: &Filter,
         share: Option<f32>,
         locator: &'a dyn RowLocator,
+        stop: &dyn Fn() -> bool,
     ) -> Option<TableView<'a>> {
         let step = self.step_for(reader, share.is_some())?;
         let filter = match share {
-            Some(share) => Some(self.tag_filter(reader, filter, share)?),
+            Some(share) => Some(self.tag_filter(reader, filter, share, stop)?),
             None => None,
         };
         Some(TableView { table: &self.table, step, filter, locator })
@@ -138,8 +139,14 @@ impl Published {
     }
 
     /// Nothing, if the tags would pass far more than this share of the rows.
-    fn tag_filter(&self, reader: &Reader<'_>, filter: &Filter, share: f32) -> Option<TagFilter> {
-        let sought = Sought::new(filter);
+    fn tag_filter(
+        &self,
+        reader: &Reader<'_>,
+        filter: &Filter,
+        share: f32,
+        stop: &dyn Fn() -> bool,
+    ) -> Option<TagFilter> {
+        let sought = Sought::new(filter, stop);
         let segments = || reader.keyword.snapshot.segments.iter().map(|segment| &segment.format.fields);
         let values = [0, 1].map(|tag| self.taggings.get(tag)?.passing(&sought, segments()));
         let shares = [0, 1].map(|tag| {

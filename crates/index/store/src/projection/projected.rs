@@ -37,7 +37,7 @@ pub struct Projected<'a> {
 }
 
 impl<'a> Projected<'a> {
-    /// Nothing, if no condition is on a field that was copied.
+    /// Nothing, if no condition is on a field that was copied, or the search has been stopped.
     pub(super) fn new(
         segment: &'a DenseSegment,
         copy: &'a FieldsCopy,
@@ -45,7 +45,7 @@ impl<'a> Projected<'a> {
         sought: &Sought<'_>,
     ) -> Option<Self> {
         let mut is_whole = !sought.has_compounds();
-        let copied = copy.fields.tests_of(sought).filter(|(name, _)| {
+        let copied = copy.fields.tests_of(sought).ok()?.into_iter().filter(|(name, _)| {
             is_whole &= copy.has_field(name);
             copy.has_field(name)
         });

@@ -53,7 +53,7 @@ impl Store {
                 stop,
                 filters: segments.iter().map(|_| None).collect(),
                 segments,
-                sought: Sought::new(&request.filter),
+                sought: Sought::new(&request.filter, stop),
                 reply: LookedUp::default(),
             };
             match (&request.citations, &request.name) {
@@ -76,7 +76,10 @@ impl<'a> Search<'a> {
                 rows.extend(words.rows(value).map(|row| (place, row)));
             }
         }
-        let mut found = Vec::from_iter(rows.into_iter().filter_map(|(place, row)| self.find(place, row)));
+        let mut found = Vec::new();
+        for (place, row) in rows {
+            found.extend(self.find(place, row)?);
+        }
         for (found, name) in found.iter_mut().zip(name.iter().cycle()) {
             let [titles] = values_of(found.segment.format.text.fields(found.row), [&roles.title]);
             let each = titles.iter().map(|title| name.likeness(title, FIELD_RULES));
@@ -98,7 +101,7 @@ impl<'a> Search<'a> {
                 let words = fields[place].as_ref().expect("it has the title");
                 let mut likeness = None;
                 for row in words.rows(value) {
-                    let Some(mut one) = self.find(place, row) else { continue };
+                    let Some(mut one) = self.find(place, row)? else { continue };
                     one.case.likeness =
                         *likeness.get_or_insert_with(|| name.likeness(&words.value(value), FIELD_RULES));
                     found.extend(is_like(name, one.case.likeness).then_some(one));
@@ -109,17 +112,20 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn find(&mut self, place: usize, row: u32) -> Option<Found<'a>> {
+    fn find(&mut self, place: usize, row: u32) -> Result<Option<Found<'a>>, Halt> {
         let segment = self.segments[place];
-        let filter =
-            self.filters[place].get_or_insert_with(|| segment.format.fields.matcher_of(&self.sought));
+        let filter = match &mut self.filters[place] {
+            Some(filter) => filter,
+            unmade => unmade.insert(segment.format.fields.matcher_of(&self.sought)?),
+        };
         if !filter.matches(row) || !segment.is_visible(row, self.reader.view.at.keyword) {
-            return None;
+            return Ok(None);
         }
-        let (key, lacking) = self.reader.standing(segment.ordinal(row), self.request.same_revision)?;
+        let standing = self.reader.standing(segment.ordinal(row), self.request.same_revision);
+        let Some((key, lacking)) = standing else { return Ok(None) };
         let words = segment.format.text.length(row);
         let case = Case { key, words, likeness: Likeness::default(), year: None, citations: Vec::new() };
-        Some(Found { segment, row, case, lacking })
+        Ok(Some(Found { segment, row, case, lacking }))
     }
 
     /// Adds the best of them to the reply. They all come after those that it has.

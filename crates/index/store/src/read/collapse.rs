@@ -8,7 +8,7 @@ use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{Collapse, Group, PageWanted};
 use tidemark_segment::Stopped;
 
-use super::count::Part;
+use super::count::{Part, ROWS_BETWEEN_CHECKS};
 use crate::view::check;
 
 /// Under a millisecond of work.
@@ -36,7 +36,10 @@ impl Collapsed {
                 fields.ranks(&order.field, order.is_descending, rows, &|| check(stop))?;
             let (values, of_row) = fields.least_values(field, rows, &|| check(stop))?;
             let mut own_firsts = vec![None; values.len()];
-            for row in rows.ones() {
+            for (count, row) in rows.ones().enumerate() {
+                if count % ROWS_BETWEEN_CHECKS == 0 {
+                    check(stop)?;
+                }
                 let Some(first) = own_firsts.get_mut(of_row[row] as usize) else {
                     left[part].set(row, only.is_none());
                     continue;

@@ -11,16 +11,24 @@ use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{Count, Counted, FacetPart, FacetWanted, Group, PageWanted, ReadError, SortPlace};
 use tidemark_segment::Stopped;
 
-use super::collapse::Collapsed;
+use super::{budget::Room, collapse::Collapsed};
 use crate::{
     Store,
     formats::KeywordFormat,
     segment::Segment,
-    view::{Reader, check},
+    view::{Halt, Reader, check},
 };
 
 /// What a facet's value takes besides its text.
 const VALUE_BYTES: usize = 8;
+/// About what each distinct value takes while a segment's are put in order.
+const ORDERED_VALUE_BYTES: usize = 200;
+/// The same for a group, which lasts through all the segments.
+const GROUP_BYTES: usize = 250;
+/// A search that needs less takes no room, so large ones never shut it out. The few hundred that may wait are bounded by their number.
+const SMALL_BYTES: usize = 1 << 20;
+/// Under a millisecond of work.
+pub(super) const ROWS_BETWEEN_CHECKS: usize = 1 << 13;
 
 pub(super) type Part<'a> = (&'a Segment<KeywordFormat>, &'a FixedBitSet);
 type Page<'a> = Vec<(SortKey<'a>, DocKey)>;
@@ -44,6 +52,7 @@ impl Store {
         self.with_view(request.selection.view, |reader| {
             let selected = reader.select(&request.selection, stop)?;
             let parts = parts(reader, &selected.rows);
+            let _room = self.room_to_order(&parts, request)?;
             let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, stop);
             let page = request.page.as_ref().map(|wanted| page_with_groups(&parts, wanted, stop));
             let (page, groups) = page.transpose()?.unwrap_or_default();
@@ -58,6 +67,27 @@ impl Store {
                 gaps,
             }))
         })?
+    }
+
+    fn room_to_order(&self, parts: &[Part<'_>], request: &Count) -> Result<Option<Room<'_>>, Halt> {
+        let by_part = |field, value_bytes| {
+            parts
+                .iter()
+                .map(move |(segment, rows)| segment.format.fields.ordering_bytes(field, rows, value_bytes))
+        };
+        let in_turn = |field| by_part(field, ORDERED_VALUE_BYTES).max().unwrap_or(0);
+        let page = request.page.iter().map(|page| {
+            let groups = page
+                .collapse
+                .iter()
+                .map(|it| in_turn(&it.field) + by_part(&it.field, GROUP_BYTES).sum::<usize>());
+            in_turn(&page.field) + groups.sum::<usize>()
+        });
+        let bytes = request.facets.iter().map(|facet| in_turn(&facet.field)).chain(page).max().unwrap_or(0);
+        // However large a search is, it can run while no other large one does, and it leaves room for lesser ones.
+        let most = self.config.ordering_bytes;
+        let room = (bytes >= SMALL_BYTES).then(|| self.orderings.take(bytes.min(most / 4 * 3), most));
+        room.transpose().map_err(|_| Halt::Overloaded)
     }
 }
 
@@ -141,7 +171,10 @@ fn page<'a>(
             Err(rank) => (rank as u32, None),
         });
         let mut first = BinaryHeap::<(u32, _)>::new();
-        for row in rows.ones() {
+        for (count, row) in rows.ones().enumerate() {
+            if count % ROWS_BETWEEN_CHECKS == 0 {
+                check(stop)?;
+            }
             let rank = of_row[row];
             if rank < start.0 || (first.len() == limit && first.peek().is_none_or(|last| rank > last.0)) {
                 continue;

@@ -19,8 +19,8 @@ impl Store {
             let mut page = BTreeMap::<_, Vec<_>>::new();
             for segment in snapshot.segments.iter() {
                 let rows = match request.in_doubt {
-                    true => segment.format.fields.rows_in_doubt(&request.filter),
-                    false => segment.format.fields.matcher(&request.filter).rows(),
+                    true => segment.format.fields.rows_in_doubt(&request.filter, stop)?,
+                    false => segment.format.fields.matcher(&request.filter, stop)?.rows(),
                 };
                 for (count, row) in rows.ones().enumerate() {
                     if count % ROWS_BETWEEN_CHECKS == 0 {

@@ -1,5 +1,6 @@
 //! The requests other than a search's stages: statistics, counts, fetches, listings and exports.
 
+mod budget;
 mod cases;
 mod collapse;
 mod count;
@@ -13,4 +14,5 @@ mod prepare;
 mod titles;
 mod upkeep;
 
+pub use budget::Budget;
 pub use long_texts::LongTexts;

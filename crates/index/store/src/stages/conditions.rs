@@ -25,13 +25,23 @@ pub struct SegmentFilters<'a> {
 
 impl<'a> SegmentFilters<'a> {
     /// Nothing, if the filter passes everything.
-    pub(super) fn new(keyword: &'a Pinned<KeywordFormat>, filter: &Filter) -> Option<Self> {
-        let (segments, sought) = (keyword.snapshot.segments.iter(), Sought::new(filter));
-        (!filter.0.is_empty()).then(|| Self {
-            matchers: segments.clone().map(|segment| segment.format.fields.matcher_of(&sought)).collect(),
+    pub(super) fn new(
+        keyword: &'a Pinned<KeywordFormat>,
+        filter: &Filter,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Option<Self>, Stopped> {
+        if filter.0.is_empty() {
+            return Ok(None);
+        }
+        let (segments, sought) = (keyword.snapshot.segments.iter(), Sought::new(filter, stop));
+        Ok(Some(Self {
+            matchers: segments
+                .clone()
+                .map(|it| it.format.fields.matcher_of(&sought))
+                .collect::<Result<_, _>>()?,
             rows: segments.clone().map(|_| OnceCell::new()).collect(),
             listed: segments.map(|_| OnceCell::new()).collect(),
-        })
+        }))
     }
 
     pub fn at_most(&self) -> usize {

@@ -151,7 +151,7 @@ fn find_rows<'a>(
     let conditions = collector.conditions.as_deref();
     if let Some(table) = published
         .as_ref()
-        .and_then(|it| it.view(reader, &request.filter, conditions.map(Conditions::share), &locator))
+        .and_then(|it| it.view(reader, &request.filter, conditions.map(Conditions::share), &locator, stop))
     {
         store.tabler.count_served();
         // Only a crowd's cell is read from the segments.
@@ -177,7 +177,7 @@ fn find_rows<'a>(
         collector.listing = Some(Listing::LookUp { cost: 0 });
         return collector.run(search, &segments);
     }
-    let (projections, sought) = (store.projector.at(at.dense), Sought::new(&request.filter));
+    let (projections, sought) = (store.projector.at(at.dense), Sought::new(&request.filter, stop));
     let copies = Vec::from_iter(
         dense.snapshot.segments.iter().map(|own| projections.project(own, &sought, at.keyword)),
     );

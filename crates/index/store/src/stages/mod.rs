@@ -39,7 +39,7 @@ impl Store {
         self.check_query(request)?;
         self.with_view(request.view, |reader| {
             let gaps = reader.oldest_gaps(request.gaps)?;
-            let filters = SegmentFilters::new(&reader.keyword, &request.filter);
+            let filters = SegmentFilters::new(&reader.keyword, &request.filter, stop)?;
             let eligibility = Eligibility::new(reader, request);
             let mut keyword = Stage::default();
             let mut required = None;

@@ -64,7 +64,7 @@ impl Reader<'_> {
     pub fn any_passes(&self, filter: &Filter, stop: &dyn Fn() -> bool) -> Result<bool, Stopped> {
         for segment in self.keyword.snapshot.segments.iter().rev() {
             check(stop)?;
-            let matcher = segment.format.fields.matcher(filter);
+            let matcher = segment.format.fields.matcher(filter, stop)?;
             if matcher.at_most() == 0 {
                 continue;
             }
@@ -152,7 +152,7 @@ impl Reader<'_> {
         for (segment, mut rows) in segments.iter().zip(held) {
             check(stop)?;
             if !selection.filter.0.is_empty() && !rows.is_clear() {
-                rows &= segment.format.fields.matcher(&selection.filter).rows();
+                rows &= segment.format.fields.matcher(&selection.filter, stop)?.rows();
             }
             passing.push(rows);
         }

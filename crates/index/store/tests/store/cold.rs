@@ -13,8 +13,6 @@ use crate::{
     tombstones::{LIVE, assert_deleted, settle, turn_over},
 };
 
-const MANIFEST: &str = "store/tombstones/manifest";
-
 fn in_segments(store: &Store) -> u64 {
     Index::ALL.into_iter().map(|index| store.layout(index).tombstones).sum()
 }

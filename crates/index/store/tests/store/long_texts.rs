@@ -1,13 +1,14 @@
 //! A search keeps a text while it waits for its turn, so a store makes snippets of only so many long ones at once.
+//! The same goes for what it sorts and groups.
 
 use std::{cell::Cell, sync::Arc};
 
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{Fetch, ReadError};
-use tidemark_store::Store;
+use tidemark_requests::{Collapse, Count, Fetch, PageWanted, ReadError, Selection};
+use tidemark_store::{Store, StoreConfig};
 use tidemark_text::{Query, Syntax};
 
-use crate::history::{Filing, History, Op, key, open};
+use crate::history::{Filing, History, Op, eager_config, key, open};
 
 /// A fetch has asked twice whether to stop before it reads a text. It may wait for its turn whenever it asks.
 const ASKED_BEFORE_SNIPPET: usize = 2;
@@ -38,5 +39,49 @@ fn snippets_are_made_of_48_mib_of_long_texts_at_once_and_the_room_comes_back() {
     let fetch = Fetch { view: history.view(), keys: vec![key(0)], snippets };
     for _ in 0..2 {
         assert_eq!(fetches_at_once(&store, &fetch, 10), 8);
+    }
+}
+
+/// As [`fetches_at_once`], where each search is at the last of its `checks` for a stop.
+fn counts_at_once(store: &Store, count: &Count, checks: usize, most: usize) -> usize {
+    let (asked, others) = (Cell::new(0), Cell::new(0));
+    let stop = || {
+        if asked.replace(asked.get() + 1) + 1 == checks && most > 1 {
+            others.set(counts_at_once(store, count, checks, most - 1));
+        }
+        false
+    };
+    match store.count(count, &stop) {
+        Ok(_) => 1 + others.get(),
+        Err(ReadError::Overloaded) => 0,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn collapsed_searches_share_a_budget_and_one_that_is_over_it_runs_alone() {
+    let mut history = History::new();
+    history.commit_to_all((0..4000).map(|it| Op::Put(it, 1, Filing { court: it, ..Filing::from_seed(0) })));
+    let selection = Selection {
+        view: history.view(),
+        keyword: None,
+        further: Default::default(),
+        filter: Default::default(),
+        same_revision: false,
+        since: None,
+    };
+    let collapse = Some(Collapse { field: "court".into(), only: None });
+    let page =
+        Some(PageWanted { field: "court".into(), is_descending: false, after: None, limit: 10, collapse });
+    let count = Count { selection, facets: Vec::new(), facet_bytes: 0, page, gaps: Default::default() };
+    for (ordering_bytes, expected) in [(1 << 20, 1), (8 << 20, 3)] {
+        let config = StoreConfig { ordering_bytes, ..eager_config() };
+        let store = Store::open(Arc::new(MemoryDisk::new(0)), config).unwrap();
+        history.feed(&store);
+        let checks = Cell::new(0);
+        store.count(&count, &|| checks.replace(checks.get() + 1) == usize::MAX).unwrap();
+        for _ in 0..2 {
+            assert_eq!(counts_at_once(&store, &count, checks.get(), 10), expected);
+        }
     }
 }
