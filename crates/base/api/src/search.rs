@@ -216,6 +216,8 @@ pub enum WarningCode {
     EarlierRanking,
     /// `since` is from before a restore, or names commits that were lost, so every match is listed.
     UnknownSince,
+    /// This cluster did not sign `cursor`, so a seal since the first page may have shifted the list.
+    UnsignedCursor,
 }
 
 impl SearchResponse {

@@ -10,7 +10,7 @@ use tidemark_rpc::Rpc;
 use tidemark_wire::map::{ClusterMap, Report, Settings};
 use tokio::{
     sync::{Semaphore, watch},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{fanout::Shards, ingest::Ingest, metrics::Metrics, seals::receipts::Ring, view::Views};
@@ -19,6 +19,7 @@ use crate::{fanout::Shards, ingest::Ingest, metrics::Metrics, seals::receipts::R
 const STAND_IN_CHECK: Duration = Duration::from_millis(500);
 /// Each listing of holds has the log's leaders copy them all, while their commits wait.
 const MAX_HOLD_LISTINGS: usize = 2;
+const KEY_FETCH_TIME: Duration = Duration::from_secs(1);
 
 pub struct Services {
     pub cluster: u128,
@@ -30,7 +31,7 @@ pub struct Services {
     pub shards: Arc<Shards>,
     pub views: Arc<Views>,
     pub ingest: Ingest,
-    pub ring: Ring,
+    pub ring: Arc<Ring>,
     pub hold_listings: Semaphore,
 }
 
@@ -52,13 +53,21 @@ impl Services {
         shards.follow(&first, &keeper.identity().address);
         let views = Views::start(env.clone(), shards.clone(), log.clone(), metrics.clone());
         let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, map.clone());
-        let ring = Ring::new(env.clone(), rpc.clone(), keeper.clone());
+        let ring = Arc::new(Ring::new(env.clone(), rpc.clone(), keeper.clone()));
+        env.spawn(fetch_keys(ring.clone()));
         keeper.set_report(Report { ready: true, ..Report::default() });
         env.spawn(barrier.clone().hail_voters());
         env.spawn(report_loss(views.clone(), log.clone()));
         env.spawn(follow_map(map.clone(), keeper.clone(), shards.clone(), barrier));
         let hold_listings = Semaphore::new(MAX_HOLD_LISTINGS);
         Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring, hold_listings })
+    }
+}
+
+/// Every search needs the cluster's key, and should not have to wait for a leader to give it.
+async fn fetch_keys(ring: Arc<Ring>) {
+    while ring.known(Instant::now() + KEY_FETCH_TIME).await.is_err() {
+        sleep(KEY_FETCH_TIME).await;
     }
 }
 

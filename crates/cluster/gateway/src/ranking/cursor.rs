@@ -1,8 +1,7 @@
 //! Cursors: where a later page takes up a listing.
 //!
-//! A cursor holds no secret and grants nothing. Its checksum binds it to one cluster and one query, and
-//! catches damage. Whoever forges one can only name other commits or another place, and every page still
-//! passes a new barrier before it shows or counts anything.
+//! A cursor's checksum binds it to one cluster and one query, and catches damage. Anyone can compute it, so a place
+//! must grant nothing. A search's place names seals, which count only if the gateway has signed the cursor too.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

@@ -10,6 +10,7 @@ mod bench;
 mod check;
 mod closure;
 mod commands;
+mod cursors;
 mod earlier_readings;
 mod erasure;
 mod exhaustive;

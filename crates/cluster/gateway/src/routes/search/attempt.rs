@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{Hit, Passage, SearchResponse, Session, Snippet, Stages, StarPage, Warning};
-use tidemark_core::{DocKey, Filter, Index, PerIndex, View};
+use tidemark_core::{Commits, DocKey, Filter, Index, PerIndex, View};
 use tidemark_text::{Query, Statistics};
 use tidemark_wire::shard::{
     DenseStage, Fetch, Fetched, GapsWanted, Gather, GatherHits, Gathered, Inquiry, KeywordStage, Prepare,
@@ -39,6 +39,8 @@ type AtHand = Vec<(DocKey, Fetched)>;
 
 pub struct Attempt<'a> {
     pub plan: &'a Plan,
+    /// The seals of the list's first page, if a [signed](super::signature) cursor names them.
+    pub first_seals: Option<Commits>,
     pub pin: Pin<'a>,
     pub shards: &'a Shards,
     pub views: &'a Views,
@@ -85,8 +87,8 @@ impl Attempt<'_> {
         let Applied { filter, legal, warning } = self.apply_roles().await?;
         let gather = Gather { gaps: pin.gaps_wanted(), filter: filter.clone(), ..gather };
 
-        let first = plan.resume.unwrap_or(Place { view, offset: 0 });
-        let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
+        let start = plan.resume.map_or(0, |place| place.offset as usize);
+        let first_view = self.first_view(view);
         let first_gather = Gather { view: first_view, ..gather.clone() };
         let (replies, mut at_hand) = self.gather(first_gather.clone(), legal.as_ref()).await?;
         let (mut replies, mut found) = self.rank(replies, first_gather, legal.as_ref(), &at_hand).await?;
@@ -106,10 +108,10 @@ impl Attempt<'_> {
         pin.stages(&evidence, &Index::ALL).await?;
 
         let (hits, offset) = match &plan.collapse {
-            None => self.page(view, &ranking, first.offset as usize, at_hand).await?,
+            None => self.page(view, &ranking, start, at_hand).await?,
             Some(field) => {
                 let kept = Box::pin(self.best_of_groups(first_view, &ranking, field)).await?;
-                let kept = &kept[kept.partition_point(|&place| place < first.offset as usize)..];
+                let kept = &kept[kept.partition_point(|&place| place < start)..];
                 let rest = Vec::from_iter(kept.iter().map(|&place| ranking[place]));
                 let (hits, passed) = self.page(view, &rest, 0, at_hand).await?;
                 (hits, kept.get(passed).copied().unwrap_or(ranking.len()))
@@ -122,6 +124,11 @@ impl Attempt<'_> {
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));
         Ok(SearchResponse { cursor, cut_at, warnings, ..answer(hits, stages, view) })
+    }
+
+    /// The view that decides the list, of which this page is shown in `view`.
+    pub(super) fn first_view(&self, view: View) -> View {
+        self.first_seals.map_or(view, |seals| View { at: view.at, seals: seals.merge(view.at) })
     }
 
     /// Makes one ranking of the replies to `gather`.

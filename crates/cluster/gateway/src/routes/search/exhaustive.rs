@@ -70,7 +70,7 @@ impl Attempt<'_> {
         if let Some(field) = &plan.collapse
             && let Some(page) = count.page.take()
         {
-            listed_in = plan.resume.map_or(view, |first| first.view);
+            listed_in = self.first_view(view);
             let selection = Selection { view: listed_in, ..count.selection.clone() };
             places = Box::pin(self.first_of_groups(&selection, view, page, field)).await?;
         }

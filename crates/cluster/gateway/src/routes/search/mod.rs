@@ -6,6 +6,7 @@ mod earlier_holds;
 mod exhaustive;
 mod legal;
 mod roles;
+mod signature;
 mod since;
 mod unmatched;
 
@@ -14,6 +15,7 @@ use tidemark_api::{ApiError, SearchRequest, SearchResponse};
 use tokio::time::Instant;
 
 use attempt::Attempt;
+use signature::{Signer, unsigned_cursor};
 
 use super::reading::Reading;
 use crate::{
@@ -69,9 +71,12 @@ impl Gateway {
         }
     }
 
-    async fn plan_and_search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
-        let services @ Services { cluster, settings, shards, views, .. } = self.services()?;
+    async fn plan_and_search(&self, mut request: SearchRequest) -> Result<SearchResponse, ApiError> {
+        let services @ Services { cluster, settings, shards, views, ring, .. } = self.services()?;
         let deadline = Instant::now() + check_timeout(&request)?;
+        // A wait for the key after the search would make its staleness too low.
+        let signer = Signer::of(ring, deadline).await?;
+        let is_unsigned = request.cursor.as_mut().is_some_and(|cursor| !signer.strip(cursor));
         let release = earlier_holds::release_that_reads(services, &request, deadline).await?;
         let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
@@ -84,10 +89,11 @@ impl Gateway {
         plan.wanted.deadline = deadline;
         earlier_holds::keep_first_snippets(services, &mut plan).await?;
         let understood = plan.understood.take();
+        let first_seals = plan.resume.filter(|_| !is_unsigned).map(|place| place.view.seals);
         let (plan, metrics) = (&plan, self.counters());
         let mut response = views
             .pinned(&plan.wanted, |pin| async move {
-                let attempt = Attempt { plan, pin, shards, views, metrics };
+                let attempt = Attempt { plan, first_seals, pin, shards, views, metrics };
                 match &plan.exhaustive {
                     None => attempt.run().await,
                     Some(wanted) => Box::pin(attempt.run_exhaustive(wanted)).await,
@@ -100,6 +106,10 @@ impl Gateway {
             metrics.note_stages(&response.stages);
         }
         response.warnings.extend(plan.warning.clone());
+        response.warnings.extend(is_unsigned.then(unsigned_cursor));
+        if let Some(cursor) = &mut response.cursor {
+            signer.sign(cursor);
+        }
         Ok(SearchResponse { understood, ..response })
     }
 }
