@@ -14,7 +14,7 @@ use tidemark_consensus::Group;
 use tidemark_core::{Commit, Commits, Index, Partition, Timestamp, limits::MAX_BATCH_OPS};
 use tidemark_wire::{
     Address, Refusal,
-    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Removal, Removals, Step},
+    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Removal, Removals, SealedFound, Step},
     log::Rejection,
     map::{ClusterMap, Member, Role},
 };
@@ -220,8 +220,7 @@ impl Leader {
         for partition in serving.partitions() {
             let (mut applied, mut has_more) = (seals, true);
             while std::mem::take(&mut has_more) {
-                let found =
-                    self.client.survey(partition, applied, &request, Instant::now() + SURVEY_TIME).await?;
+                let found = self.survey(partition, applied, &request).await?;
                 if found.has_old_codebook() {
                     tracing::info!("an erasure waits for the dense rows to move to a new codebook");
                     sleep(CODEBOOK_PAUSE).await;
@@ -243,16 +242,38 @@ impl Leader {
         Ok(self.client.commit_nothing(soon()).await?)
     }
 
-    /// Whether a restore, a handover or a writer may be about to bring back a put that was confirmed long ago. An open
+    /// Asks until a replica has applied these commits. Beginning the phase again would name newer ones, which a replica
+    /// that lags steadily would never reach in time.
+    async fn survey(
+        &self,
+        partition: Partition,
+        applied: Commits,
+        request: &FindSealed,
+    ) -> Result<SealedFound, Refusal> {
+        loop {
+            let outcome = self.client.survey(partition, applied, request, Instant::now() + SURVEY_TIME).await;
+            let is_serving = self.map.borrow().serving().partitions().any(|it| it == partition);
+            match outcome {
+                Err(error) if is_serving => tracing::warn!(%error, "an erasure is held up; trying again"),
+                outcome => return outcome,
+            }
+            sleep(4 * PAUSE).await;
+        }
+    }
+
+    /// Fails if a restore, a handover or a writer may be about to bring back a put that was confirmed long ago. An open
     /// cluster waits for one interval at most, so that sealed content still goes within the day.
-    fn awaits_corrections(&self) -> bool {
+    fn check_corrections_are_in(&self) -> Result<(), Failure> {
         let (terms, now) = self.group.read(|state| (state.read_terms(), state.newest()));
         let patience_ms = self.interval.borrow().as_millis() as u64;
         let is_refilling = |since: Timestamp| {
             now.source_time.is_some_and(|reached| reached < since)
                 && now.time < since.plus_millis(patience_ms)
         };
-        terms.closure.is_some() || terms.refilled_since.is_some_and(is_refilling)
+        if terms.closure.is_some() || terms.refilled_since.is_some_and(is_refilling) {
+            return Err(Failure::AwaitsCorrections);
+        }
+        Ok(())
     }
 
     /// Removes a partition's rows that only veils seal, and moves `applied` past that. Returns whether there are more.
@@ -262,12 +283,12 @@ impl Leader {
         applied: &mut Commits,
         request: &FindSealed,
     ) -> Result<bool, Failure> {
-        if self.awaits_corrections() {
-            return Err(Failure::AwaitsCorrections);
-        }
+        self.check_corrections_are_in()?;
         // Every correction that has been saved so far must spare its vectors.
         *applied = self.client.commit_nothing(soon()).await?;
-        let found = self.client.survey(partition, *applied, request, Instant::now() + SURVEY_TIME).await?;
+        let found = self.survey(partition, *applied, request).await?;
+        // The cluster may have closed during a long survey.
+        self.check_corrections_are_in()?;
         for (index, rows) in found.veiled.iter() {
             for rows in rows.chunks(MAX_BATCH_OPS) {
                 applied[index] = self.remove(index, rows).await?;

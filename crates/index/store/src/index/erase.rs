@@ -1,4 +1,6 @@
-//! Ridding one index's files of sealed rows that no readable commit sees.
+//! Ridding one index's files of the rows that no readable commit sees.
+//!
+//! Any of them may be sealed: a seal by filter leaves no mark on a draft that had expired before its sweep.
 //!
 //! Ordinary merges drop such rows too, but only once a file has enough of them. This goes through the files once, in
 //! commit order, and rewrites each that has any. Whatever is merged from clean files is clean, so the merges that run
@@ -84,7 +86,9 @@ impl<F: IndexFormat> IndexStore<F> {
             born <= cut && died <= retention.floor && retention.sees(born, died)
         };
         let blanks = blanks(&segment, &mut (0..segment.rows()).filter(is_only_held));
-        if blanks.rows.is_empty() && !self.has_sealed_garbage(&segment, cut, &retention)? {
+        let is_garbage =
+            |row| segment.born(row) <= cut && !retention.sees(segment.born(row), segment.died(row));
+        if blanks.rows.is_empty() && !(0..segment.rows()).any(is_garbage) {
             return Ok(Erasing::Next(after));
         }
         let file = Replacement {
@@ -130,27 +134,5 @@ impl<F: IndexFormat> IndexStore<F> {
             written.map_err(StoreError::io(&file.path()))
         };
         Ok(Rebuilder { file, writer: Arc::new(writer) })
-    }
-
-    fn has_sealed_garbage(
-        &self,
-        segment: &Segment<F>,
-        cut: Commit,
-        retention: &Retention,
-    ) -> Result<bool, StoreError> {
-        let is_garbage =
-            |&row: &u32| segment.born(row) <= cut && !retention.sees(segment.born(row), segment.died(row));
-        let mut garbage = (0..segment.rows()).filter(is_garbage).peekable();
-        if garbage.peek().is_none() {
-            return Ok(false);
-        }
-        // The table has forgotten these versions, and may have given their ordinals to other documents.
-        let versions = segment.catalog.versions().map_err(StoreError::damaged(&files::folder(F::INDEX)))?;
-        Ok(garbage.any(|row| {
-            self.documents.look_up(segment.catalog.key(row), |document, _| {
-                let veiled = document.veiled_through(Commit::NEVER).vectors;
-                versions[row as usize].revision() <= document.all_sealed().max(veiled)
-            })
-        }))
     }
 }

@@ -241,3 +241,22 @@ fn a_hold_on_an_old_codebook_is_never_ended_for_it_and_the_store_owns_up_to_it_u
         assert!(!files_with(&disk, &LONE).iter().any(|path| sealed == 0 || path.ends_with("codebook")));
     }
 }
+
+/// A seal by filter covers such a draft if it matches, but its sweep cannot see it.
+#[test]
+fn an_erasure_removes_an_expired_draft_that_has_no_tombstone_or_veil() {
+    let (disk, mut history) = (MemoryDisk::new(0), History::new());
+    let store = open(&disk);
+    let draft = Op::Put(777, 1, Filing { text: "zzminorsname".into(), ..Filing::from_seed(0) });
+    history.commit_to_all((0..200).map(|document| put(document, 1)).chain([draft]));
+    history.feed(&store);
+    compact(&store);
+    history.commit_to_all([put(777, 2)]);
+    history.expire();
+    history.feed(&store);
+    Index::ALL.into_iter().for_each(|index| store.checkpoint(index).map(drop).unwrap());
+    assert_eq!(files_with(&disk, b"minorsname").len(), 1);
+
+    erase(&store, history.newest());
+    assert_eq!(files_with(&disk, b"minorsname"), [""; 0]);
+}

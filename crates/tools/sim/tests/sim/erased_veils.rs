@@ -4,14 +4,14 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use serde_json::{from_value, json};
-use tidemark_api::{MissingQuery, Op, ReadRequest};
+use tidemark_api::{ErasurePhase, MissingQuery, Op, ReadRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_gateway::Caller;
-use tidemark_sim::{Client, Shape, block_on, filings};
+use tidemark_sim::{Client, Shape, block_on, filings, within};
 use tokio::time::sleep;
 
-use crate::support::{FILINGS, loaded, seconds};
+use crate::support::{FILINGS, loaded, replicas, seconds};
 
 fn in_docket(number: u64, docket: &str) -> Op {
     let fields = from_value(json!({"docket": docket})).unwrap();
@@ -69,4 +69,25 @@ fn a_correction_that_races_an_erasure_is_kept_and_has_its_vectors_or_is_listed_a
             assert_eq!(lacked_by(index).await, BTreeSet::new());
         }
     });
+}
+
+#[test]
+fn an_erasure_of_veiled_filings_ends_while_any_index_stays_a_minute_behind() {
+    for index in Index::ALL {
+        block_on(async move {
+            let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+            veil_all(&client).await;
+            for shard in replicas(&cluster, 0).await {
+                cluster.delay_applying(&shard, index, seconds(60));
+            }
+            sleep(seconds(70)).await;
+            client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+            let has_finished = async || {
+                let phase =
+                    client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().phase;
+                if phase == ErasurePhase::Finished { Ok(()) } else { Err(phase) }
+            };
+            within(seconds(600), has_finished).await.unwrap();
+        });
+    }
 }
