@@ -80,6 +80,11 @@ async fn holds_of_0_4_0_under_one_dense_rule_replay_bit_for_bit() {
     replay_holds("5a15351", 0).await;
 }
 
+#[tokio::test]
+async fn holds_of_0_4_0_as_released_replay_bit_for_bit() {
+    replay_holds("a666f93", 0).await;
+}
+
 /// Later seals have made exactly `thinned` of its searches [nearer to exact](assert_nearer_to_exact).
 async fn replay_holds(release: &str, thinned: usize) {
     let archive = archives().join(format!("{release}.tar.zst"));
