@@ -67,12 +67,15 @@ class Passage:
     end: int
     """With `start`, the slice of the filing's text that this is."""
     page: int | str | None
-    """That of the last star page mark before it. Only a page such as `364A` is a string."""
+    """The page on which it begins, if that is sure. Only a page such as `364A` is a string."""
+    last_page: int | str | None = None
+    """The page on which it ends, if that is a later one."""
 
     @classmethod
     def from_json(cls, passage: Json) -> "Passage":
         highlights = [(start, end) for start, end in passage["highlights"]]
-        return cls(passage["text"], highlights, passage["start"], passage["end"], passage["page"])
+        pages = passage["page"], passage.get("last_page")
+        return cls(passage["text"], highlights, passage["start"], passage["end"], *pages)
 
 
 @dataclass(frozen=True, slots=True)

@@ -282,8 +282,11 @@ pub struct Passage {
     /// In code points of the filing's text.
     pub start: u32,
     pub end: u32,
-    /// That of the last star page mark before the passage, if there is one.
+    /// The page on which it begins, if the filing's own star page marks leave no doubt.
     pub page: Option<StarPage>,
+    /// The page on which it ends, if that is a later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_page: Option<StarPage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

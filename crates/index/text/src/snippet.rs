@@ -3,6 +3,8 @@
 //! A held search must quote what it did before, so any new way of choosing has to leave older holds theirs.
 
 mod elsewhere;
+mod endnotes;
+mod first_pages;
 mod passages;
 mod star_pages;
 
@@ -57,6 +59,21 @@ struct Cut {
     bytes: Range<usize>,
 }
 
+/// How much a passage may take.
+struct Extent {
+    words: u32,
+    /// The positions that it stays within.
+    within: Range<u32>,
+    /// It takes up to this many more words at each end, if it then ends at a space and not inside `well-settled`.
+    slack: u32,
+}
+
+impl Extent {
+    fn of(words: u32) -> Self {
+        Self { words, within: 0..u32::MAX, slack: 0 }
+    }
+}
+
 /// A place where some part of the query is found.
 struct Match {
     span: Span,
@@ -109,7 +126,7 @@ impl<'q> Snippets<'q> {
         })?;
         matches.sort_by_key(|found| found.span);
         let best = window(query, &matches, &weights).map(|(_, span)| span);
-        let Cut { mut snippet, words: shown, .. } = cut(text, scan, &matches, best, WORDS, 0..u32::MAX);
+        let Cut { mut snippet, words: shown, .. } = cut(text, scan, &matches, best, Extent::of(WORDS));
         if query.passages > 0 {
             snippet.passages = Some(passages::best(query, text, scan, (&matches, &weights), stop)?);
         }
@@ -122,9 +139,9 @@ impl<'q> Snippets<'q> {
 }
 
 /// The positions of every word that a passage around the window may show, and of every match that it may show part of.
-fn nearby_positions(window: Option<Span>, matches: &[Match], words: u32) -> Range<u32> {
+fn nearby_positions(window: Option<Span>, matches: &[Match], words: u32, slack: u32) -> Range<u32> {
     let Span { first, last } = window.unwrap_or(Span { first: 0, last: 0 });
-    let shown = first.saturating_sub(LEAD_WORDS)..(last + 1).max(first + words);
+    let shown = first.saturating_sub(LEAD_WORDS + slack)..(last + 1).max(first + words) + slack;
     let spans = matches.iter().map(|found| found.span);
     let touching = spans.filter(|span| span.last >= shown.start && span.first < shown.end);
     touching.fold(shown.clone(), |all, span| all.start.min(span.first)..all.end.max(span.last + 1))
@@ -140,16 +157,15 @@ fn window(query: &Query, matches: &[Match], weights: &[u32]) -> Option<(u32, Spa
     best
 }
 
-/// A passage of about `words` words around the window, which stays `within` these positions.
+/// A passage around the window.
 fn cut(
     text: &str,
     scan: &mut Scan<'_>,
     matches: &[Match],
     window: Option<Span>,
-    words: u32,
-    within: Range<u32>,
+    Extent { words, within, slack }: Extent,
 ) -> Cut {
-    let nearby = nearby_positions(window, matches, words);
+    let nearby = nearby_positions(window, matches, words, slack);
     let offsets = scan.offsets(text, nearby.clone());
     let Some(last_offsets) = offsets.last() else { return Default::default() };
     let offsets_of = |position: u32| *offsets.get((position - nearby.start) as usize).unwrap_or(last_offsets);
@@ -166,6 +182,15 @@ fn cut(
         }
         None => (0, words - 1),
     };
+    let is_spaced = |left: u32| {
+        let (end, next) = (offsets_of(left).1, offsets.get((left + 1 - nearby.start) as usize));
+        next.is_none_or(|next| text.get(end..next.0).is_some_and(|gap| gap.contains(char::is_whitespace)))
+    };
+    let mut earlier = (within.start..=first).rev().take(slack as usize);
+    let whole = earlier.find(|&at| at == within.start || is_spaced(at - 1));
+    let first =
+        whole.filter(|&at| offsets_of(first).0.abs_diff(offsets_of(at).0) <= MAX_BYTES / 8).unwrap_or(first);
+    let last = (last..within.end).take(slack as usize).find(|&at| is_spaced(at)).unwrap_or(last);
     let (mut start, mut end) = (offsets_of(first).0, offsets_of(last).1);
     let is_edge = |character: char| !character.is_whitespace() && !character.is_alphanumeric();
     let before = &text[text.ceil_char_boundary(start.saturating_sub(EDGE_BYTES))..start];

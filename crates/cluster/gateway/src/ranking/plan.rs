@@ -135,6 +135,12 @@ fn fourth_reading() -> Warning {
     Warning { message: message.into(), ..earlier_reading() }
 }
 
+fn fourth_passages() -> Warning {
+    let message = "These commits are from before version 0.5.0, so the passages and pages are those that 0.4.0 gave. A page \
+                   may be that of a cited work, or the last one for a footnote. Check it before you cite it.";
+    Warning { message: message.into(), ..earlier_reading() }
+}
+
 fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, ApiError> {
     Vectors::quantize(values, dims)
         .map(Arc::new)
@@ -196,7 +202,7 @@ impl Plan {
         cluster: u128,
         release: Option<Release>,
     ) -> Result<Self, ApiError> {
-        let is_first_page = request.cursor.is_none();
+        let (is_first_page, has_passages) = (request.cursor.is_none(), request.passages.is_some());
         if is_first_page && release.is_none() {
             return Self::as_of(request, settings, cluster, None);
         }
@@ -212,6 +218,7 @@ impl Plan {
         if !newest.is_ok_and(|it| it.query == earlier.query && it.field_queries == earlier.field_queries) {
             earlier.warning.get_or_insert_with(fourth_reading);
         }
+        earlier.warning = earlier.warning.or(has_passages.then(fourth_passages));
         Ok(earlier)
     }
 
@@ -288,6 +295,8 @@ impl Plan {
                     &(query, (&vector, &tokens, &filter, candidates, same_revision, exact)),
                 ),
             };
+            // A later page must be ranked and quoted as the first was, though two releases parse the text alike.
+            let cursors = if release.is_none() { cursors.within("0.5.0") } else { cursors };
             let cursors = if is_legal { cursors.within("legal") } else { cursors };
             let cursors = if plurals { cursors.within("plurals") } else { cursors };
             let cursors =
@@ -301,7 +310,7 @@ impl Plan {
             (cursors_of(query.as_ref().map(Listed::Current)), query, understood)
         });
         let releases = match &request.cursor {
-            _ if fielded.is_some() || plurals => &[],
+            _ if fielded.is_some() || plurals || release.is_none() => &[],
             None => release.as_slice(),
             Some(cursor) if reading.as_ref().is_ok_and(|(cursors, ..)| cursors.wrote(cursor)) => &[],
             // A list that began with an earlier release's reading goes on with it, or its pages would not fit together.
@@ -355,7 +364,10 @@ impl Plan {
             snippets = snippets.map(|query| Arc::unwrap_or_clone(query).quoting_elsewhere().into());
         }
         if let Some(count) = passages {
-            snippets = snippets.map(|query| Arc::unwrap_or_clone(query).quoting_passages(count as u8).into());
+            snippets = snippets.map(|query| {
+                let query = Arc::unwrap_or_clone(query).quoting_passages(count as u8);
+                Arc::new(if release.is_some() { query.with_first_passages() } else { query })
+            });
         }
         Ok(Self {
             wanted,

@@ -148,6 +148,7 @@ pub struct Query {
     pub(crate) forms: Vec<plurals::Form>,
     pub(crate) passages: u8,
     pub(crate) has_first_snippets: bool,
+    pub(crate) has_first_passages: bool,
     pub(crate) quotes_elsewhere: bool,
 }
 

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use super::{Cut, MAX_MATCHES, Match, Part, Snippet, cut};
-use crate::{Pattern, Places, Query, scan::Scan, spans::Span};
+use super::{Cut, Extent, MAX_MATCHES, Match, Part, Snippet, cut};
+use crate::{Condition, Pattern, Places, Query, scan::Scan, spans::Span};
 
 const MOST_PASSAGES: usize = 2;
 const PASSAGE_WORDS: u32 = 32;
@@ -29,6 +29,24 @@ pub(super) fn sought(parts: &[Part<'_>], places: &mut impl Places) -> Vec<Vec<Sp
         add_sides(pattern, matched, places, &mut sought);
     }
     sought
+}
+
+/// As [`sought`], for what a condition requires. Of alternatives, one is enough. They share `room` places.
+pub(super) fn required(condition: &Condition, room: usize, places: &mut impl Places) -> Vec<Vec<Span>> {
+    match condition {
+        Condition::Has(pattern) => {
+            let mut sides = Vec::new();
+            add_sides(pattern, pattern.spans(places).earliest(room.max(1)), places, &mut sides);
+            sides
+        }
+        Condition::All(parts) => {
+            parts.iter().flat_map(|it| required(it, room / parts.len(), places)).collect()
+        }
+        Condition::Any(parts) => {
+            vec![parts.iter().flat_map(|it| required(it, room / parts.len(), places)).flatten().collect()]
+        }
+        Condition::Not(_) => Vec::new(),
+    }
 }
 
 /// `matched` are the places of `pattern` that count.
@@ -68,7 +86,7 @@ pub(super) fn passages(
             && let Some(&nearest) = spans.iter().min_by_key(distance)
         {
             let Cut { snippet, words, .. } =
-                cut(text, scan, &matches, Some(nearest), PASSAGE_WORDS, 0..u32::MAX);
+                cut(text, scan, &matches, Some(nearest), Extent::of(PASSAGE_WORDS));
             passages.push(snippet);
             shown.push(words);
         }

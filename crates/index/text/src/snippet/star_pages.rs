@@ -1,53 +1,218 @@
-//! Finds the reporter's page of a place in a text, by the marks such as `*692` that begin each page.
+//! Finds the stretches of a text whose page is sure, by the marks such as `*692` that begin each page.
+//!
+//! Treatises and unreported cases are cited by star page too, marks get lost, and footnotes are moved to the end. So a
+//! mark alone proves little. A stretch has a page if it lies between the marks of that page and the next, or if it is
+//! where the opinion ends and is no longer than a page.
 
+use std::ops::Range;
+
+use super::endnotes::Endnotes;
 use crate::words::{page_mark_end, starred_end};
 
-/// The page of the last mark that begins before the byte `at`. Marks with two stars are another reporter's.
-pub(super) fn page_at(text: &str, at: usize) -> Option<&str> {
-    let number = |page: &str| page.trim_end_matches(['A', 'B']).parse::<u32>().ok();
-    let mut page = None;
-    let mut citation_end = None;
-    for star in memchr::memchr_iter(b'*', &text.as_bytes()[..at]) {
-        let before = &text[..star];
-        let Some(end) = starred_end(text, star + 1).filter(|_| !before.ends_with('*')) else { continue };
-        let own = &text[star + 1..end];
-        // In `2010 WL 123, at *3-*4` the pages are another opinion's, and `5*3` is a product. But a page may end anywhere.
-        let lead = before.trim_end_matches(|sign: char| sign.is_whitespace() || ",-–&".contains(sign));
-        let may_be_other = lead.strip_suffix("at").is_some_and(|rest| !rest.ends_with(char::is_alphabetic))
-            || citation_end == Some(lead.len())
-            || before.ends_with(|last: char| last.is_ascii_digit());
-        if may_be_other && page.and_then(number).map(|last| last + 1) != number(own) {
-            citation_end = Some(end);
-        } else {
-            page = Some(own);
+/// Reporters' syllabi and arguments of counsel are often left out. Numbers further apart belong to different works.
+const MOST_PAGES_LEFT_OUT: u32 = 30;
+/// A page in two columns. A text may show that its own are longer.
+const PAGE_BYTES: usize = 6000;
+/// Bounds the memory. A text with more has no pages.
+const MOST_MARKS: usize = 1 << 16;
+/// These words lead to a cited page.
+const LEADS: &[&str] =
+    &["at", "p", "pp", "page", "pages", "id", "ib", "ibid", "supra", "infra", "ante", "post"];
+
+/// In the order of the text.
+pub(super) struct Pages<'a>(Vec<Page<'a>>);
+
+struct Page<'a> {
+    /// From its mark.
+    bytes: Range<usize>,
+    label: &'a str,
+}
+
+impl<'a> Pages<'a> {
+    pub fn of(text: &'a str) -> Self {
+        let all = marks(text);
+        let own = own_marks(&all);
+        if own.is_empty() {
+            return Self(Vec::new());
+        }
+        let notes = Endnotes::of(text);
+        let whole = own.windows(2).filter(|pair| pair[1].follows(&pair[0]));
+        let longest = whole.map(|pair| (pair[1].at - pair[0].at) * 5 / 4).fold(PAGE_BYTES, usize::max);
+        let mut pages = Vec::new();
+        let mut highest = None;
+        for (place, mark) in own.iter().enumerate() {
+            // Footnotes that were moved take their marks along.
+            if mark.look != Look::Own || Some(mark.order) <= highest {
+                continue;
+            }
+            let next = own.get(place + 1);
+            let until = next.map_or(text.len(), |next| next.at);
+            let end = match (notes.first_within(mark.at..until), next) {
+                (start, Some(next)) if next.follows(mark) => {
+                    start.filter(|_| notes.are_sure).unwrap_or(until)
+                }
+                (None, Some(_)) => continue,
+                (start_of_notes, _) => {
+                    let mut end = start_of_notes.unwrap_or(until);
+                    if end - mark.at > longest || (start_of_notes.is_none() && notes.may_be_unlabelled) {
+                        end = text[mark.at..end].find("\n\n").map_or(end, |length| mark.at + length);
+                    }
+                    if end - mark.at > longest {
+                        continue;
+                    }
+                    // The next page's mark may have been taken for a citation.
+                    let later = &all[all.partition_point(|it| it.at <= mark.at)..];
+                    let mut inside = later.iter().take_while(|it| it.at < end);
+                    inside.find(|it| it.follows(mark)).map_or(end, |it| it.at)
+                }
+            };
+            highest = Some(mark.order);
+            pages.push(Page { bytes: mark.at..end, label: mark.label });
+        }
+        Self(pages)
+    }
+
+    /// The part of `bytes` around the byte `at` that is all on known pages.
+    pub fn known_around(&self, at: usize, bytes: Range<usize>) -> Option<Range<usize>> {
+        let runs = self.touching(&bytes).chunk_by(|one, next| one.bytes.end == next.bytes.start);
+        let mut known = runs.map(|run| run[0].bytes.start..run[run.len() - 1].bytes.end);
+        known.find(|run| run.contains(&at)).map(|run| run.start.max(bytes.start)..run.end.min(bytes.end))
+    }
+
+    /// The first page of `bytes` and the last, if all of them are on known pages.
+    pub fn of_bytes(&self, bytes: Range<usize>) -> Option<[&'a str; 2]> {
+        let touching = self.touching(&bytes);
+        (self.known_around(bytes.start, bytes.clone())? == bytes)
+            .then(|| [touching[0].label, touching[touching.len() - 1].label])
+    }
+
+    fn touching(&self, bytes: &Range<usize>) -> &[Page<'a>] {
+        let rest = &self.0[self.0.partition_point(|page| page.bytes.end <= bytes.start)..];
+        &rest[..rest.partition_point(|page| page.bytes.start < bytes.end)]
+    }
+}
+
+#[derive(Clone, Copy)]
+struct StarMark<'a> {
+    at: usize,
+    label: &'a str,
+    /// The number, and the letter of a page such as `364A`.
+    order: (u32, Option<char>),
+    look: Look,
+}
+
+/// What the words beside a mark suggest.
+#[derive(Clone, Copy, PartialEq)]
+enum Look {
+    Own,
+    /// As in `Commentaries *137 (1769)`. A page can end there too.
+    Either,
+    /// As in `id., at *4.`
+    Cited,
+}
+
+impl StarMark<'_> {
+    fn follows(&self, last: &Self) -> bool {
+        match self.order {
+            (number, None) => number == last.order.0 + 1,
+            (number, Some('A')) => last.order == (number, None),
+            (number, _) => last.order == (number, Some('A')),
         }
     }
-    page
+}
+
+/// Those with one star. More stars are a parallel reporter's.
+fn marks(text: &str) -> Vec<StarMark<'_>> {
+    let found = memchr::memchr_iter(b'*', text.as_bytes()).filter_map(|star| {
+        let label = &text[star + 1..starred_end(text, star + 1).filter(|_| !text[..star].ends_with('*'))?];
+        let digits = label.trim_end_matches(['A', 'B']);
+        let at = star - usize::from(text[..star].ends_with('['));
+        let end = page_mark_end(text, at)?;
+        // Reprints have the first edition's pages in the margin, as `[*735` and `*736]`.
+        let is_marginal = at < star && !text[..end].ends_with(']');
+        let look = if is_marginal { Look::Cited } else { look(&text[..at], &text[end..]) };
+        Some(StarMark {
+            at,
+            label,
+            order: (digits.parse().ok()?, label[digits.len()..].chars().next()),
+            look,
+        })
+    });
+    Some(Vec::from_iter(found.take(MOST_MARKS + 1))).filter(|all| all.len() <= MOST_MARKS).unwrap_or_default()
+}
+
+fn look(before: &str, after: &str) -> Look {
+    let before = &before[before.ceil_char_boundary(before.len().saturating_sub(64))..];
+    // No page begins with the sign that ends a clause.
+    if after.starts_with(|next| ".,;:)]-–—".contains(next)) {
+        return Look::Cited;
+    }
+    if before.trim_end_matches([' ', '\t']).replace('\r', "").ends_with("\n\n") {
+        return Look::Own;
+    }
+    let mut words = before.split_whitespace().rev();
+    let [last, second_last] = [(); 2].map(|()| words.next().unwrap_or_default());
+    let bare = last.trim_matches(|sign: char| !sign.is_alphanumeric());
+    let is_mark = |word: &str| word.split_once('*').is_some_and(|it| it.1.starts_with(char::is_numeric));
+    let is_in_list = (is_mark(last) && last.ends_with([',', '-', '–', '—']))
+        || (is_mark(second_last) && ["and", "or", "to", "through", "&", "-", "–"].contains(&last));
+    let is_led = is_in_list
+        || ["WL", "LEXIS"].iter().any(|service| service.eq_ignore_ascii_case(second_last))
+        || LEADS.iter().any(|lead| lead.eq_ignore_ascii_case(bare));
+    match is_led {
+        true if after.trim_start().starts_with(char::is_alphanumeric) => Look::Either,
+        true => Look::Cited,
+        false if bare.starts_with(|first: char| !first.is_lowercase()) || last.ends_with('(') => Look::Either,
+        false => Look::Own,
+    }
+}
+
+/// The marks of the text's own series. Those that do not look [`Look::Own`] afterwards may still end a page.
+fn own_marks<'a>(all: &[StarMark<'a>]) -> Vec<StarMark<'a>> {
+    let mut own = series(all);
+    // A doubtful mark is the text's own if it goes on from a sure one, or leads up to one, and no sure one has its page.
+    let mut sure = Vec::from_iter(own.iter().filter(|it| it.look == Look::Own).map(|it| it.order));
+    sure.sort_unstable();
+    for is_forward in [true, false] {
+        let mut last: Option<StarMark<'_>> = None;
+        for mark in &mut own {
+            let is_next = |last| if is_forward { mark.follows(&last) } else { last.follows(mark) };
+            if last.is_some_and(is_next) && sure.binary_search(&mark.order).is_err() {
+                mark.look = Look::Own;
+            }
+            last = (mark.look == Look::Own).then_some(*mark).or(last);
+        }
+        own.reverse();
+    }
+    // Between two pages that follow each other, the rest are cited.
+    let stretches = Vec::from_iter(own.chunk_by(|_, next| next.look != Look::Own));
+    let kept = stretches.iter().enumerate().flat_map(|(place, stretch)| {
+        let is_whole = stretches.get(place + 1).is_some_and(|next| next[0].follows(&stretch[0]));
+        if is_whole { &stretch[..1] } else { stretch }
+    });
+    kept.copied().collect()
+}
+
+/// The marks whose numbers lie together and that most look like the text's own. Nothing, if others look so too.
+fn series<'a>(all: &[StarMark<'a>]) -> Vec<StarMark<'a>> {
+    let mut marks = Vec::from_iter(all.iter().copied().filter(|it| it.look != Look::Cited));
+    marks.sort_by_key(|it| it.order);
+    let together = marks.chunk_by(|one, next| next.order.0 - one.order.0 <= MOST_PAGES_LEFT_OUT);
+    let sure = |marks: &[StarMark<'_>]| marks.iter().filter(|it| it.look == Look::Own).count();
+    let mut rivals = Vec::from_iter(together.map(|marks| (sure(marks), marks)));
+    rivals.sort_by_key(|it| it.0);
+    let (most, best) = rivals.pop().unwrap_or_default();
+    let second = rivals.pop().unwrap_or_default().0;
+    // A quotation may bring a mark or two along. More may be a second reporter's, whose pages can be four times as long.
+    if most == second || (second > 1 && most <= second * 5) {
+        return Vec::new();
+    }
+    let mut best = best.to_vec();
+    best.sort_by_key(|it| it.at);
+    best
 }
 
 /// The length of the mark that begins `text`, with the space after it, or 0.
 pub(super) fn leading_bytes(text: &str) -> usize {
     page_mark_end(text, 0).map_or(0, |end| text.len() - text[end..].trim_start().len())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_texts_own_marks_count() {
-        for (text, page) in [
-            ("no mark * * * here", None),
-            ("one *691 two [*692] three", Some("692")),
-            ("immu*692nity", Some("692")),
-            ("*364 one *364A two", Some("364A")),
-            ("*691 one **1204 two", Some("691")),
-            ("*691 See 2010 WL 123, at *3-*4, *7.", Some("691")),
-            ("*691 He came at *692 night", Some("692")),
-            ("*691 held that *700 it", Some("700")),
-            ("5*3 is 15", None),
-        ] {
-            assert_eq!(page_at(text, text.len()), page, "{text}");
-        }
-    }
 }

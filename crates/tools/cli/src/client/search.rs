@@ -260,9 +260,10 @@ fn quotations(hit: &Hit) -> Vec<String> {
     let Some(passages) = &hit.passages else {
         return hit.snippet.iter().map(|snippet| line(&snippet.text)).collect();
     };
-    let quoted = passages.iter().map(|passage| match &passage.page {
-        Some(page) => format!("[at {page}] {}", line(&passage.text)),
-        None => format!("[no page] {}", line(&passage.text)),
+    let quoted = passages.iter().map(|passage| match (&passage.page, &passage.last_page) {
+        (Some(page), Some(last)) => format!("[at {page}-{last}] {}", line(&passage.text)),
+        (Some(page), None) => format!("[at {page}] {}", line(&passage.text)),
+        (None, _) => format!("[no page] {}", line(&passage.text)),
     });
     quoted.collect()
 }

@@ -334,12 +334,14 @@ fn snippet(made: tidemark_text::Snippet) -> Snippet {
 }
 
 fn passage(made: tidemark_text::Passage) -> Passage {
+    let page = |page: String| page.parse().map_or(StarPage::Lettered(page), StarPage::Number);
     Passage {
         text: made.text,
         highlights: made.highlights.into_iter().map(<(u32, u32)>::from).collect(),
         start: made.place.start,
         end: made.place.end,
-        page: made.page.map(|page| page.parse().map_or(StarPage::Lettered(page), StarPage::Number)),
+        page: made.page.map(page),
+        last_page: made.last_page.map(page),
     }
 }
 

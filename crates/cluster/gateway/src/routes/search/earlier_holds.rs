@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_api::{ApiError, SearchRequest};
+use tidemark_api::{ApiError, Ranking, SearchRequest};
 use tidemark_text::{EarlierQuery, Release};
 use tidemark_wire::log::Owner;
 use tokio::time::Instant;
@@ -27,7 +27,9 @@ pub(super) async fn release_that_reads(
         let syntax = text_syntax(request.syntax);
         let has_two_readings = || {
             request.plurals
-                || text.contains([':', '(', '#'])
+                || request.passages.is_some()
+                || request.ranking == Some(Ranking::Legal)
+                || text.contains([':', '(', '#', '&', '§'])
                 || EarlierQuery::parse(text, syntax, Release::Third).is_ok_and(|it| it.is_outdated)
         };
         if text.len() <= INLINE_TEXT_BYTES && !has_two_readings() {

@@ -1,0 +1,90 @@
+//! Finds footnotes that were gathered after an opinion. They were printed on earlier pages than the marks around them say.
+
+use std::ops::Range;
+
+use foldhash::HashSet;
+
+const HEADINGS: [&str; 5] = ["notes", "footnote", "footnotes", "endnotes", "foot notes"];
+const MAX_LABEL_BYTES: usize = 6;
+
+pub(super) struct Endnotes {
+    /// The offsets of the lines with which notes may begin, in order.
+    starts: Vec<usize>,
+    /// The text labels or calls footnotes. Otherwise the starts are likely those of lists.
+    pub are_sure: bool,
+    /// The text calls footnotes, and nothing shows where they are.
+    pub may_be_unlabelled: bool,
+}
+
+impl Endnotes {
+    pub fn of(text: &str) -> Self {
+        let (mut sure, mut possible) = (Vec::new(), Vec::new());
+        let mut called = HashSet::default();
+        let mut at = 0;
+        for whole in text.split_inclusive('\n') {
+            let line = whole.trim();
+            let bare = line.trim_matches(|sign: char| !sign.is_alphanumeric());
+            let label = bracketed_label(line);
+            if HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(bare))
+                || label.is_some_and(|label| called.contains(label))
+                || is_named_note(bare)
+            {
+                sure.push(at);
+            } else if label.is_some() || may_be_first_note(line) {
+                possible.push(at);
+            }
+            let calls = line.match_indices('[').filter(|&(bracket, _)| bracket > 0);
+            called.extend(calls.filter_map(|(bracket, _)| bracketed_label(&line[bracket..])));
+            at += whole.len();
+        }
+        // A numbered list looks like such notes, so they count only in a text that has no surer ones.
+        if !sure.is_empty() {
+            return Self { starts: sure, are_sure: true, may_be_unlabelled: false };
+        }
+        let has_calls = !called.is_empty() || has_bare_first_call(text);
+        Self { starts: possible, are_sure: has_calls, may_be_unlabelled: has_calls }
+    }
+
+    pub fn first_within(&self, bytes: Range<usize>) -> Option<usize> {
+        let first = self.starts.get(self.starts.partition_point(|&start| start <= bytes.start));
+        first.copied().filter(|&start| start < bytes.end)
+    }
+}
+
+/// The `3` of a text that begins with `[3]`, or the sign of `[*]`.
+fn bracketed_label(text: &str) -> Option<&str> {
+    let rest = text.strip_prefix('[')?;
+    let label = rest[..rest.floor_char_boundary(MAX_LABEL_BYTES + 1)].split_once(']')?.0;
+    let is_number = label.len() <= 3 && label.bytes().all(|byte| byte.is_ascii_digit());
+    (!label.is_empty() && (is_number || label.chars().all(|sign| "*†‡".contains(sign)))).then_some(label)
+}
+
+/// As in `the claim.1 But`, where a raised number has lost its height.
+fn has_bare_first_call(text: &str) -> bool {
+    text.match_indices(['1', '¹']).any(|(at, call)| {
+        let word = text[..at].trim_end_matches(['.', ',', ';', ':', '"', '”', '’', ')']);
+        word.chars().rev().take(3).filter(|letter| letter.is_lowercase()).count() == 3
+            && text[at + call.len()..].starts_with(char::is_whitespace)
+    })
+}
+
+/// As `FN3` and `Footnote 3` are.
+fn is_named_note(line: &str) -> bool {
+    ["fn", "footnote"].iter().any(|name| {
+        line.split_at_checked(name.len()).is_some_and(|(start, rest)| {
+            start.eq_ignore_ascii_case(name)
+                && rest
+                    .trim_start_matches(['.', ' '])
+                    .starts_with(|next: char| next.is_ascii_digit() || next == '*')
+        })
+    })
+}
+
+fn may_be_first_note(line: &str) -> bool {
+    let is_first = line.strip_prefix(['1', '¹']).is_some_and(|rest| !rest.starts_with(char::is_numeric));
+    // Several stars are an omission.
+    let is_signed = line
+        .strip_prefix(['*', '†'])
+        .is_some_and(|rest| rest.is_empty() || rest.trim_start().starts_with(char::is_uppercase));
+    is_first || is_signed
+}
