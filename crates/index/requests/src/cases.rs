@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, FieldRoles, Filter, PerIndex, View};
+use tidemark_core::{Commits, DocKey, FieldRoles, Filter, PerIndex, View};
 use tidemark_text::{CaseName, Likeness, Query};
 
 /// Asks for the eligible filings that pass the filter, and that may be the case which a query means.
@@ -20,6 +20,8 @@ pub struct LookUp {
     pub required: Option<Arc<Query>>,
     /// It bounds each list of the reply.
     pub most: u32,
+    /// Only filings that a writer has put after these commits are wanted.
+    pub since: Option<Commits>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -8,19 +8,27 @@ use tidemark_core::{Commits, DocKey, Filter, PerIndex, View};
 use crate::{GapsWanted, KeywordStage, OldestGaps};
 
 /// The eligible documents that match a text, if there is one, and a filter.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Selection {
     pub view: View,
     pub keyword: Option<KeywordStage>,
     pub further: Further,
     pub filter: Arc<Filter>,
     pub same_revision: bool,
-    /// Only documents that a writer has put in some index after its commit here.
-    pub since: Option<Commits>,
+    pub since: Option<Since>,
+}
+
+/// Narrows a selection to what is new.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Since {
+    /// A document is new if a writer has put it in some index after its commit here.
+    pub commits: Commits,
+    /// So is one of any age that matches only by this part of [`Selection::further`], since it may not have matched then.
+    pub renewed: Further,
 }
 
 /// What counts as matching a text that it lacks, because the legal ranking finds it. The filter binds it too.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Further {
     pub keyword: Vec<KeywordStage>,
     pub keys: Vec<DocKey>,

@@ -27,7 +27,7 @@ pub use documents::{
 pub use erasure::{FindSealed, Removal, Removals, SealedFound};
 pub use error::ReadError;
 pub use exhaustive::{
-    Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, PageWanted, Selection, SortPlace,
+    Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, PageWanted, Selection, Since, SortPlace,
 };
 pub use export::{ExportPuts, Inventory, Stocked};
 pub use facts::{Facts, year_of};

@@ -3,7 +3,10 @@
 //! A hit's score is its tier's base plus its merit within the tier, which is from 0 to 1. For example, the second tier from
 //! the bottom has scores from 2 to 3. A filing that several tiers have is listed in the first of them.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use tidemark_api::Reason;
 use tidemark_core::{DocKey, PerIndex};
@@ -52,17 +55,21 @@ impl Legal {
 
     /// Finds the filings that cite these cases in a form that the query lacks. A query with operators says itself what to find.
     pub fn parallel_query(&self, query: &Query, cases: &[Case]) -> Option<Query> {
-        let cited = self.cited.as_ref().filter(|_| !self.has_operators)?;
-        let mut others = Vec::new();
-        for citation in cases.iter().flat_map(|case| &case.citations).flat_map(|value| citations_in(value)) {
-            if others.len() == MOST_PARALLEL_CITATIONS {
-                break;
-            }
-            if !others.contains(&citation) && !cited.matches(citation) {
-                others.push(citation);
-            }
-        }
-        query.citing_instead(&others)
+        query.citing_instead(&Vec::from_iter(self.parallel_citations(cases).take(MOST_PARALLEL_CITATIONS)))
+    }
+
+    /// The same for all those forms, however many they are.
+    pub fn parallel_queries(&self, cases: &[Case]) -> Vec<Query> {
+        let all = Vec::from_iter(self.parallel_citations(cases));
+        all.chunks(MOST_PARALLEL_CITATIONS).filter_map(Query::of_citations).collect()
+    }
+
+    fn parallel_citations<'a>(&'a self, cases: &'a [Case]) -> impl Iterator<Item = &'a str> {
+        self.cited.iter().filter(|_| !self.has_operators).flat_map(|cited| {
+            let mut seen = BTreeSet::new();
+            let all = cases.iter().flat_map(|case| &case.citations).flat_map(|value| citations_in(value));
+            all.filter(move |&citation| seen.insert(citation) && !cited.matches(citation))
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Looks up the cases that a query cites or names, in the words of their own fields.
 
+use fixedbitset::FixedBitSet;
 use tidemark_core::PerIndex;
 use tidemark_fields::{FIELD_RULES, Matcher, Sought, values_of};
 use tidemark_requests::{Case, LookUp, LookedUp, ReadError, year_of};
@@ -34,6 +35,8 @@ struct Search<'a> {
     sought: Sought<'a>,
     /// By segment, once it has a row to test.
     filters: Vec<Option<Matcher<'a>>>,
+    /// The ordinals of the new filings, if only those are wanted.
+    new: Option<FixedBitSet>,
     reply: LookedUp,
 }
 
@@ -54,6 +57,7 @@ impl Store {
                 filters: segments.iter().map(|_| None).collect(),
                 segments,
                 sought: Sought::new(&request.filter, stop),
+                new: request.since.map(|since| reader.new_since(since, stop)).transpose()?,
                 reply: LookedUp::default(),
             };
             match (&request.citations, &request.name) {
@@ -118,7 +122,8 @@ impl<'a> Search<'a> {
             Some(filter) => filter,
             unmade => unmade.insert(segment.format.fields.matcher_of(&self.sought)?),
         };
-        if !filter.matches(row) || !segment.is_visible(row, self.reader.view.at.keyword) {
+        let is_old = self.new.as_ref().is_some_and(|new| !new.contains(segment.ordinal(row).0 as usize));
+        if is_old || !filter.matches(row) || !segment.is_visible(row, self.reader.view.at.keyword) {
             return Ok(None);
         }
         let standing = self.reader.standing(segment.ordinal(row), self.request.same_revision);

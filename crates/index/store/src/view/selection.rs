@@ -10,7 +10,7 @@
 use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, Filter, Index, PerIndex, Timestamp};
 use tidemark_keyword::{Source, matching_rows};
-use tidemark_requests::{KeywordStage, Selection};
+use tidemark_requests::{Further, KeywordStage, Selection};
 use tidemark_segment::Stopped;
 
 use super::{Reader, check, needs::Needs};
@@ -40,16 +40,13 @@ impl Selected {
 
 impl Reader<'_> {
     pub fn select(&self, selection: &Selection, stop: &dyn Fn() -> bool) -> Result<Selected, Stopped> {
-        let at = self.view.at.keyword;
-        let segments = &self.keyword.snapshot.segments;
-        let Some(since) = selection.since else {
-            return self.select_among(
-                segments.iter().map(|it| it.visible_set(at)).collect(),
-                selection,
-                stop,
-            );
+        let Some(since) = &selection.since else {
+            return self.select_among(self.held_rows(), selection, stop);
         };
-        let new = self.new_since(since, stop)?;
+        let mut new = self.new_since(since.commits, stop)?;
+        if since.renewed != Further::default() {
+            self.add_renewed(selection, &since.renewed, &mut new, stop)?;
+        }
         // An old match that an index still lacks will be new when it arrives, so it counts as left out.
         let mut wanted = new.clone();
         for suspect in self.suspects(selection.same_revision, u32::MAX as usize).into_iter().flatten() {
@@ -58,6 +55,33 @@ impl Reader<'_> {
         let mut selected = self.select_among(self.rows_of(&wanted), selection, stop)?;
         self.keep_rows_of(&new, &mut selected.rows);
         Ok(selected)
+    }
+
+    fn add_renewed(
+        &self,
+        selection: &Selection,
+        renewed: &Further,
+        ordinals: &mut FixedBitSet,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<(), Stopped> {
+        let Some(stage) = &selection.keyword else { return Ok(()) };
+        let held = self.held_rows();
+        let mut found = Vec::from_iter(held.iter().map(|rows| FixedBitSet::with_capacity(rows.len())));
+        self.add_further(&held, renewed, &mut found, stop)?;
+        let by_text = self.with_text(&found, stage, stop)?;
+        for (segment, (found, by_text)) in
+            self.keyword.snapshot.segments.iter().zip(found.iter().zip(&by_text))
+        {
+            for row in found.difference(by_text) {
+                ordinals.grow_and_insert(segment.ordinal(row as u32).0 as usize);
+            }
+        }
+        Ok(())
+    }
+
+    /// By segment, the rows that the keyword index holds.
+    fn held_rows(&self) -> Vec<FixedBitSet> {
+        self.keyword.snapshot.segments.iter().map(|it| it.visible_set(self.view.at.keyword)).collect()
     }
 
     /// Unlike a count, it stops at the first row, and never looks at the suspects. The small, new segments come first.
@@ -87,7 +111,7 @@ impl Reader<'_> {
         let snapshot = &self.keyword.snapshot;
         let segments = snapshot.segments.iter();
         if ordinals.count_ones(..) * LOCATING_COST > snapshot.documents as usize {
-            let mut rows = Vec::from_iter(segments.map(|it| it.visible_set(self.view.at.keyword)));
+            let mut rows = self.held_rows();
             self.keep_rows_of(ordinals, &mut rows);
             return rows;
         }
@@ -157,23 +181,42 @@ impl Reader<'_> {
             passing.push(rows);
         }
         let Some(stage) = &selection.keyword else { return Ok(passing) };
-        let sources = (segments.iter().zip(&passing))
+        let mut found = self.with_text(&passing, stage, stop)?;
+        self.add_further(&passing, &selection.further, &mut found, stop)?;
+        Ok(found)
+    }
+
+    fn with_text(
+        &self,
+        among: &[FixedBitSet],
+        stage: &KeywordStage,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<FixedBitSet>, Stopped> {
+        let sources = (self.keyword.snapshot.segments.iter().zip(among))
             .map(|(segment, rows)| Source { segment: &segment.format.text, filter: Some(rows) });
-        let sources = Vec::from_iter(sources);
-        let rows_of = |stage: &KeywordStage| {
-            matching_rows(&sources, &stage.query, &stage.statistics, &mut || check(stop))
-        };
-        let mut found = rows_of(stage)?;
-        for stage in &selection.further.keyword {
-            found.iter_mut().zip(rows_of(stage)?).for_each(|(found, further)| *found |= further);
+        matching_rows(&Vec::from_iter(sources), &stage.query, &stage.statistics, &mut || check(stop))
+    }
+
+    fn add_further(
+        &self,
+        among: &[FixedBitSet],
+        further: &Further,
+        found: &mut [FixedBitSet],
+        stop: &dyn Fn() -> bool,
+    ) -> Result<(), Stopped> {
+        for stage in &further.keyword {
+            found
+                .iter_mut()
+                .zip(self.with_text(among, stage, stop)?)
+                .for_each(|(found, more)| *found |= more);
         }
-        let ordinals = self.documents.table.find_all(selection.further.keys.iter().copied());
+        let ordinals = self.documents.table.find_all(further.keys.iter().copied());
         for Location { segment, row } in self.keyword_rows(ordinals.into_iter().flatten()) {
-            if passing[segment].contains(row as usize) {
+            if among[segment].contains(row as usize) {
                 found[segment].insert(row as usize);
             }
         }
-        Ok(found)
+        Ok(())
     }
 
     /// The rows of those documents that the keyword index holds.

@@ -15,7 +15,7 @@ use crate::store::with_index;
 
 impl Reader<'_> {
     /// The ordinals of the new documents, eligible or not.
-    pub(super) fn new_since(&self, since: Commits, stop: &dyn Fn() -> bool) -> Result<FixedBitSet, Stopped> {
+    pub fn new_since(&self, since: Commits, stop: &dyn Fn() -> bool) -> Result<FixedBitSet, Stopped> {
         let mut new = FixedBitSet::new();
         for index in Index::ALL {
             with_index!(self, index, |pinned| pinned.add_written_after(since[index], &mut new, stop))?;

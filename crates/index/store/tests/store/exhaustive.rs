@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_core::{Commit, Commits, Index, PutStamp, View};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{Count, Counted, FacetWanted, PageWanted, Selection};
+use tidemark_requests::{Count, Counted, FacetWanted, PageWanted, Selection, Since};
 use tidemark_store::Store;
 
 use crate::{
@@ -41,7 +41,7 @@ fn check_since(
         further: Default::default(),
         filter: gather.filter,
         same_revision: search.same_revision,
-        since,
+        since: since.map(|commits| Since { commits, ..Since::default() }),
     };
     let ask = |from: &str, after| {
         let request = Count {

@@ -1,20 +1,22 @@
 //! One attempt at a search that asks for a total, facets or an order.
 //!
 //! Every page counts and lists under the seals of its own barrier. A sorted page begins after the value and key
-//! of the previous page's last hit, so a seal between pages only removes. [Collapsing](super::collapse) goes by the first page's seals.
+//! of the previous page's last hit, so a seal between pages only removes. [Collapsing](super::collapse) goes by the first page's seals,
+//! and so does the list of what the legal ranking finds through other filings.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Direction, SearchResponse};
-use tidemark_core::{Filter, Index, PerIndex, View, limits::MAX_VALUE_BYTES};
+use tidemark_core::{Commits, Filter, Index, PerIndex, View, limits::MAX_VALUE_BYTES};
 use tidemark_wire::shard::{
-    Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection, SortPlace,
+    Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection, Since, SortPlace,
 };
 
 use super::{
     attempt::{Attempt, answer},
     roles::Applied,
+    since::voids_since,
 };
 use crate::{
     ranking::{Commonest, Exhaustive, Place, Ranked},
@@ -36,24 +38,11 @@ impl Attempt<'_> {
 
         let fields = wanted.facets.as_deref().unwrap_or_default();
         let from_start = |field: &String| FacetWanted { field: field.clone(), from: String::new() };
-        let Applied { filter, legal, .. } = self.apply_roles().await?;
-        let gather = Gather { view, filter, ..gather };
-        let further = match legal {
-            Some(legal) => Box::pin(legal.further_matches(&gather)).await?,
-            None => Further::default(),
-        };
-        let Gather { keyword, filter, same_revision, .. } = gather;
-        // The plan has refused any text without words but one that asks for everything.
-        let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
+        let applied = self.apply_roles().await?;
+        let filter = applied.filter.clone();
+        let gather = Gather { view, filter: filter.clone(), ..gather };
         let mut count = Count {
-            selection: Selection {
-                view,
-                keyword,
-                further,
-                filter: filter.clone(),
-                same_revision,
-                since: wanted.since,
-            },
+            selection: self.selection(wanted, &applied, &gather).await?,
             facets: fields.iter().map(from_start).collect(),
             facet_bytes: (FACET_BYTES / usize::from(pin.partitions()) / fields.len().max(1)) as u32,
             page: wanted.sort.as_ref().map(|(field, direction)| PageWanted {
@@ -65,14 +54,21 @@ impl Attempt<'_> {
             }),
             gaps: pin.gaps_wanted(),
         };
-        let mut listed_in = view;
+        let listed_in = self.first_view(view);
+        let mut listed = count.selection.clone();
+        if listed_in != view && count.page.is_some() {
+            let first = self.selection(wanted, &applied, &Gather { view: listed_in, ..gather }).await?;
+            listed = Selection { view, ..first };
+        }
         let mut places = Vec::new();
         if let Some(field) = &plan.collapse
             && let Some(page) = count.page.take()
         {
-            listed_in = self.first_view(view);
-            let selection = Selection { view: listed_in, ..count.selection.clone() };
+            let selection = Selection { view: listed_in, ..listed };
             places = Box::pin(self.first_of_groups(&selection, view, page, field)).await?;
+        } else if listed != count.selection {
+            let list = Count { selection: listed, facets: Vec::new(), page: count.page.take(), ..count };
+            places.extend(pin.ask_all(&list).await?.into_iter().flat_map(|reply| reply.page));
         }
         let mut replies = pin.ask_all(&count).await?;
         places.extend(replies.iter_mut().flat_map(|reply| std::mem::take(&mut reply.page)));
@@ -83,6 +79,7 @@ impl Attempt<'_> {
             None => self.run().await?,
         };
         response.total = total;
+        response.warnings.extend(applied.warning.filter(voids_since));
         if wanted.facets.is_some() {
             let cut = facets.iter().filter(|(_, values)| values.has_more);
             response.facets_cut = Some(cut.map(|(field, _)| field.clone()).collect());
@@ -90,6 +87,31 @@ impl Attempt<'_> {
                 Some(facets.into_iter().map(|(field, values)| (field, values.into_counts())).collect());
         }
         Ok(response)
+    }
+
+    /// What matches in the view of `gather`.
+    async fn selection(
+        &self,
+        wanted: &Exhaustive,
+        applied: &Applied<'_>,
+        gather: &Gather,
+    ) -> Result<Selection, Failure> {
+        let mut since = wanted.since.map(|commits| Since { commits, ..Since::default() });
+        let mut further = Further::default();
+        if let Some(since) = since.as_mut().filter(|_| !self.is_of_earlier_release()) {
+            if applied.warning.as_ref().is_some_and(voids_since) {
+                since.commits = Commits::default();
+            }
+            if let Some(legal) = &applied.legal {
+                (further, since.renewed) = Box::pin(legal.further_news(gather, since.commits)).await?;
+            }
+        } else if let Some(legal) = &applied.legal {
+            further = Box::pin(legal.further_matches(gather)).await?;
+        }
+        let Gather { view, keyword, filter, same_revision, .. } = gather.clone();
+        // The plan has refused any text without words but one that asks for everything.
+        let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
+        Ok(Selection { view, keyword, further, filter, same_revision, since })
     }
 
     /// Merges each partition's `runs` for `count`, and asks for the rest of any facet that they left unfinished.

@@ -26,6 +26,8 @@ pub(super) struct LegalAttempt<'a> {
     pub attempt: &'a Attempt<'a>,
     pub legal: &'a Legal,
     pub roles: Arc<FieldRoles>,
+    /// Other fields had the titles or the citations at the commits of `since`.
+    pub has_new_roles: bool,
 }
 
 /// The cases that a query cites, or else those that it names.
@@ -38,7 +40,7 @@ struct Cases {
     left_out: PerIndex<Vec<DocKey>>,
 }
 
-fn stage_of(gather: &Gather) -> &KeywordStage {
+pub(super) fn stage_of(gather: &Gather) -> &KeywordStage {
     gather.keyword.as_ref().expect("the search has a text")
 }
 
@@ -110,10 +112,11 @@ impl LegalAttempt<'_> {
         Ok(Further { keyword, keys: listed.chain(cases.left_out.values().flatten().copied()).collect() })
     }
 
-    async fn cases(&self, gather: &Gather) -> Result<Cases, Failure> {
+    /// Asks for the cases that the query cites.
+    pub(super) fn by_citation(&self, gather: &Gather) -> LookUp {
         let KeywordStage { query, statistics } = stage_of(gather);
         let name = self.legal.name.as_ref().and_then(|name| merit::weighed(name, query, statistics));
-        let call = LookUp {
+        LookUp {
             view: gather.view,
             filter: gather.filter.clone(),
             same_revision: gather.same_revision,
@@ -125,28 +128,39 @@ impl LegalAttempt<'_> {
                 _ => query.clone(),
             }),
             most: gather.candidates,
+            since: None,
+        }
+    }
+
+    /// Turns that call into one for the cases that the query names, if it may name any.
+    pub(super) fn by_name(&self, gather: &Gather, call: LookUp) -> Option<LookUp> {
+        call.name.as_ref().filter(|name| name.is_marked || call.citations.is_none())?;
+        // Beside a citation, a namesake is the case only if its text has the citation too.
+        let required = match &self.legal.citing {
+            Citing::None => call.required.clone(),
+            Citing::All => Some(stage_of(gather).query.clone()),
+            Citing::Some(citing) | Citing::Reworded(citing) => Some(Arc::new(citing.clone())),
         };
+        Some(LookUp { citations: None, required, ..call })
+    }
+
+    async fn cases(&self, gather: &Gather) -> Result<Cases, Failure> {
+        let call = self.by_citation(gather);
         let mut cases = Cases::default();
         if call.citations.is_some() {
             cases.cited = self.look_up(&call, &mut cases.left_out).await?;
             cases.is_cut = cases.cited.len() == call.most as usize;
         }
         if cases.cited.is_empty()
-            && call.name.as_ref().is_some_and(|name| name.is_marked || call.citations.is_none())
+            && let Some(call) = self.by_name(gather, call)
         {
-            // Beside a citation, a namesake is the case only if its text has the citation too.
-            let required = match &self.legal.citing {
-                Citing::None => call.required.clone(),
-                Citing::All => Some(query.clone()),
-                Citing::Some(citing) | Citing::Reworded(citing) => Some(Arc::new(citing.clone())),
-            };
-            let call = LookUp { citations: None, required, most: NAMESAKES, ..call };
+            let call = LookUp { most: NAMESAKES, ..call };
             cases.named = named_cases(self.look_up(&call, &mut cases.left_out).await?);
         }
         Ok(cases)
     }
 
-    async fn look_up(
+    pub(super) async fn look_up(
         &self,
         call: &LookUp,
         left_out: &mut PerIndex<Vec<DocKey>>,
@@ -169,7 +183,7 @@ impl LegalAttempt<'_> {
         Ok(cases)
     }
 
-    async fn prepare(&self, query: Query) -> Result<KeywordStage, Failure> {
+    pub(super) async fn prepare(&self, query: Query) -> Result<KeywordStage, Failure> {
         let pin = &self.attempt.pin;
         let query = Arc::new(query);
         let replies = pin.ask_all(&Prepare { at: pin.at, query: Some(query.clone()), gaps: None }).await?;

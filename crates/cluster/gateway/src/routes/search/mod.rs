@@ -5,6 +5,7 @@ mod collapse;
 mod earlier_holds;
 mod exhaustive;
 mod legal;
+mod legal_news;
 mod roles;
 mod signature;
 mod since;

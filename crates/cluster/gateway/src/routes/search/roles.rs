@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tidemark_api::{ApiError, Warning, WarningCode};
-use tidemark_core::{Filter, Formula};
+use tidemark_core::{Commits, Filter, Formula};
 use tokio::time::Instant;
 
-use super::{attempt::Attempt, legal::LegalAttempt};
+use super::{attempt::Attempt, legal::LegalAttempt, since};
 use crate::{ranking::with_field_queries, view::Failure};
 
 /// What a search does at its commits.
@@ -18,6 +18,11 @@ pub(super) struct Applied<'a> {
 }
 
 impl<'a> Attempt<'a> {
+    /// Whether the commits are from before version 0.5.0, whose holds must list what they listed then.
+    pub(super) fn is_of_earlier_release(&self) -> bool {
+        self.views.last_earlier_commit.get().is_some_and(|last| self.pin.at.keyword <= last.fourth)
+    }
+
     /// The pin must have passed its barrier.
     pub(super) async fn apply_roles(&'a self) -> Result<Applied<'a>, Failure> {
         let plan = self.plan;
@@ -36,6 +41,8 @@ impl<'a> Attempt<'a> {
             seen = Some(Box::pin(self.views.pass_within(patience)).await?);
         };
         let roles = seen.terms.ranking.roles_at(commit);
+        let since = plan.exhaustive.as_ref().and_then(|it| it.since).filter(|&it| it != Commits::default());
+        let earlier = since.map_or(roles, |since| seen.terms.ranking.roles_at(since.keyword));
         match seen.terms.ranking.formula_at(commit) {
             Formula::Stages if plan.field_queries.is_empty() => applied.warning = Some(earlier_ranking()),
             // A release before those read `ju(scalia)` as words, and no answer here could be the one that was cited.
@@ -45,9 +52,15 @@ impl<'a> Attempt<'a> {
                     attempt: self,
                     legal,
                     roles: roles.clone(),
+                    has_new_roles: earlier.title != roles.title || earlier.citation != roles.citation,
                 });
                 if !plan.field_queries.is_empty() {
                     applied.filter = Arc::new(with_field_queries(&plan.filter, &plan.field_queries, roles)?);
+                    let has_new_fields = earlier != roles
+                        && with_field_queries(&plan.filter, &plan.field_queries, earlier)
+                            .is_ok_and(|earlier| earlier != *applied.filter);
+                    applied.warning =
+                        (has_new_fields && !self.is_of_earlier_release()).then(since::new_fields);
                 }
             }
         }

@@ -35,6 +35,17 @@ pub async fn check(views: &Views, request: &mut SearchRequest) -> Result<Option<
     Ok(Some(Warning { code: WarningCode::UnknownSince, field: None, message: message.into() }))
 }
 
+pub fn new_fields() -> Warning {
+    let message = "Since the earlier search, an admin has changed which field this query searches. So every match is \
+                   listed, and not only the new ones.";
+    Warning { code: WarningCode::UnknownSince, field: None, message: message.into() }
+}
+
+/// Whether the warning says that every match counts as new.
+pub fn voids_since(warning: &Warning) -> bool {
+    warning.code == WarningCode::UnknownSince
+}
+
 /// Whether a number, as clients count, is 0 or that of a commit on the way to the newest.
 fn is_own(terms: &ReadTerms, index: Index, outer: Commit) -> bool {
     let inner = terms.numbering.inner(index, outer);
