@@ -137,6 +137,34 @@ def test_hundreds_of_calls_at_once_are_all_answered(url, frozen, is_one_frozen):
     assert asyncio.run(run()) == [None] * 1000
 
 
+def test_a_busy_event_loop_is_not_taken_for_a_gateway_that_takes_no_connection(url, monkeypatch):
+    monkeypatch.setattr("tidemark._calls.CONNECT_SECONDS", 0.1)
+
+    async def run():
+        async with AsyncClient(url) as client:
+            call = asyncio.create_task(client.document("none"))
+            while not call.done():
+                time.sleep(0.11)
+                await asyncio.sleep(0)
+            return await call
+
+    assert asyncio.run(run()) is None
+
+
+def test_a_gateway_that_takes_no_connection_is_soon_given_up():
+    async def run(port):
+        async with AsyncClient(f"http://127.0.0.1:{port}") as client, asyncio.timeout(30):
+            await client.status()
+
+    # The one connection fills the listener's queue.
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as full,
+        socket.create_connection(full.getsockname()),
+        pytest.raises(TidemarkError, match="ConnectTimeout"),
+    ):
+        asyncio.run(run(full.getsockname()[1]))
+
+
 def test_threads_that_wait_on_a_frozen_gateway_hold_up_no_others(url, frozen):
     with Client([frozen, url]) as client:
         began = time.monotonic()

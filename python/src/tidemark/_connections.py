@@ -16,6 +16,8 @@ import httpx
 
 # Past this, an async client's calls to one gateway wait their turn.
 CALLS_AT_ONCE = 100
+# The time to connect passes in this many steps, which is more than the turns of the event loop that it takes.
+CONNECT_STEPS = 50
 
 Outcome = httpx.Response | httpx.TransportError | None
 
@@ -56,6 +58,35 @@ class _Gateway:
         self.last_silence = 0.0
 
 
+async def _send_on_busy_loop(http: httpx.AsyncClient, request: httpx.Request) -> httpx.Response:
+    """httpx counts the time that other tasks take against the gateway. Here a long turn costs one step."""
+    loop, limits = asyncio.get_running_loop(), request.extensions["timeout"]
+    step: asyncio.TimerHandle | None = None
+
+    def count_down(steps: int) -> None:
+        nonlocal step
+        if steps:
+            step = loop.call_later(limits["connect"] / CONNECT_STEPS, count_down, steps - 1)
+        else:
+            connecting.reschedule(loop.time())
+
+    async def trace(event: str, _: object) -> None:
+        if step:
+            step.cancel()
+        if event.endswith(("connect_tcp.started", "start_tls.started")):
+            count_down(CONNECT_STEPS)
+
+    request.extensions = {"timeout": limits | {"connect": None}, "trace": trace}
+    try:
+        async with asyncio.timeout(None) as connecting:
+            return await http.send(request)
+    except TimeoutError:
+        raise httpx.ConnectTimeout("it took no connection") from None
+    finally:
+        if step:
+            step.cancel()
+
+
 class AsyncConnections:
     """For tasks.
 
@@ -93,7 +124,7 @@ class AsyncConnections:
         http = gateway.idle.pop() if gateway.idle else self._new_pool()
         sent, response = time.monotonic(), None
         try:
-            response = await http.send(request)
+            response = await _send_on_busy_loop(http, request)
             gateway.last_answer = time.monotonic()
             return response
         except httpx.TransportError as error:
