@@ -5,13 +5,14 @@ import json
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
 import pytest
 
-from tidemark import AsyncClient, Client, Put, TidemarkError, Unreachable
+from tidemark import AsyncClient, Client, NotSaved, Put, TidemarkError, Unreachable
 from tidemark._stamps import Stamps
 
 
@@ -168,6 +169,67 @@ def test_the_batches_behind_one_that_failed_keep_their_calls_stamp(url, proxy, m
         client.write("keyword", [Put("back", 1, text="corrected")])
         writer.write()
     assert [held_text(url, id) for id in ("front", "back")] == ["draft", "corrected"]
+
+
+@pytest.mark.parametrize("calls", [1, 20])
+def test_no_stamp_rises_with_the_batches_or_calls_that_were_kept(url, proxy, monkeypatch, calls):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    drafts = [Put(f"kept-{calls}-{number}", 1, text="draft") for number in range(100)]
+
+    async def run():
+        async with AsyncClient(proxy.url) as client, AsyncClient(url) as other:
+            writer = client.writer("keyword", patience=0)
+            first, *rest = [writer.write(drafts[start::calls]) for start in range(calls)]
+            with pytest.raises(Unreachable):
+                await first
+            for call in rest:
+                call.close()
+            await other.write("keyword", [Put(drafts[-1].id, 1, text="corrected")])
+            with pytest.raises(NotSaved) if rest else nullcontext():
+                await writer.write()
+
+    asyncio.run(run())
+    assert [held_text(url, put.id) for put in drafts[-2:]] == ["draft", "corrected"]
+
+
+def test_calls_that_failed_in_turn_keep_their_order_and_undo_no_correction(url, proxy):
+    async def run():
+        async with AsyncClient(proxy.url) as client, AsyncClient(url) as other:
+            writer, ids = client.writer("keyword", patience=0), ["in-turn", "in-turn-corrected"]
+            for call in [writer.write([Put(id, 1, text=str(number)) for id in ids]) for number in range(50)]:
+                with pytest.raises(Unreachable):
+                    await call
+                proxy.is_down = True
+            await other.write("keyword", [Put(ids[1], 1, text="corrected")])
+            proxy.is_down = False
+            with suppress(NotSaved):
+                await writer.write()
+            return [held_text(url, id) for id in ids]
+
+    assert asyncio.run(run()) == ["49", "corrected"]
+
+
+def test_async_calls_that_start_out_of_order_all_correct_in_the_order_given(url):
+    ids = [f"unordered-{number}" for number in range(5)]
+
+    async def run():
+        async with AsyncClient(url) as client, AsyncClient(url) as other:
+            await other.write("keyword", [Put(id, 1, text="draft") for id in ids])
+            writer = client.writer("keyword")
+            calls = [writer.write([Put(id, 1, text="corrected"), Put("unordered", 1, text=id)]) for id in ids]
+            for call in reversed(calls):
+                await call
+
+    asyncio.run(run())
+    assert [held_text(url, id) for id in [*ids, "unordered"]] == ["corrected"] * 5 + ids[-1:]
+
+
+def test_a_kept_put_is_not_reported_because_its_earlier_revision_lost_to_it(url, proxy):
+    with Client(proxy.url) as client:
+        writer = client.writer("keyword", patience=0)
+        fail_in_an_outage(proxy, writer, *([Put("revised", number, text=str(number))] for number in (1, 2)))
+        writer.write()
+    assert held_text(url, "revised") == "2"
 
 
 def test_a_correction_beats_a_draft_that_was_just_acknowledged_to_another_client(url: str) -> None:

@@ -223,3 +223,11 @@ def test_an_op_that_cannot_be_copied_loses_no_other(gateway):
     with pytest.raises(TypeError):
         writer.write([Put("a", 1, text="", fields={"parties": (name for name in "ab")}), Delete("b", 1)])
     assert [op.id for op in writer.discard()] == ["a", "b"]
+
+
+def test_a_put_that_a_refused_one_was_to_replace_can_be_taken_back(gateway):
+    writer, gateway.script = gateway.client.writer("keyword"), [400]
+    ops = [put("a", text) for text in ("first", "second", "refused")]
+    with pytest.raises(ApiError):
+        writer.write(ops)
+    assert writer.discard() == ops

@@ -1,9 +1,11 @@
 """The asyncio client."""
 
 import asyncio
+import inspect
+import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from datetime import datetime
-from functools import wraps
+from functools import partial, wraps
 from typing import Any, Concatenate, Self, Unpack
 
 import httpx
@@ -91,6 +93,10 @@ class AsyncClient(BaseClient[AsyncConnections]):
         return await self._http.send(step)
 
 
+def _may_yet_run(reference: Callable[[], Coroutine[Any, Any, None] | None]) -> bool:
+    return (call := reference()) is not None and inspect.getcoroutinestate(call) != inspect.CORO_CLOSED
+
+
 class AsyncWriter:
     """`Writer`, for asyncio."""
 
@@ -104,7 +110,9 @@ class AsyncWriter:
         self._delivery.check_watermark(complete_through)
         place = self._delivery.line_up()
         place.add(ops)
-        return self._write(place, complete_through)
+        call = self._write(place, complete_through)
+        place.is_open = partial(_may_yet_run, weakref.ref(call))
+        return call
 
     def discard(self) -> Coroutine[Any, Any, list[Op]]:
         return self._discard(self._delivery.line_up())

@@ -3,16 +3,17 @@
 A call takes one stamp, which all its puts keep, however late they are sent. If it ends before it has one, no
 later stamp will do, since that could beat a correction that was made in between. Its puts then go with a
 commit that was known when they were given. That may be too low, so those that lose are reported.
+A stamp is never raised, not even by one, since the next commit may be that of a correction.
 """
 
 import math
 import random
 import time
 from collections import deque
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
-from itertools import islice
+from itertools import groupby, islice
 from numbers import Integral
 from typing import Any
 
@@ -37,13 +38,15 @@ DOUBTFUL_LEAD_MS = 250
 class Place:
     """A call's place in line. Its ops stay there if the call ends before its turn, and go with the next."""
 
-    # The newest commit that the client knew when the call began. Any later correction has a higher stamp.
+    # A commit that the client knew before the call ended. Any later correction has a higher stamp.
     known: int
     ops: list[Op] = field(default_factory=list)
     # When the last of the ops was given, by the monotonic clock.
     given: float = -math.inf
     # For an async call that has yet to start, if its ops have already come to nothing.
     failure: NotSaved | None = None
+    # Whether the call has yet to end, if a later one has its turn first. Only async calls can start so.
+    is_open: Callable[[], bool] = lambda: False
 
     def add(self, ops: Iterable[Op]) -> None:
         try:
@@ -54,22 +57,18 @@ class Place:
 
 @dataclass(eq=False)
 class Run:
-    """Unsaved ops that share a stamp: those of one call, or of consecutive calls that ended without one."""
+    """Unsaved ops that share a stamp: those of one call, or of consecutive calls that had none."""
 
     places: list[Place]
     ops: deque[Op]
     stamp: int | None = None
     # Whether the stamp is older than the ops, so that they may lose to what they were meant to correct.
     may_lose: bool = False
+    # By id and revision, the earlier puts that are not sent because one of `ops` replaces them.
+    replaced: dict[Hashable, deque[Op]] = field(default_factory=dict)
 
     def lacks_stamp(self) -> bool:
         return self.stamp is None and any(isinstance(op, Put) for op in self.ops)
-
-    def set_stamp(self, stamp: int, *, may_lose: bool) -> None:
-        # One stamp can't order two batches, so a put that a later one replaces is not sent.
-        last = {_version(op): number for number, op in enumerate(self.ops)}
-        self.ops = deque(op for number, op in enumerate(self.ops) if last[_version(op)] == number)
-        self.stamp, self.may_lose = stamp, may_lose
 
 
 class Delivery:
@@ -85,8 +84,8 @@ class Delivery:
         self._line: deque[Place] = deque()
         # Ops leave only once saved. So after a failure, no later watermark can pass over them.
         self._pending: deque[Run] = deque()
-        # The stamp of the last puts that were saved, which later ones must beat.
-        self._saved_stamp = 0
+        # The last stamp that was taken, and when by the monotonic clock. The next must be higher.
+        self._last_stamp, self._last_stamped = 0, -math.inf
         # Puts that lost for want of a stamp of their own, until a call has reported them.
         self._lost: list[Op] = []
         # The latest commit time, and when it was heard by the monotonic clock.
@@ -119,7 +118,8 @@ class Delivery:
         dropped: list[Op] = []
         while self._pending:
             run = self._pending.popleft()
-            dropped += run.ops
+            for op in run.ops:
+                dropped += [*run.replaced.get(_version(op), ()), op]
             # Even a call with no ops fails, since its watermark would pass those before it.
             for taken in run.places if dropped else ():
                 taken.failure = NotSaved("discard() took back ops that this call was to save", taken.ops)
@@ -176,39 +176,57 @@ class Delivery:
             yield from self._note_lost(run, len(batch), set(saved.superseded))
         for _ in batch:
             run.ops.popleft()
-        self._saved_stamp = run.stamp or self._saved_stamp
         return last
 
     def _next_run(self, place: Place) -> Call[Run]:
         """The first run that has ops, with its stamp. `place` is that of the call whose turn it is."""
         self._forget_other_history()
-        # This comes first, so that the call has its stamp even if it fails over an earlier call's ops.
-        if self._pending and (own := self._pending[-1]).places == [place] and own.lacks_stamp():
-            own.set_stamp((yield from self._calls.take_stamp(self._index, place.given)), may_lose=False)
+        if any(run.lacks_stamp() for run in self._pending):
+            # This comes first, so that a call has its stamp even if it fails over an earlier call's ops.
+            yield from self._stamp_open_calls(place)
+            self._stamp_ended_calls()
+            _drop_replaced(self._pending)
         while self._pending and not self._pending[0].ops:
             self._pending.popleft()
-        if not self._pending:
-            return Run([], deque())
-        run = self._pending[0]
-        if run.lacks_stamp():
-            while len(self._pending) > 1 and self._pending[1].stamp is None:
-                run.places += self._pending[1].places
-                run.ops += self._pending[1].ops
-                del self._pending[1]
-            run.set_stamp(run.places[0].known, may_lose=True)
-        if run.stamp is not None:
-            # The index has reached this commit, since a batch lands after its stamp.
-            run.stamp = max(run.stamp, self._saved_stamp + 1)
-        return run
+        return self._pending[0] if self._pending else Run([], deque())
+
+    def _stamp_open_calls(self, own: Place) -> Call[None]:
+        def is_open(run: Run) -> bool:
+            return all(place is own or place.is_open() for place in run.places)
+
+        for run in filter(is_open, self._pending):
+            for place in run.places:
+                place.known = max(place.known, self._last_stamp)
+        for runs in self._stampless(is_open):
+            given = max(self._last_stamped, *(place.given for run in runs for place in run.places))
+            self._last_stamp = yield from self._calls.take_stamp(self._index, given)
+            self._last_stamped = time.monotonic()
+            _merge(runs).stamp = self._last_stamp
+
+    def _stamp_ended_calls(self) -> None:
+        for run in map(_merge, self._stampless(lambda _: True)):
+            run.stamp, run.may_lose = max(1, min(place.known for place in run.places)), True
+            # An answer names only the ids that lost, so what would lose within the run goes ahead of it.
+            ahead, run.ops = _part_from_highest_puts(run.ops)
+            self._pending.insert(self._pending.index(run), Run(run.places, ahead, run.stamp))
+
+    def _stampless(self, is_chosen: Callable[[Run], bool]) -> list[list[Run]]:
+        """Each series of chosen runs that have no stamp, if it needs one."""
+        series = groupby(self._pending, lambda run: run.stamp is None and is_chosen(run))
+        chosen = [list(runs) for is_wanted, runs in series if is_wanted]
+        return [runs for runs in chosen if any(run.lacks_stamp() for run in runs)]
 
     def _forget_other_history(self) -> None:
         """A session goes back only if the cluster has lost its commits, which then order nothing."""
         known = self._known_commit()
-        if self._saved_stamp >= known:
-            self._saved_stamp = 0
+        if self._last_stamp > known:
+            self._last_stamp = 0
         for run in self._pending:
-            if max(run.stamp or 0, run.places[0].known) > known:
-                run.stamp, run.places[0].known = None, 0
+            if (run.stamp or 0) > known:
+                run.stamp = None
+            for place in run.places:
+                if place.known > known:
+                    place.known = 0
 
     def _note_lost(self, run: Run, sent: int, superseded: set[str]) -> Call[None]:
         """Notes those of a run's first ops that lost, unless they would have with any stamp."""
@@ -272,10 +290,51 @@ def _lead_ms(commit_time: float, heard: float) -> int:
     return max(0, math.ceil((time.time() - cluster_time) * 1000))
 
 
+def _merge(runs: list[Run]) -> Run:
+    """Moves all their ops to the first."""
+    first, *rest = runs
+    first.places = [place for run in runs for place in run.places]
+    for run in rest:
+        first.ops += run.ops
+        run.places, run.ops = [], deque()
+    return first
+
+
+def _is_sound_put(op: Op) -> bool:
+    return isinstance(op, Put) and isinstance(op.id, str) and isinstance(op.revision, Integral)
+
+
 def _version(op: Op) -> Hashable:
     """The same for two puts of which the later replaces the earlier."""
-    is_sound_put = isinstance(op, Put) and isinstance(op.id, str) and isinstance(op.revision, Integral)
-    return (op.id, op.revision) if is_sound_put else id(op)
+    return (op.id, op.revision) if _is_sound_put(op) else object()
+
+
+def _drop_replaced(runs: deque[Run]) -> None:
+    """One stamp can't order two batches, so a put that a later one with its stamp replaces is not sent."""
+    last_runs: dict[Hashable, Run] = {}
+    for run in reversed(runs):
+        ops, run.ops = run.ops, deque()
+        replaced, run.replaced = run.replaced, {}
+        for op in reversed(ops):
+            version = _version(op)
+            if last := last_runs.get((version, run.stamp)):
+                last.replaced.setdefault(version, deque()).appendleft(op)
+            else:
+                last = last_runs[version, run.stamp] = run
+                run.ops.appendleft(op)
+            if earlier := replaced.pop(version, None):
+                last.replaced.setdefault(version, deque()).extendleft(reversed(earlier))
+
+
+def _part_from_highest_puts(ops: deque[Op]) -> tuple[deque[Op], deque[Op]]:
+    """All the other ops, and the puts of each id's highest revision."""
+    highest: dict[str, int] = {}
+    for put in filter(_is_sound_put, ops):
+        highest[put.id] = max(put.revision, highest.get(put.id, 0))
+    parts: tuple[deque[Op], deque[Op]] = deque(), deque()
+    for op in ops:
+        parts[bool(_is_sound_put(op) and op.revision == highest[op.id])].append(op)
+    return parts
 
 
 def _lost_error(puts: list[Op]) -> NotSaved:
