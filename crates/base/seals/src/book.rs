@@ -157,6 +157,11 @@ impl OrderBook {
         self.standing.values()
     }
 
+    /// Whether the order stands, and its sweep has not ended.
+    pub fn is_unswept(&self, id: OrderId) -> bool {
+        self.standing.get(&id).is_some_and(|it| !it.is_swept)
+    }
+
     /// A copy of the standing orders, unless the caller has their edition.
     pub fn standing_unless(&self, known: Edition) -> Option<Arc<StandingOrders>> {
         let copy =

@@ -1,19 +1,23 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
 mod arrival;
+mod look;
 
 use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, Lift, Partition, PerIndex, RoleChange, SlotRange, Timestamp, Veil,
-    Waiver,
+    Commit, CommitStamp, Commits, DocKey, Index, Lift, Partition, PerIndex, PutVersion, RoleChange,
+    SlotRange, Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
 
-pub use self::arrival::{Arrival, RevisionHashes};
+pub use self::{
+    arrival::{Arrival, RevisionHashes},
+    look::Look,
+};
 use crate::{Address, Call, Link, batch::Slice};
 
 /// Asks a log node to keep an encoded batch. The reply comes once it is synced.
@@ -62,6 +66,9 @@ pub struct Submit {
     pub order: Arc<Order>,
     pub leads: Leads,
     pub arrivals: Vec<Arrival>,
+    /// The filings that a keyword batch puts, against which later looks are checked.
+    pub put_versions: Vec<(DocKey, PutVersion)>,
+    pub look: Option<Look>,
     /// The order is turned away if the index has taken a later [step](tidemark_core::Steps) than this one.
     pub known_step: Option<Commit>,
 }
@@ -318,6 +325,9 @@ pub enum Rejection {
     /// The places of those among [`Submit::arrivals`]. Only a leader says this, and no state stores it.
     #[error("other puts of the same revisions may have come at about the same time")]
     MayHaveRivals(Vec<u32>),
+    /// These filings of [`Submit::look`] may have changed in the commits up to `through`. No state stores this either.
+    #[error("a filing that it would seal has changed since it was looked up")]
+    Overtaken { keys: BTreeSet<DocKey>, through: Commit },
 }
 
 /// Keeps one commit of each index readable past the retention floor.

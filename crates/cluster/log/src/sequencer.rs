@@ -1,5 +1,6 @@
 //! An index's sequencer: the replicated state that orders batches into commits, and the leader that feeds it.
 
+mod changed_filings;
 mod commit_clock;
 mod driver;
 mod holdback;
@@ -18,14 +19,14 @@ use std::{
 };
 
 use tidemark_consensus::{FormatError, Group, GroupId, StateMachine};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index, Partition, ReadTerms, Timestamp};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index, Partition, PutVersion, ReadTerms, Timestamp};
 use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Arrival, Decision, Hold, Kept, LastCommits, Leads, Order, Owner, Records, SequencerStatus,
-        Submit,
+        Action, Arrival, Decision, Hold, Kept, LastCommits, Leads, Look, Order, Owner, Records,
+        SequencerStatus, Submit,
     },
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
@@ -35,7 +36,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::state::{Outcome, Tick, Ticked, format1};
+use self::{
+    changed_filings::Change,
+    state::{Outcome, Tick, Ticked, format1},
+};
 pub use self::{
     driver::Driver,
     state::{ORDER_LIFETIME_COMMITS, State, one_reply},
@@ -125,9 +129,22 @@ pub struct Waiting {
     order: Arc<Order>,
     leads: Leads,
     arrivals: Vec<Arrival>,
+    put_versions: Vec<Change>,
+    look: Option<Look>,
     known_step: Option<Commit>,
     done: oneshot::Sender<Result<Outcome, Refusal>>,
     room: OwnedSemaphorePermit,
+}
+
+impl Waiting {
+    fn changes(&self) -> impl Iterator<Item = Change> {
+        let write = if let Action::Write(write) = &self.order.action { Some(write) } else { None };
+        let seals = write.into_iter().flat_map(|write| {
+            let deletes = write.deletes.iter().map(|it| (it.key, PutVersion::whole(it.revision)));
+            deletes.chain(write.screening.veils.iter().map(|it| (it.key, it.version)))
+        });
+        self.put_versions.iter().copied().chain(seals)
+    }
 }
 
 impl Sequencer {
@@ -156,7 +173,7 @@ impl Sequencer {
 
     /// Decides only by a tick that a majority has applied, also for an order that is already in a commit.
     pub async fn submit(&self, submit: Submit) -> Result<Decision, Refusal> {
-        let Submit { order, leads, arrivals, known_step, .. } = submit;
+        let Submit { order, leads, arrivals, put_versions, look, known_step, .. } = submit;
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
         if let Action::Write(write) = &order.action
@@ -180,7 +197,8 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ = self.queue.send(Waiting { order, leads, arrivals, known_step, done, room });
+        let _ =
+            self.queue.send(Waiting { order, leads, arrivals, put_versions, look, known_step, done, room });
         let outcome =
             outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))?;
         Ok(Decision { outcome, last_step: self.group.read(|state| state.last_step(self.index)) })

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
-use tidemark_core::{CommitStamp, Index};
+use tidemark_core::{Commit, CommitStamp, DocKey, Index};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_wire::log::Rejection;
@@ -45,6 +45,11 @@ pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Unsaved {
     /// It was tested against seal rules that are out of date.
     RulesChanged,
+    /// These filings may have changed since the look-up that its seals rest on. A look at `through` would see how.
+    Overtaken {
+        keys: BTreeSet<DocKey>,
+        through: Commit,
+    },
     /// Its puts may have [rivals](super::rivals), or if it is no suspect, those of a batch that it was joined with.
     TurnedAway {
         is_suspect: bool,
@@ -63,6 +68,7 @@ impl From<LogError> for Unsaved {
         match error {
             LogError::Rejected(Rejection::RulesChanged) => Self::RulesChanged,
             LogError::Rejected(Rejection::MayHaveRivals(_)) => Self::TurnedAway { is_suspect: true },
+            LogError::Rejected(Rejection::Overtaken { keys, through }) => Self::Overtaken { keys, through },
             error => Self::Other(from_log(error)),
         }
     }
@@ -73,6 +79,7 @@ impl From<Unsaved> for ApiError {
         match unsaved {
             Unsaved::RulesChanged => from_log(Rejection::RulesChanged.into()),
             Unsaved::TurnedAway { .. } => held_up("other batches keep putting its revisions"),
+            Unsaved::Overtaken { keys, through } => from_log(Rejection::Overtaken { keys, through }.into()),
             Unsaved::Other(error) => error,
         }
     }
@@ -191,10 +198,12 @@ async fn coalesce(
     }
 }
 
-/// A batch with a last commit would fail its neighbours by being late. One that keeps being turned away may have a neighbour
-/// to blame each time.
+/// A batch with a last commit would fail its neighbours by being late, and one with a look by being overtaken. One that
+/// keeps being turned away may have a neighbour to blame each time.
 fn goes_alone(submission: &Submission) -> bool {
-    submission.times_turned_away >= JOINED_ATTEMPTS || submission.last_commit.is_some()
+    submission.times_turned_away >= JOINED_ATTEMPTS
+        || submission.last_commit.is_some()
+        || submission.look.is_some()
 }
 
 fn join<'a>(
@@ -209,6 +218,7 @@ fn join<'a>(
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
         all.arrivals.extend(part.arrivals);
+        all.look = all.look.or(part.look);
         all.screened = part.screened;
         all.last_commit = all.last_commit.or(part.last_commit);
         all

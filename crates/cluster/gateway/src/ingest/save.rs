@@ -17,6 +17,7 @@ use crate::{
     audit::{Audit, DeleteList},
     error::{disks_full, unavailable},
     metrics::Metrics,
+    seals::SweepTargets,
     view::Views,
 };
 
@@ -25,6 +26,7 @@ pub struct Ingest {
     log: LogClient,
     views: Arc<Views>,
     pub stamper: Arc<Stamper>,
+    pub sweep_targets: SweepTargets,
     queues: PerIndex<Queues>,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
@@ -40,7 +42,16 @@ impl Ingest {
     ) -> Self {
         let stamper = Stamper::start(env.clone(), views.clone());
         let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, metrics, index));
-        Self { env, log, views, stamper, queues, map, started: Instant::now() }
+        Self {
+            env,
+            log,
+            views,
+            stamper,
+            sweep_targets: SweepTargets::default(),
+            queues,
+            map,
+            started: Instant::now(),
+        }
     }
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {
@@ -78,6 +89,7 @@ impl Ingest {
             Ok(stamp) => format!("commit {}", self.views.numbering().outer(index, stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
             Err(Unsaved::TurnedAway { .. }) => "not saved, as a put may have had a rival".into(),
+            Err(Unsaved::Overtaken { .. }) => "not saved, as a filing had changed".into(),
             Err(Unsaved::Other(error)) => error.code.to_string(),
         });
         outcome

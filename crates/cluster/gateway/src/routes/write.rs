@@ -210,11 +210,8 @@ async fn superseded(
             let put_stamp = lifts.stamp(put.key, raised.get(&put.key).copied().unwrap_or(put_stamp));
             if has_lost(index, PutVersion { revision: put.revision, stamp: put_stamp }, &now) {
                 lost.insert(put.key);
-            } else if put.stamp != PutStamp::ZERO
-                && lifts.stamp(put.key, put.stamp) == now.stamps[index]
-                && now.born[index] != stamp.commit
-            {
-                // An earlier put has the same stamp. Only its content tells whether it was an attempt at this batch.
+            } else if put.stamp != PutStamp::ZERO && lifts.stamp(put.key, put.stamp) == now.stamps[index] {
+                // Another put may have the same stamp, even in this commit. Only the content tells which is held.
                 tied.push(put);
             }
         }

@@ -32,6 +32,8 @@ pub struct Listing<'a> {
 }
 
 pub struct Page {
+    /// The keyword commit that was read.
+    pub at: Commit,
     pub found: Vec<Listed>,
     /// The next page begins after this key, if there is one.
     pub last: Option<DocKey>,
@@ -53,12 +55,22 @@ impl Gateway {
         services.check_unless_a_rules(&filter.0).await?;
         let filter = &checked_filter(filter.0)?;
         let cursors = Cursors::new(services.cluster, &("list", filter, past_revisions, in_doubt));
+        let is_first = cursor.is_none();
         let (least, after) = match cursor {
             Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
             None => (services.views.acknowledged().await?.keyword, None),
         };
-        let Page { found, last } =
-            services.list(Listing { filter, past_revisions, in_doubt, least }, after).await?;
+        let Page { found, last, .. } =
+            match services.list(Listing { filter, past_revisions, in_doubt, least }, after).await {
+                // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.
+                Err(_) if is_first && services.lags_behind(least) => {
+                    return Ok(ListResponse {
+                        documents: Vec::new(),
+                        cursor: Some(cursors.write(&(least, after))),
+                    });
+                }
+                page => page?,
+            };
         if past_revisions && last.is_none() {
             services.log.place_fence(soon()).await.map_err(from_log)?;
         }
@@ -71,6 +83,12 @@ impl Gateway {
 }
 
 impl Services {
+    /// Whether every partition answers, but not all have applied this keyword commit.
+    pub(super) fn lags_behind(&self, commit: Commit) -> bool {
+        let wave = self.views.waves.latest();
+        wave.survey.complete && wave.survey.watermark.keyword < commit
+    }
+
     pub(super) async fn list(&self, listing: Listing<'_>, after: Option<DocKey>) -> Result<Page, ApiError> {
         let Listing { filter, past_revisions, in_doubt, least } = listing;
         let mut wanted = Wanted::within(READ_TIMEOUT);
@@ -85,12 +103,13 @@ impl Services {
                 after,
                 limit: PAGE as u32 + 1,
             };
-            pin.ask_all(&call).await
+            Ok((view.at.keyword, pin.ask_all(&call).await?))
         });
-        let mut found = Vec::from_iter(pages.await?.into_iter().flatten());
+        let (at, pages) = pages.await?;
+        let mut found = Vec::from_iter(pages.into_iter().flatten());
         found.sort_unstable_by_key(|listed| listed.key);
         let last = (found.len() > PAGE).then(|| found[PAGE - 1].key);
         found.truncate(PAGE);
-        Ok(Page { found, last })
+        Ok(Page { at, found, last })
     }
 }

@@ -163,7 +163,7 @@ impl Gateway {
         after: Option<DocKey>,
     ) -> Result<(StandingOrder, Swept), ApiError> {
         let services = self.services()?;
-        let least = services.commit_after_orders().await.map_err(unfinished)?;
+        let least = services.targets(std::slice::from_ref(&order)).await.map_err(unfinished)?[0];
         let swept = services.sweep_page(&order, least, after).await.map_err(unfinished)?;
         if swept.last.is_none() {
             services.end_sweeps(&[&order]).await.map_err(unfinished)?;
@@ -246,8 +246,11 @@ impl Gateway {
         let through = check_through(request.through)?;
         let now =
             services.log.submit(Index::Keyword, Submission::default(), soon()).await.map_err(from_log)?;
-        // If no match is shown, the cluster is as a sweep would have left it.
-        let is_swept = !services.shows_a_match(&filter, through, now.commit).await?;
+        // If no match is shown, the cluster is as a sweep would have left it. Receipts withhold the same either way.
+        let is_swept = match services.shows_a_match(&filter, through, now.commit).await {
+            Err(_) if services.lags_behind(now.commit) => false,
+            is_shown => !is_shown?,
+        };
         let rule = RuleId::of(&filter);
         let filter = Arc::new(HashedFilter::of(&filter));
         let (ended, kinship) = match request.ended.filter(|&ended| ended < now.time) {

@@ -193,7 +193,8 @@ impl Services {
         if puts.is_empty() {
             return Ok(false);
         }
-        let standings = self.standings(puts.iter().map(|put| put.key).collect()).await?;
+        let acknowledged = self.views.acknowledged().await?.keyword;
+        let (_, standings) = self.standings(acknowledged, puts.iter().map(|put| put.key).collect()).await?;
         let lifts = self.lifts_for_puts(Index::Keyword, puts).await?;
         Ok(puts.iter().zip(standings).any(|(put, standing)| would_show(put, lifts.version(put), &standing)))
     }

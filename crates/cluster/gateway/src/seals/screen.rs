@@ -2,6 +2,7 @@
 //!
 //! The gateway uses the orders that it last read. If they are out of date, the sequencer rejects the write, and the batch
 //! is tested again. So a write makes no extra call unless the orders have changed or one of them matches.
+//! It is also tested again if a filing that it would seal has been put since its [`Look`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,10 +11,10 @@ use std::{
 };
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, CommitStamp, DocKey, Index, PutVersion, Timestamp, record::Put};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PutVersion, Timestamp, record::Put};
 use tidemark_log::Submission;
 use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
-use tidemark_wire::shard::Standing;
+use tidemark_wire::{log::Look, shard::Standing};
 use tokio::time::Instant;
 
 use super::{RULES_IN_DOUBT, soon};
@@ -27,12 +28,18 @@ use crate::{
 
 /// Fewer tests than this take less time than handing them to another thread.
 const INLINE_TESTS: usize = 64;
+/// A batch waits this long for the shards to apply what has been acknowledged, so that its look is seldom overtaken.
+const LAG_PATIENCE: Duration = Duration::from_secs(1);
 /// Longer than the index may lag before its puts are throttled.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) fn row(put: &Put) -> Row<'_> {
     let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
     Row { key: put.key, version: put.version(), fields }
+}
+
+fn held(standing: &Standing) -> Option<PutVersion> {
+    standing.held.keyword.map(|revision| PutVersion { revision, stamp: standing.stamps.keyword })
 }
 
 /// The batch's own watermark, less its writer's lead.
@@ -45,7 +52,7 @@ pub(super) fn watermark_of(submission: &Submission) -> Option<Timestamp> {
 fn judge(
     orders: &Orders,
     batch: &Submission,
-    matches: impl Iterator<Item = (usize, Standing)>,
+    matches: &[(usize, Standing)],
     lifts: &PartitionLifts,
     replay: Replay,
 ) -> BTreeMap<usize, Verdict> {
@@ -59,21 +66,43 @@ fn judge(
         let highest = deleted.entry(delete.key).or_insert(delete.revision);
         *highest = delete.revision.max(*highest);
     }
-    let verdicts = matches.map(|(place, standing)| {
+    let verdicts = matches.iter().map(|&(place, ref standing)| {
         let put = &batch.puts[place];
         let (winner, winners_place) = winners[&put.key];
-        let held =
-            standing.held.keyword.map(|revision| PutVersion { revision, stamp: standing.stamps.keyword });
         let deleted = deleted.get(&put.key).map_or(standing.sealed, |&own| standing.sealed.max(own));
         let filing = Filing {
             seals: Seals { deleted, veils: &standing.veils },
-            held: held.max((winners_place != place).then_some(winner)),
+            held: held(standing).max((winners_place != place).then_some(winner)),
             is_unsealed: standing.held.keyword > Some(deleted) && !standing.is_veiled,
         };
         let stored = Row { version: lifts.version(put), ..row(put) };
         (place, orders.judge(&stored, Source::Writer { filing, replay }))
     });
     verdicts.collect()
+}
+
+/// What must still hold when these verdicts are saved.
+///
+/// A put that has lost stays lost, so a verdict that seals nothing needs no check. The exception is a put that only a veil
+/// which spares earlier versions stands for, since that depends on whether the filing is shown.
+fn look_behind(
+    verdicts: &BTreeMap<usize, Verdict>,
+    orders: &StandingOrders,
+    batch: &Submission,
+    matches: &[(usize, Standing)],
+    at: Commit,
+) -> Option<Look> {
+    let (mut filings, mut unswept) = (BTreeMap::new(), BTreeSet::new());
+    for (place, standing) in matches {
+        let (put, Verdict { delete, veils, .. }) = (&batch.puts[*place], &verdicts[place]);
+        if delete.is_some() || !veils.is_empty() || standing.veils.iter().any(|veil| veil.spares_earlier) {
+            filings
+                .insert(put.key, held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed)));
+            let matching = orders.matching(row(put).fields);
+            unswept.extend(matching.iter().filter(|it| !it.is_swept).map(|it| it.order.id));
+        }
+    }
+    (!filings.is_empty()).then(|| Look { at, filings, unswept: Vec::from_iter(unswept) })
 }
 
 impl Services {
@@ -85,15 +114,19 @@ impl Services {
     ) -> Result<(CommitStamp, Vec<String>), Unsaved> {
         let deadline = soon();
         let mut standing = self.log.last_standing_orders();
+        let mut least = Commit::ZERO;
         loop {
             let conversions = standing.conversions.clone();
             let save = async {
                 let mut listed = listed.clone();
-                let screened = self.screen(standing, batch, &mut listed).await?;
+                let screened = self.screen(standing, batch, least, &mut listed).await?;
                 Box::pin(self.close_for_replay(&screened)).await?;
                 self.ingest.save(Index::Keyword, screened, listed).await
             };
             match save.await {
+                Err(Unsaved::Overtaken { through, .. }) if Instant::now() < deadline => {
+                    (least, standing) = (through, self.log.last_standing_orders())
+                }
                 Err(Unsaved::RulesChanged) if Instant::now() < deadline => {
                     standing = self.standing_orders().await?
                 }
@@ -110,10 +143,12 @@ impl Services {
         &self,
         standing: Arc<StandingOrders>,
         batch: &Arc<Submission>,
+        least: Commit,
         listed: &mut DeleteList,
     ) -> Result<Submission, Unsaved> {
         let mut screened = Submission { screened: Some(standing.version), ..Submission::clone(batch) };
-        let verdicts = self.verdicts(standing, batch).await?;
+        let (verdicts, look) = self.verdicts(standing, batch, least).await?;
+        screened.look = look;
         let mut places = 0..;
         screened
             .puts
@@ -142,11 +177,13 @@ impl Services {
         }
     }
 
+    /// The look-up is at the keyword commit `least` or a later one.
     async fn verdicts(
         &self,
         known: Arc<StandingOrders>,
         batch: &Arc<Submission>,
-    ) -> Result<BTreeMap<usize, Verdict>, Unsaved> {
+        least: Commit,
+    ) -> Result<(BTreeMap<usize, Verdict>, Option<Look>), Unsaved> {
         let version = known.version;
         let tests = batch.puts.len() * known.iter().len();
         let find = move |batch: &Submission| {
@@ -155,9 +192,12 @@ impl Services {
         };
         let places = if tests == 0 { Vec::new() } else { self.run_tests(tests, batch, find).await };
         if places.is_empty() {
-            return Ok(BTreeMap::new());
+            return Ok((BTreeMap::new(), None));
         }
-        let standings = self.standings(places.iter().map(|&place| batch.puts[place].key).collect()).await?;
+        let saved = Commits { keyword: self.views.acknowledged().await?.keyword, ..Commits::default() };
+        self.views.readable(saved, Instant::now() + LAG_PATIENCE).await;
+        let keys = places.iter().map(|&place| batch.puts[place].key).collect();
+        let (at, standings) = self.standings(least, keys).await?;
         let lifts = self.lifts_for_puts(Index::Keyword, &batch.puts).await?;
         // The audit log is replayed after a loss, so it should name no seal by a rule that has been lifted. The same rules
         // may also have been made again, or imported.
@@ -174,7 +214,10 @@ impl Services {
                     .try_for_each(|&place| refuse_if_doubted(&standing, &batch.puts[place], doubted_at))?;
             }
             let orders = Orders { standing, ..Orders::default() };
-            Ok(judge(&orders, batch, places.into_iter().zip(standings), &lifts, replay))
+            let matches = Vec::from_iter(places.into_iter().zip(standings));
+            let verdicts = judge(&orders, batch, &matches, &lifts, replay);
+            let look = look_behind(&verdicts, &orders.standing, batch, &matches, at);
+            Ok((verdicts, look))
         };
         self.run_tests(tests, batch, decide).await
     }
@@ -211,18 +254,27 @@ impl Services {
 
     /// Covers the keyword puts through the commit `least`, and every delete and veil that has been acknowledged.
     pub async fn standings_from(&self, least: Commit, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
+        Ok(self.look_up(least, keys).await?.1)
+    }
+
+    /// The same, with the keyword commit that was read.
+    async fn look_up(&self, least: Commit, keys: &[DocKey]) -> Result<(Commit, Vec<Standing>), ApiError> {
         let mut wanted = Wanted::for_write(LOOK_UP_TIMEOUT);
         wanted.session.keyword = least;
         let standings = self.views.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
-            pin.standings(view, keys.iter().copied()).await
+            Ok((view.at.keyword, pin.standings(view, keys.iter().copied()).await?))
         });
         standings.await
     }
 
     /// The same for a batch's matching puts, with a refusal that tells their writer what to do.
-    pub(super) async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ApiError> {
-        self.acknowledged_standings(&keys).await.map_err(|error| {
+    pub(super) async fn standings(
+        &self,
+        least: Commit,
+        keys: Vec<DocKey>,
+    ) -> Result<(Commit, Vec<Standing>), ApiError> {
+        self.look_up(least, &keys).await.map_err(|error| {
             unavailable(format!(
                 "a put matches a seal rule, and its filing could not be looked up: {}. Nothing was saved; send \
                  the batch again, and its deletes alone at once",

@@ -3,14 +3,21 @@
 //! All that a sweep must remember is in the log, since an order is listed as unswept and what is sealed is never listed
 //! again. So any gateway can carry on with it, and two may do so at once. The request that places an order sweeps for it,
 //! page by page. Every gateway also looks out for a sweep that has stopped, and finishes it.
+//!
+//! A page's deletes land only on filings that have not been put since it was listed. So a listing of any age is safe to act on.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join, stream};
+use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode, ListedDocument, SweepProgress};
-use tidemark_core::{Commit, DocKey, Index, PerIndex, PutVersion};
+use tidemark_core::{Commit, DocKey, Index, PerIndex, PutVersion, Timestamp};
 use tidemark_log::Submission;
 use tidemark_seals::{End, Fact, OrderChange, OrderId, StandingOrder, Veil};
+use tidemark_wire::{log::Look, shard::Listed};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -19,7 +26,7 @@ use super::{
 };
 use crate::{
     audit::{Audit, DeleteList},
-    error::{from_log, not_found},
+    error::{from_log, not_found, unavailable},
     gateway::Gateway,
     ingest::Unsaved,
     services::Services,
@@ -35,6 +42,11 @@ const ENDED_TOGETHER: usize = 256;
 const CALL_TIME: Duration = Duration::from_secs(8);
 /// The seal is in force without the vector indexes' deletes, so a page waits no longer than an election for them.
 const VECTORS_PATIENCE: Duration = Duration::from_secs(3);
+
+/// For each standing order, the first keyword commit that this gateway knew to cover it. Every attempt to sweep waits for
+/// that same commit, so a steady lag can't starve it. An order that is lost and imported again has another time.
+#[derive(Default)]
+pub struct SweepTargets(Mutex<BTreeMap<(OrderId, Timestamp), Commit>>);
 
 /// What one page of a sweep did.
 #[derive(Default)]
@@ -54,6 +66,10 @@ fn listing(order: &StandingOrder, least: Commit) -> Listing<'_> {
     Listing { filter: &order.order.filter, past_revisions: true, in_doubt: false, least }
 }
 
+fn version(listed: &Listed) -> PutVersion {
+    PutVersion { revision: listed.revision, stamp: listed.stamp }
+}
+
 impl Gateway {
     /// Sweeps for a while, for every order that needs it.
     pub async fn finish_sweeps(&self) -> Result<SweepProgress, ApiError> {
@@ -66,7 +82,7 @@ impl Gateway {
 
 impl Services {
     pub async fn watch_sweeps(&self) {
-        let mut last_look = Look::default();
+        let mut last_look = Progress::default();
         loop {
             sleep(WATCH_PAUSE).await;
             if let Err(error) = self.take_over_stopped_sweeps(&mut last_look).await
@@ -80,9 +96,9 @@ impl Services {
         }
     }
 
-    async fn take_over_stopped_sweeps(&self, last_look: &mut Look) -> Result<(), ApiError> {
+    async fn take_over_stopped_sweeps(&self, last_look: &mut Progress) -> Result<(), ApiError> {
         let mut orders = self.unswept().await?;
-        let mut look = Look { unswept: orders.iter().map(|it| it.order.id).collect(), next: None };
+        let mut look = Progress { unswept: orders.iter().map(|it| it.order.id).collect(), next: None };
         if let Some(oldest) = orders.first() {
             let page = self.list(listing(oldest, Commit::ZERO), None).await?;
             let next = page.found.iter().find(|listed| listed.revision <= oldest.order.extent.through());
@@ -95,8 +111,9 @@ impl Services {
 
     /// Oldest first. An operator's rule that a lost commit may have lifted is left until an admin has confirmed it.
     async fn unswept(&self) -> Result<Vec<StandingOrder>, ApiError> {
-        let mut orders =
-            Vec::from_iter(self.standing_orders().await?.iter().filter(|it| !it.is_swept).cloned());
+        let standing = self.standing_orders().await?;
+        self.ingest.sweep_targets.0.lock().retain(|&(id, _), _| standing.get(id).is_some());
+        let mut orders = Vec::from_iter(standing.iter().filter(|it| !it.is_swept).cloned());
         if !orders.is_empty() {
             self.views.acknowledged().await?;
         }
@@ -109,8 +126,8 @@ impl Services {
     /// Begins no page after `until`.
     async fn sweep_all(&self, orders: &[StandingOrder], until: Option<Instant>) -> Result<(), ApiError> {
         for orders in orders.chunks(ENDED_TOGETHER).take_while(|_| is_before(until)) {
-            let least = self.commit_after_orders().await?;
-            let sweeps = Vec::from_iter(orders.iter().map(|order| self.sweep_pages(order, least, until)));
+            let targets = orders.iter().zip(self.targets(orders).await?);
+            let sweeps = Vec::from_iter(targets.map(|(order, least)| self.sweep_pages(order, least, until)));
             let outcomes: Vec<_> = stream::iter(sweeps).buffered(SWEEPS_AT_ONCE).collect().await;
             let finished = orders.iter().zip(&outcomes).filter(|(_, outcome)| matches!(outcome, Ok(true)));
             self.end_sweeps(&Vec::from_iter(finished.map(|(order, _)| order))).await?;
@@ -141,41 +158,111 @@ impl Services {
         Ok(false)
     }
 
-    /// The leader may show an order that no barrier covers yet. A sweep must read from a commit that does.
-    pub(super) async fn commit_after_orders(&self) -> Result<Commit, ApiError> {
-        Ok(self.log.submit(Index::Keyword, Submission::default(), soon()).await.map_err(from_log)?.commit)
+    /// The commit from which each order's sweep must read. The leader may show an order that no barrier covers yet, so
+    /// a new one is made for orders that have none.
+    pub(super) async fn targets(&self, orders: &[StandingOrder]) -> Result<Vec<Commit>, ApiError> {
+        let targets = &self.ingest.sweep_targets.0;
+        let names = Vec::from_iter(orders.iter().map(|it| (it.order.id, it.order.created)));
+        if let Some(known) = names.iter().map(|name| targets.lock().get(name).copied()).collect() {
+            return Ok(known);
+        }
+        let now = self.log.submit(Index::Keyword, Submission::default(), soon()).await.map_err(from_log)?;
+        Ok(names.into_iter().map(|name| *targets.lock().entry(name).or_insert(now.commit)).collect())
     }
 
     /// `least` is the order's own commit, or a later one.
     pub(super) async fn sweep_page(
         &self,
         order: &StandingOrder,
-        least: Commit,
+        mut least: Commit,
         after: Option<DocKey>,
     ) -> Result<Swept, ApiError> {
-        let Page { found, last } = self.list(listing(order, least), after).await?;
-        let mut swept = Swept { last, ..Swept::default() };
-        if found.is_empty() {
-            return Ok(swept);
+        let (mut swept, until) = (Swept::default(), Instant::now() + CALL_TIME);
+        loop {
+            let page = self.list(listing(order, least), after).await;
+            if page.is_err() && self.lags_behind(least) {
+                self.seal_applied(order, after, until).await?;
+            }
+            match self.seal_page(order, page?, &mut swept).await? {
+                None => return Ok(swept),
+                Some(through) if Instant::now() < until => least = through,
+                Some(_) => return Err(unavailable("its filings keep being put; try again")),
+            }
         }
+    }
+
+    /// Hides what a lagging index shows now. The sweep proper must follow, for the puts that it has yet to apply.
+    async fn seal_applied(
+        &self,
+        order: &StandingOrder,
+        mut after: Option<DocKey>,
+        until: Instant,
+    ) -> Result<(), ApiError> {
+        let shown = Listing { past_revisions: false, ..listing(order, Commit::ZERO) };
+        loop {
+            let page = self.list(shown, after).await?;
+            after = page.last;
+            self.seal_page(order, page, &mut Swept::default()).await?;
+            if after.is_none() || Instant::now() >= until {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Seals the filings that are still as they were listed. If it leaves any, it returns the commit from which to list again.
+    async fn seal_page(
+        &self,
+        order: &StandingOrder,
+        page: Page,
+        swept: &mut Swept,
+    ) -> Result<Option<Commit>, ApiError> {
+        let Page { at, mut found, last } = page;
+        swept.last = last;
+        let mut again_from = None;
+        while !found.is_empty() {
+            match self.seal_listed(order, &found, at, swept).await {
+                Ok(()) => break,
+                Err(Unsaved::Overtaken { keys, through }) => {
+                    found.retain(|listed| !keys.contains(&listed.key));
+                    again_from = Some(through);
+                }
+                Err(unsaved) => return Err(unsaved.into()),
+            }
+        }
+        Ok(again_from)
+    }
+
+    /// Seals all these filings, which were listed at the commit `at`, or none.
+    async fn seal_listed(
+        &self,
+        order: &StandingOrder,
+        found: &[Listed],
+        at: Commit,
+        swept: &mut Swept,
+    ) -> Result<(), Unsaved> {
         let writers_are_behind = self.writers_are_behind(None);
-        let mut seals = Submission::default();
+        // No later put changes the verdict on a row that has been replaced.
+        let held = found.iter().filter(|listed| !listed.replaced);
+        let filings = BTreeMap::from_iter(held.map(|listed| (listed.key, version(listed))));
+        let look = (!filings.is_empty()).then(|| Look { at, filings, ..Look::default() });
+        let mut seals = Submission { look, ..Submission::default() };
         let mut audited = DeleteList::default();
         for listed in found {
-            let version = PutVersion { revision: listed.revision, stamp: listed.stamp };
-            let veils = listed.matched.iter().map(|matched| Veil::new(listed.key, version, matched.clone()));
+            let veils =
+                listed.matched.iter().map(|matched| Veil::new(listed.key, version(listed), matched.clone()));
             let mut verdicts =
                 Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, writers_are_behind)));
             verdicts.dedup();
             for verdict in verdicts {
                 self.add_verdict(&listed.id, verdict, &mut seals, &mut audited);
             }
-            swept.documents.push(described(listed, writers_are_behind));
         }
-        swept.commits.keyword = self.save_under(order, &seals, &audited).await?;
-        if swept.commits.keyword.is_none() {
-            return Ok(Swept::default());
-        }
+        let Some(commit) = self.save_under(order, &seals, &audited).await? else {
+            swept.last = None;
+            return Ok(());
+        };
+        swept.commits.keyword = Some(commit);
+        swept.documents.extend(found.iter().map(|listed| described(listed.clone(), writers_are_behind)));
         if !seals.deletes.is_empty() {
             let audited = audited.without_veils();
             let drop_vectors = async |index| {
@@ -187,7 +274,7 @@ impl Services {
             (swept.commits.dense, swept.commits.token) =
                 join(drop_vectors(Index::Dense), drop_vectors(Index::Token)).await;
         }
-        Ok(swept)
+        Ok(())
     }
 
     /// Saves a page's seals only while their order stands. Returns `None` if another gateway has finished the order. They
@@ -197,7 +284,7 @@ impl Services {
         order: &StandingOrder,
         seals: &Submission,
         audited: &DeleteList,
-    ) -> Result<Option<Commit>, ApiError> {
+    ) -> Result<Option<Commit>, Unsaved> {
         let id = order.order.id;
         let deadline = soon();
         loop {
@@ -207,7 +294,7 @@ impl Services {
                 return if is_finished && !order.order.is_rule() {
                     Ok(None)
                 } else {
-                    Err(lifted_meanwhile())
+                    Err(lifted_meanwhile().into())
                 };
             }
             let submission = Submission { screened: Some(orders.standing.version), ..seals.clone() };
@@ -239,7 +326,7 @@ impl Services {
 
 /// What a gateway saw when it last looked for sweeps that have stopped.
 #[derive(Default)]
-struct Look {
+struct Progress {
     unswept: BTreeSet<OrderId>,
     /// The oldest of them, and the first filing that it has yet to seal.
     next: Option<(OrderId, Option<DocKey>)>,

@@ -104,6 +104,8 @@ impl LogClient {
                 order,
                 leads: Leads::new(),
                 arrivals: Vec::new(),
+                put_versions: Vec::new(),
+                look: None,
                 known_step: last.map(|last| last.known_step),
             },
             deadline,

@@ -12,7 +12,7 @@ use tidemark_seals::RulesVersion;
 use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
-    log::{Action, Arrival, Leads, Order, Screening, StoreBatch, Submit, Write},
+    log::{Action, Arrival, Leads, Look, Order, Screening, StoreBatch, Submit, Write},
 };
 use tokio::time::Instant;
 
@@ -37,6 +37,8 @@ pub struct Submission {
     pub leads: Leads,
     /// The seal rules that the puts were tested against. Keyword puts need it, once there are any.
     pub screened: Option<RulesVersion>,
+    /// The look-up that its deletes and veils rest on, if any do.
+    pub look: Option<Look>,
     /// The last commit that they may land in, if their writer names one.
     pub last_commit: Option<LastCommit>,
     /// One for each writer's batch that the puts come from.
@@ -73,12 +75,15 @@ impl LogClient {
             watermarks,
             leads,
             screened,
+            look,
             last_commit,
             arrivals,
             times_turned_away: _,
         } = submission;
         let id = self.env.random_id();
         let expires = self.expiry(index, last_commit, deadline).await?;
+        let put_versions =
+            puts.iter().filter(|_| index == Index::Keyword).map(|put| (put.key, put.version())).collect();
         let screening = Screening { version: screened, veils };
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
@@ -104,6 +109,8 @@ impl LogClient {
             order: Arc::new(Order { id, expires, action: Action::Write(write) }),
             leads,
             arrivals,
+            put_versions,
+            look,
             known_step: last_commit.map(|last| last.known_step),
         };
         let ordering = self.send_order(submit, deadline);

@@ -27,6 +27,7 @@ use tokio::{
 
 use super::{
     Waiting,
+    changed_filings::ChangedFilings,
     commit_clock::CommitClock,
     holdback::Holdback,
     recent_puts::RecentPuts,
@@ -75,8 +76,8 @@ impl Watched {
     }
 }
 
-/// An order, with the places of its batches that may have rivals.
-type Suspect = (Waiting, Vec<u32>);
+/// An order that the leader leaves out of its tick, and why.
+type Suspect = (Waiting, Rejection);
 
 pub struct Driver {
     pub env: Env,
@@ -105,6 +106,7 @@ impl Driver {
         let mut last_stamped = Timestamp::default();
         let mut recent_puts_term = None;
         let mut recent_puts = RecentPuts::after(Commit::NEVER);
+        let mut changed = ChangedFilings::default();
         loop {
             sleep_until(proposed + gap).await;
             // The commit after a skip takes no orders, so that the number before a write's always names a commit.
@@ -139,7 +141,9 @@ impl Driver {
             if term.is_none() || term != recent_puts_term {
                 recent_puts_term = term;
                 recent_puts = RecentPuts::after(if term.is_some() { newest.commit } else { Commit::NEVER });
+                changed = ChangedFilings::default();
             }
+            changed.continue_from(newest.commit);
             let continues = counted.is_some_and(|(last, _)| last == newest.commit);
             commit_clock.take_if(|_| !continues);
             holdback.take_if(|_| !continues);
@@ -159,7 +163,9 @@ impl Driver {
                 continue;
             }
             self.refuse_stepped_over(&mut waiting);
-            let (waiting, suspects) = self.part_suspects(&mut recent_puts, waiting);
+            let (waiting, overtaken) = self.part_overtaken(&changed, waiting);
+            let (waiting, mut suspects) = self.part_suspects(&mut recent_puts, waiting);
+            suspects.extend(overtaken);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
@@ -203,6 +209,10 @@ impl Driver {
                     counted = Some((commit, at.unwrap_or_else(Instant::now)));
                     let landed =
                         waiting.iter().zip(&ticked.outcomes).filter(|(_, it)| **it == Ok(ticked.stamp));
+                    if self.index == Index::Keyword {
+                        changed
+                            .note_commit(commit, landed.clone().flat_map(|(it, _)| it.changes()).collect());
+                    }
                     recent_puts.note_commit(commit, landed.flat_map(|(waiting, _)| &waiting.arrivals));
                     let mut answers = Vec::from_iter(waiting.into_iter().zip(ticked.outcomes));
                     answers.extend(self.turn_away(suspects));
@@ -212,6 +222,7 @@ impl Driver {
                 Err(_) => {
                     counted = None;
                     recent_puts.note_unknown_outcome();
+                    changed = ChangedFilings::default();
                     refuse(waiting, &lost_majority(self.index));
                     refuse(suspects.into_iter().map(|(waiting, _)| waiting), &lost_majority(self.index));
                 }
@@ -240,6 +251,31 @@ impl Driver {
         refuse(late, &Refusal::Invalid("the log has restarted, and its commit numbers have jumped".into()));
     }
 
+    /// Takes out the orders whose seals rest on a look that no longer holds.
+    fn part_overtaken(&self, changed: &ChangedFilings, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
+        let lifted = |stamp| self.group.read(|state| state.highest_lifted(stamp));
+        let rejection = |waiting: &Waiting| {
+            let look = waiting.look.as_ref()?;
+            let (through, are_unswept) = self.group.read(|state| {
+                let are_unswept = look.unswept.iter().all(|&id| state.seal_orders().is_unswept(id));
+                (!state.has_decided(&waiting.order)).then(|| (state.newest().commit, are_unswept))
+            })?;
+            let keys = match are_unswept {
+                true => changed.overtaken(look, lifted),
+                false => look.filings.keys().copied().collect(),
+            };
+            (!keys.is_empty()).then_some(Rejection::Overtaken { keys, through })
+        };
+        let (mut clear, mut overtaken) = (Vec::new(), Vec::new());
+        for waiting in all {
+            match rejection(&waiting) {
+                Some(rejection) => overtaken.push((waiting, rejection)),
+                None => clear.push(waiting),
+            }
+        }
+        (clear, overtaken)
+    }
+
     /// Takes out the orders whose puts may have rivals.
     fn part_suspects(&self, recent: &mut RecentPuts, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
         let undecided = self.group.read(|state| {
@@ -250,7 +286,8 @@ impl Driver {
         let places = recent.suspects(&undecided);
         let (clear, suspects): (Vec<_>, _) =
             all.into_iter().zip(places).partition(|(_, places)| places.is_empty());
-        (clear.into_iter().map(|(waiting, _)| waiting).collect(), suspects)
+        let suspects = suspects.into_iter().map(|(it, places)| (it, Rejection::MayHaveRivals(places)));
+        (clear.into_iter().map(|(waiting, _)| waiting).collect(), suspects.collect())
     }
 
     /// The outcomes of the suspects, once the tick that they were left out of is committed.
@@ -259,7 +296,7 @@ impl Driver {
             Vec::from_iter(suspects.extract_if(.., |(it, _)| state.has_decided(&it.order)).map(|(it, _)| it))
         });
         refuse(copies, &Refusal::InDoubt("another copy of the order has just been decided".into()));
-        suspects.into_iter().map(|(waiting, places)| (waiting, Err(Rejection::MayHaveRivals(places))))
+        suspects.into_iter().map(|(waiting, rejection)| (waiting, Err(rejection)))
     }
 
     /// Answers once a majority has applied the tick, so that every later barrier covers it. The next tick need

@@ -123,7 +123,15 @@ async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept()
             node,
             &ForLeader::of_any_log(
                 INDEX,
-                Submit { index: INDEX, order, leads: Vec::new(), arrivals: Vec::new(), known_step: None },
+                Submit {
+                    index: INDEX,
+                    order,
+                    leads: Vec::new(),
+                    arrivals: Vec::new(),
+                    put_versions: Vec::new(),
+                    look: None,
+                    known_step: None,
+                },
             ),
             soon(),
         )

@@ -1,5 +1,7 @@
 //! A gateway that was paused, full or cut off lets no put undo a correction that was sent after it.
 
+mod old_looks;
+
 use std::time::Duration;
 
 use futures::future::join_all;

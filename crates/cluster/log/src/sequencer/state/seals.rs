@@ -1,6 +1,6 @@
 //! The sequencer's side of seals by filter. Only the keyword index has any orders.
 
-use tidemark_core::{Index, record::Record};
+use tidemark_core::{Index, PutStamp, record::Record};
 use tidemark_seals::{Moment, OrderBook, Refused};
 use tidemark_wire::log::{Rejection, Write};
 
@@ -18,6 +18,11 @@ impl State {
             None => write.batch.is_none() || self.seal_orders.standing().len() == 0,
         };
         if is_current { Ok(()) } else { Err(Rejection::RulesChanged) }
+    }
+
+    /// No partition stores a keyword put with this stamp under a higher one.
+    pub fn highest_lifted(&self, stamp: PutStamp) -> PutStamp {
+        self.lifts.values().map(|lifts| lifts.keyword.apply(stamp)).fold(stamp, Ord::max)
     }
 
     /// `record` is that of the commit which is being made.

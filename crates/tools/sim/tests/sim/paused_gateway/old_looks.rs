@@ -1,0 +1,254 @@
+//! No seal destroys a filing on a look-up that a put has overtaken, and no lag starves a seal.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_json::{from_value, json};
+use tidemark_api::{ListRequest, Op, ReadRequest, SealOrderRequest, Session, Wait, WriteRequest};
+use tidemark_check::{Failure, Gateway};
+use tidemark_core::{Index, Revision};
+use tidemark_gateway::Caller;
+use tidemark_sim::{Client, Cluster, Shape, block_on, filings, within};
+use tidemark_wire::map::Role;
+use tokio::time::sleep;
+
+use crate::{corrections::stamped, support::*};
+
+fn small() -> Shape {
+    Shape { partitions: 1, replicas: 1, gateways: 2, ..Shape::default() }
+}
+
+fn lag(cluster: &Arc<Cluster>, index: Index, by: Duration) {
+    cluster.delay_applying(&cluster.with_role(Role::Shard)[0], index, by);
+}
+
+fn filed(number: u64, revision: u64, docket: &str) -> Op {
+    let fields = from_value(json!({"docket": docket})).unwrap();
+    Op::put_text(filings::id(number), Revision(revision), "a motion", Some(fields))
+}
+
+fn searchable(op: Op) -> WriteRequest {
+    WriteRequest { wait: Some(Wait::Searchable), ..vec![op].into() }
+}
+
+async fn is_told_it_won(client: &Client, request: WriteRequest) -> bool {
+    client.write(Index::Keyword, request).await.unwrap().superseded.unwrap().is_empty()
+}
+
+/// Returns the request that goes on with it, which has no cursor once the seal holds.
+async fn seal(client: &Client, request: SealOrderRequest) -> Result<SealOrderRequest, Failure> {
+    let sent = request.clone();
+    let answer = client.call(|gateway| async move { gateway.seal(sent).await }).await?;
+    Ok(SealOrderRequest { cursor: answer.cursor, ..request })
+}
+
+async fn place_rule(client: &Client, docket: &str) -> SealOrderRequest {
+    seal(client, from_value(json!({"filter": {"docket": docket}, "forever": true})).unwrap()).await.unwrap()
+}
+
+async fn is_held(client: &Client, number: u64) -> bool {
+    let session = client.write(Index::Keyword, WriteRequest::default()).await.unwrap().session;
+    count_held(client, number..number + 1, session).await == 1
+}
+
+/// Pauses a gateway at each step of its work on a filing in a sealed docket, and corrects that filing through another.
+fn correct_during_pauses(is_sweep: bool) {
+    block_on(async {
+        let (cluster, paused) = loaded(small()).await;
+        let (other, speed) = (cluster.clients().remove(1), cluster.bed.speed(&paused.address));
+        let mut kept = 0;
+        for step in 0..60 {
+            let docket = format!("sealed-{step}");
+            let (client, draft) = (paused.clone(), filed(step, 2, &docket));
+            let late = if is_sweep {
+                assert!(is_told_it_won(&other, searchable(draft)).await);
+                let sweep = place_rule(&other, &docket).await;
+                tokio::spawn(async move { seal(&client, sweep).await.map(drop) })
+            } else {
+                seal(&paused, place_rule(&other, &docket).await).await.unwrap();
+                tokio::spawn(async move { write(&client, Index::Keyword, draft).await.map(drop) })
+            };
+            sleep(Duration::from_millis(step + step * step / 40)).await;
+            speed.pause();
+            let was_shown = is_told_it_won(&other, searchable(filed(step, 3, "open"))).await;
+            speed.resume();
+            late.await.unwrap().unwrap();
+            assert_eq!(is_held(&other, step).await, was_shown, "paused at step {step}");
+            kept += u64::from(was_shown);
+        }
+        assert!((1..60).contains(&kept), "the pauses missed the race: {kept} kept");
+    });
+}
+
+#[test]
+fn a_paused_put_under_a_rule_deletes_no_later_revision() {
+    correct_during_pauses(false);
+}
+
+#[test]
+fn a_paused_sweep_deletes_no_correction() {
+    correct_during_pauses(true);
+}
+
+#[test]
+fn under_a_lag_of_a_minute_a_seal_hides_soon_ends_and_spares_a_correction() {
+    for index in Index::ALL {
+        block_on(async {
+            let (cluster, client) = loaded(Shape { lag_bound: seconds(600), ..small() }).await;
+            for number in 0..5 {
+                write(&client, Index::Keyword, filed(number, 2, "sealed")).await.unwrap();
+            }
+            lag(&cluster, index, seconds(60));
+            sleep(seconds(70)).await;
+            write(&client, Index::Keyword, filed(0, 3, "open")).await.unwrap();
+            write(&client, Index::Keyword, filed(5, 2, "sealed")).await.unwrap();
+            let sweep = place_rule(&client, "sealed").await;
+            sleep(seconds(20)).await;
+            assert_eq!(count_held(&client, 1..5, Session::default()).await, 0, "{index}");
+
+            let ended = within(seconds(55), async || seal(&client, sweep.clone()).await).await;
+            assert_eq!(ended.unwrap().cursor, None);
+            lag(&cluster, index, Duration::ZERO);
+            sleep(seconds(65)).await;
+            assert!(is_held(&client, 0).await && !is_held(&client, 5).await, "{index}");
+        });
+    }
+}
+
+#[test]
+fn under_that_lag_a_listing_a_matching_put_and_a_call_to_withhold_all_end() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { lag_bound: seconds(600), ..small() }).await;
+        seal(&client, place_rule(&client, "sealed").await).await.unwrap();
+        lag(&cluster, Index::Keyword, seconds(60));
+        sleep(seconds(70)).await;
+        write(&client, Index::Keyword, filed(0, 2, "sealed")).await.unwrap();
+        assert_eq!(count_held(&client, 0..1, Session::default()).await, 0);
+
+        let withhold = from_value(json!({"filter": {"docket": "cited"}, "through": 1})).unwrap();
+        client.call(|gateway| async move { gateway.withhold(withhold).await }).await.unwrap();
+
+        write(&client, Index::Keyword, filed(1, 2, "listed")).await.unwrap();
+        let mut request: ListRequest = from_value(json!({"filter": {"docket": "listed"}})).unwrap();
+        let list = async |request| {
+            client.call(|gateway| async move { gateway.list(Caller::Operator, request).await }).await
+        };
+        request.cursor = list(request.clone()).await.unwrap().cursor;
+        let page = within(seconds(65), async || list(request.clone()).await).await.unwrap();
+        assert_eq!(page.documents[0].id, filings::id(1));
+    });
+}
+
+#[test]
+fn a_writer_that_keeps_sending_an_old_revision_does_not_keep_a_filing_public() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        assert!(is_told_it_won(&client, searchable(filed(0, 2, "sealed"))).await);
+        lag(&cluster, Index::Keyword, seconds(2));
+        for round in 0..100 {
+            write(&client, Index::Keyword, filed(0, 1, "open")).await.unwrap();
+            if round == 10 {
+                place_rule(&client, "sealed").await;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+        assert_eq!(count_held(&client, 0..1, Session::default()).await, 0);
+    });
+}
+
+/// One filing's race. A sweep, a put in the sealed docket and, for most filings, a public correction each have a gateway.
+/// Returns whether the correction won.
+async fn race(clients: &[Client], number: u64, delays: [Duration; 3]) -> bool {
+    let (docket, patience) = (format!("sealed-{number}"), seconds(400));
+    let put = async |client, revision, docket| {
+        let put = async || write(client, Index::Keyword, filed(number, revision, docket)).await;
+        within(patience, put).await.unwrap()
+    };
+    let sweep = async {
+        sleep(delays[0]).await;
+        let mut request: SealOrderRequest =
+            from_value(json!({"filter": {"docket": docket}, "forever": true})).unwrap();
+        for _ in ["place", "sweep"] {
+            request = within(patience, async || seal(&clients[0], request.clone()).await).await.unwrap();
+        }
+        assert_eq!(request.cursor, None);
+    };
+    let misfile = async {
+        sleep(delays[1]).await;
+        put(&clients[1], 3, &docket).await;
+    };
+    let correct = async {
+        if number.is_multiple_of(5) {
+            return false;
+        }
+        sleep(delays[2]).await;
+        let at = Some(put(&clients[2], 4, "open").await.0.keyword);
+        let read = ReadRequest { ids: vec![filings::id(number)], at, ..ReadRequest::default() };
+        let read = within(patience, async || clients[2].read(Index::Keyword, read.clone()).await).await;
+        read.unwrap().documents[0].revision == Some(Revision(4))
+    };
+    tokio::join!(sweep, misfile, correct).2
+}
+
+/// `RACE_SEEDS=1000` runs more seeds.
+#[test]
+fn in_races_of_two_writers_and_a_sweep_a_correction_that_was_held_stays_and_all_else_is_sealed() {
+    const RACED: u64 = 20;
+    let seeds = std::env::var("RACE_SEEDS").map_or(9, |count| count.parse().unwrap());
+    let outcomes = Vec::from_iter((0..seeds).flat_map(|seed| {
+        block_on(async {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut up_to = |ms| Duration::from_millis(random.random_range(0..ms));
+            let (cluster, client) = loaded(Shape { gateways: 3, lag_bound: seconds(600), ..small() }).await;
+            let drafts = (0..RACED).step_by(2).map(|number| filed(number, 2, &format!("sealed-{number}")));
+            client.write(Index::Keyword, Vec::from_iter(drafts).into()).await.unwrap();
+            let behind = [Duration::ZERO, up_to(800), seconds(60)][seed as usize % 3];
+            lag(&cluster, [Index::Keyword, Index::Keyword, Index::Dense][seed as usize / 3 % 3], behind);
+            sleep(behind + seconds(1)).await;
+
+            let clients = cluster.clients();
+            let races =
+                join_all((0..RACED).map(|number| race(&clients, number, [500, 900, 900].map(&mut up_to))));
+            let pauses = Vec::from_iter((0..12).map(|_| (up_to(60), up_to(300))));
+            let faults = async {
+                for (turn, (running, paused)) in pauses.into_iter().enumerate() {
+                    let speed = cluster.bed.speed(&clients[turn % 2].address);
+                    sleep(running).await;
+                    speed.pause();
+                    if turn == 3 && seed % 4 == 3 {
+                        let voter = &cluster.with_role(Role::Log)[seed as usize / 4 % 3];
+                        cluster.kill(voter);
+                        cluster.boot(voter);
+                    }
+                    sleep(paused).await;
+                    speed.resume();
+                }
+            };
+            let (won, ()) = tokio::join!(races, faults);
+            sleep(behind).await;
+            let session = within(seconds(60), async || delete(&client, 99).await).await.unwrap();
+            sleep(behind).await;
+            for (number, &has_won) in (0..).zip(&won) {
+                let held = count_held(&client, number..number + 1, session).await;
+                assert_eq!(held == 1, has_won, "seed {seed}, filing {number}");
+            }
+            won
+        })
+    }));
+    let won = outcomes.iter().filter(|&&has_won| has_won).count();
+    assert!(0 < won && won < outcomes.len() * 4 / 5, "the races were not close: {won} corrections won");
+}
+
+#[test]
+fn of_two_puts_with_one_stamp_in_one_commit_the_loser_is_told() {
+    block_on(async {
+        let (_cluster, client) = loaded(small()).await;
+        let one = stamped(&client, searchable(filed(0, 2, "one"))).await;
+        let other = WriteRequest { stamp: one.stamp, ..searchable(filed(0, 2, "other")) };
+        let both = tokio::try_join!(client.write(Index::Keyword, one), client.write(Index::Keyword, other));
+        let (one, other) = both.unwrap();
+        assert_eq!(one.commit, other.commit);
+        assert_eq!([one, other].map(|it| it.superseded.unwrap()).concat(), [filings::id(0)]);
+    });
+}
