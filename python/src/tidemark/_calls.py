@@ -340,8 +340,14 @@ class Calls:
             body = encode(order | {"cursor": answer["cursor"]})
             answer = yield from self.send("POST", "/v1/seal-orders", body)
             documents += answer["documents"]
-        doubts = encode({"filter": filter, "past_revisions": True, "in_doubt": True})
-        in_doubt = (yield from self.send("POST", "/v1/indexes/keyword/list", doubts))["documents"]
+        in_doubt: list[Json] = []
+        doubts: Json = {"filter": filter, "past_revisions": True, "in_doubt": True}
+        while True:
+            page = yield from self.send("POST", "/v1/indexes/keyword/list", encode(doubts))
+            in_doubt += page["documents"]
+            if page["cursor"] is None:
+                break
+            doubts["cursor"] = page["cursor"]
         if in_doubt:
             raise TidemarkError(
                 "the matches are sealed, but these filings have a value that can be read in two ways, "
