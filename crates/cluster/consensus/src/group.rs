@@ -1,6 +1,6 @@
 //! A replicated state machine, as its user sees it.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, io, sync::Arc};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -174,6 +174,18 @@ impl<M: StateMachine> Group<M> {
     /// commands that were acknowledged, and no voter can tell.
     pub fn may_have_gone_back(&self) -> bool {
         self.replica.may_have_gone_back()
+    }
+
+    /// Works towards ridding this node's files of the commands and states from before `commit`, and says whether that is
+    /// done. Call it until then, one call at a time, while the group takes commands. A node that the leader among
+    /// `voters` has retired gives up its log.
+    pub async fn forget_before(&self, commit: Commit, voters: &BTreeSet<Address>) -> io::Result<bool> {
+        self.replica.forget_before(commit, voters).await
+    }
+
+    /// Whether [`Self::forget_before`] has succeeded, and the node has been given no other log since.
+    pub fn has_nothing_before(&self, commit: Commit) -> bool {
+        self.replica.has_nothing_before(commit)
     }
 
     /// The local state. It holds only committed commands, but may be behind, and a restart can set it back.

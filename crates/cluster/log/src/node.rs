@@ -180,6 +180,7 @@ impl LogNode {
         let cleaner = Cleaner::start(
             self.env.clone(),
             client.clone(),
+            opened.keyword.group.clone(),
             stores.clone(),
             caretakers.clone(),
             archive.clone(),

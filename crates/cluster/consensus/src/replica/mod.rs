@@ -1,5 +1,6 @@
 //! One group on one node.
 
+mod forgetting;
 mod handlers;
 mod leading;
 mod lifecycle;
@@ -107,6 +108,8 @@ struct State {
     vouched_for: Option<u64>,
     /// The last farewell of each other voter, with the claim of the process that left it.
     farewells: BTreeMap<Address, (Claim, Farewell)>,
+    /// The files of this incarnation and lineage have nothing from before this commit.
+    forgotten: Option<((u64, Option<Lineage>), Commit)>,
 }
 
 #[derive(Clone)]
@@ -131,6 +134,7 @@ impl Replica {
             has_taken_part: false,
             vouched_for: None,
             farewells: BTreeMap::new(),
+            forgotten: None,
         };
         let replica = Arc::new(Self {
             group,

@@ -136,7 +136,7 @@ impl Replica {
     }
 
     /// If another order is waiting, this one is dropped. Its reason will be found again.
-    fn give_up(&self, own: &Holding, reason: &'static str) {
+    pub(super) fn give_up(&self, own: &Holding, reason: &'static str) {
         let order = Order::SetAside { lineage: own.lineage, incarnation: own.incarnation, reason };
         let _ = self.orders.try_send((order, oneshot::channel().0));
     }

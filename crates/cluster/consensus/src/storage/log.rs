@@ -15,9 +15,9 @@ use openraft::{
     EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
-use tidemark_env::Env;
+use tidemark_env::{Env, Lane};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -94,6 +94,8 @@ fn size_of_entry(entry: &Entry) -> usize {
 #[derive(Clone)]
 pub(crate) struct Log {
     contents: Arc<RwLock<Contents>>,
+    env: Env,
+    segments: Arc<Mutex<Segments>>,
     jobs: mpsc::Sender<Job>,
     stalled: Arc<AtomicBool>,
 }
@@ -102,8 +104,9 @@ impl Log {
     pub(super) fn start(env: &Env, contents: Contents, segments: Segments) -> Self {
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         let stalled = Arc::new(AtomicBool::new(false));
-        env.spawn(writer::run(env.clone(), segments, queue, stalled.clone()));
-        Self { contents: Arc::new(RwLock::new(contents)), jobs, stalled }
+        let segments = Arc::new(Mutex::new(segments));
+        env.spawn(writer::run(env.clone(), segments.clone(), queue, stalled.clone()));
+        Self { contents: Arc::new(RwLock::new(contents)), env: env.clone(), segments, jobs, stalled }
     }
 
     /// Includes what is still on its way to the disk.
@@ -148,6 +151,15 @@ impl Log {
     /// Waits until all changes so far are on the disk.
     pub async fn flush(&self) -> io::Result<()> {
         self.run(Job::Flush).await
+    }
+
+    /// Runs `job` between two writes.
+    pub async fn with_files<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Segments) -> T + Send + 'static,
+    ) -> T {
+        let segments = self.segments.clone();
+        self.env.run(Lane::Raft, move || job(&mut segments.lock())).await
     }
 
     async fn run(&self, job: fn(oneshot::Sender<()>) -> Job) -> io::Result<()> {

@@ -175,6 +175,11 @@ impl Machine {
         self.0.applied_count.subscribe()
     }
 
+    /// The number of entries that the snapshot file covers.
+    pub fn snapshot_count(&self) -> u64 {
+        self.0.snapshot.lock().as_ref().map_or(0, |(meta, _)| meta.last_log_id.next_index())
+    }
+
     /// Takes on the state of a snapshot that is already on the disk.
     pub(super) fn restore(&self, (meta, data): SavedSnapshot) -> Result<(), FormatError> {
         self.become_state(meta.clone(), &data)?;

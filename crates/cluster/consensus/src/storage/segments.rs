@@ -5,6 +5,8 @@
 //! frame before it. So a bad frame that a later one vouches for is damage, and any other is the torn end of
 //! a write that was never acknowledged.
 
+mod forgetting;
+
 use std::{collections::VecDeque, io, sync::Arc};
 
 use tidemark_env::{
@@ -12,6 +14,7 @@ use tidemark_env::{
     state_file::{self, StateFileError},
 };
 
+use self::forgetting::Closed;
 use super::FORMAT_VERSION;
 
 const FILE_HEADER_BYTES: usize = 12;
@@ -106,18 +109,21 @@ struct Segment {
     end_index: u64,
 }
 
-pub(super) struct Segments {
+pub(crate) struct Segments {
     disk: Arc<dyn Disk>,
     pub folder: String,
     segment_bytes: u64,
     /// Consecutive, oldest first.
     segments: VecDeque<Segment>,
     tail: Option<Tail>,
+    /// How many entries the last frame written has as purged.
+    purged: u64,
+    closed: Option<Closed>,
 }
 
 impl Segments {
     pub fn empty(disk: Arc<dyn Disk>, folder: String, segment_bytes: u64) -> Self {
-        Self { disk, folder, segment_bytes, segments: VecDeque::new(), tail: None }
+        Self { disk, folder, segment_bytes, segments: VecDeque::new(), tail: None, purged: 0, closed: None }
     }
 
     /// Reads the files, and drops a torn end. `replay` gets each payload and returns its end index, or `None`
@@ -181,7 +187,8 @@ impl Segments {
     pub fn write(&mut self, payload: &[u8], end_index: u64) -> io::Result<()> {
         if let Some(tail) = &mut self.tail {
             tail.mend()?;
-            if tail.length >= self.segment_bytes {
+            let is_closed = self.closed.map(|it| it.last_number) == self.segments.back().map(|it| it.number);
+            if is_closed || tail.length >= self.segment_bytes {
                 tail.sync()?;
                 self.tail = None;
             }
@@ -210,6 +217,7 @@ impl Segments {
 
     /// Removes the oldest segments while all their entries are below `index`, but never the newest.
     pub fn remove_below(&mut self, index: u64) -> io::Result<()> {
+        self.purged = index;
         while self.segments.len() > 1 && self.segments[0].end_index <= index {
             self.disk.remove(&self.path(self.segments[0].number))?;
             // One at a time, or a power loss could leave a gap, which would look like damage.
@@ -221,8 +229,8 @@ impl Segments {
 
     /// Moves every file of the folder to a sibling, where the last such set is kept for an operator.
     pub fn set_aside(&mut self) -> io::Result<()> {
-        (self.segments, self.tail) = (VecDeque::new(), None);
-        let (marker, aside) = (format!("{}/{LEAVING}", self.folder), format!("{}.aside", self.folder));
+        *self = Self::empty(self.disk.clone(), self.folder.clone(), self.segment_bytes);
+        let (marker, aside) = (format!("{}/{LEAVING}", self.folder), self.aside());
         if !self.is_half_set_aside()? {
             self.disk.remove(&aside)?;
             self.disk.create(&marker)?;
@@ -239,6 +247,10 @@ impl Segments {
 
     pub fn is_half_set_aside(&self) -> io::Result<bool> {
         Ok(self.disk.list(&self.folder)?.iter().any(|name| name == LEAVING))
+    }
+
+    fn aside(&self) -> String {
+        format!("{}.aside", self.folder)
     }
 
     fn path(&self, number: u64) -> String {

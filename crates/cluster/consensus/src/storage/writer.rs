@@ -80,12 +80,11 @@ impl Frame {
 
 pub(super) async fn run(
     env: Env,
-    segments: Segments,
+    segments: Arc<Mutex<Segments>>,
     mut queue: mpsc::Receiver<Job>,
     stalled: Arc<AtomicBool>,
 ) {
-    let folder = segments.folder.clone();
-    let segments = Arc::new(Mutex::new(segments));
+    let folder = segments.lock().folder.clone();
     let mut jobs = Vec::new();
     while queue.recv_many(&mut jobs, JOBS_PER_FRAME).await > 0 {
         let (mut frame, mut waiting): (Option<Frame>, _) = (None, Vec::new());

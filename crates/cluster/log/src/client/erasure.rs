@@ -1,6 +1,6 @@
 //! The calls of an erasure that both its leader and the gateways make.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{
     StreamExt,
@@ -37,6 +37,10 @@ pub struct RequiredErasure {
 impl LogClient {
     pub async fn erasures(&self, deadline: Instant) -> Result<Erasures, Refusal> {
         self.ask_leader(Index::Keyword, &GetErasures, deadline).await.reply
+    }
+
+    pub(crate) fn voter_set(&self) -> BTreeSet<Address> {
+        placement::voters(&self.map()).into_iter().collect()
     }
 
     /// Asks the voters until most have answered. The leader need not be within reach.

@@ -2,10 +2,11 @@
 //!
 //! It removes no batch that the log still needs. It closes the files that have such batches, waits until trimming has
 //! removed them, and then removes what the archive has by then, once the replicas that are up have no need of it.
-//! Raft's files have no content, and are left alone.
+//! The keyword group's Raft files have the filters of past seals, so those from before the cut go too.
 
 use std::{io, sync::Arc, time::Duration};
 
+use tidemark_consensus::Group;
 use tidemark_core::{Commits, Index, PerIndex};
 use tidemark_env::{Disk, Env, Lane, disk::is_full, state_file};
 use tidemark_wire::{
@@ -23,6 +24,7 @@ use crate::{
     archive::{Archive, Contents},
     caretaker::Caretaker,
     health::Health,
+    sequencer::State,
     store::{BatchStore, batch_folder},
 };
 
@@ -47,6 +49,8 @@ struct Progress {
 #[derive(Clone)]
 pub struct Cleaner {
     env: Env,
+    client: LogClient,
+    keyword: Group<State>,
     stores: PerIndex<BatchStore>,
     caretakers: PerIndex<Caretaker>,
     archive: Arc<Archive>,
@@ -64,9 +68,11 @@ pub struct Cleaner {
 
 impl Cleaner {
     /// Starts with any erasure that finished while the node was away.
+    #[expect(clippy::too_many_arguments, reason = "it cleans every part of the node")]
     pub fn start(
         env: Env,
         client: LogClient,
+        keyword: Group<State>,
         stores: PerIndex<BatchStore>,
         caretakers: PerIndex<Caretaker>,
         archive: Arc<Archive>,
@@ -75,6 +81,8 @@ impl Cleaner {
     ) -> Self {
         let cleaner = Self {
             env,
+            client: client.clone(),
+            keyword,
             stores,
             caretakers,
             archive,
@@ -85,8 +93,8 @@ impl Cleaner {
             checked: watch::Sender::default(),
             expiries: watch::Sender::default(),
         };
-        cleaner.env.spawn(hurry(client.clone(), cleaner.expiries.subscribe()));
-        cleaner.env.spawn(cleaner.clone().keep_up(client));
+        cleaner.env.spawn(hurry(client, cleaner.expiries.subscribe()));
+        cleaner.env.spawn(cleaner.clone().keep_up());
         cleaner
     }
 
@@ -96,17 +104,20 @@ impl Cleaner {
             && self.excused.borrow().is_none_or(|excused| asked > excused + FINISH_TIME)
     }
 
-    async fn keep_up(self, client: LogClient) {
+    async fn keep_up(self) {
         let mut reached = None;
         loop {
             let asked = Instant::now();
-            let answer = client.required_erasure(asked + CALL_TIME).await;
+            let answer = self.client.required_erasure(asked + CALL_TIME).await;
             let required = answer.goal;
             if !answer.is_sure {
                 sleep(PAUSE).await;
                 continue;
             }
-            if let Some(goal) = required.filter(|_| required != reached) {
+            // A leader that had yet to clean itself may have refilled this node since.
+            let is_due =
+                |goal: &Goal| required != reached || !self.keyword.has_nothing_before(goal.cut.keyword);
+            if let Some(goal) = required.filter(is_due) {
                 if !self.progress.lock().await.erased.is_some_and(|erased| erased.reaches(&goal.cut)) {
                     self.checked.send_replace(None);
                 }
@@ -145,7 +156,21 @@ impl Cleaner {
         let Ok(mut progress) = self.progress.try_lock() else {
             return Ok(Cleanness::Waiting("it is removing files".into()));
         };
-        let Progress { erased, to_remove } = &mut *progress;
+        let batches = self.remove_batches(&mut progress, cut, spares_replicas).await?;
+        let is_raft_clean = self.keyword.forget_before(cut.keyword, &self.client.voter_set()).await?;
+        Ok(match batches {
+            Cleanness::Clean if !is_raft_clean => Cleanness::Waiting("it is compacting Raft's log".into()),
+            batches => batches,
+        })
+    }
+
+    async fn remove_batches(
+        &self,
+        progress: &mut Progress,
+        cut: Commits,
+        spares_replicas: bool,
+    ) -> io::Result<Cleanness> {
+        let Progress { erased, to_remove } = progress;
         if erased.is_none() {
             let load = |disk: &dyn Disk| state_file::load(disk, FILE, VERSION).ok().flatten();
             *erased = Some(self.on_disk(load).await.unwrap_or_default());

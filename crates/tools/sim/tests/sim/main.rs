@@ -9,6 +9,7 @@ mod corrections;
 mod crowds;
 mod cut_links;
 mod drains;
+mod erased_filters;
 mod erased_veils;
 mod erasure;
 mod failover;
