@@ -46,8 +46,6 @@ pub struct Archive {
     patience: Duration,
     /// Until then, a failure more likely means a wrong setting than an outage, and is reported at once.
     has_answered: Arc<AtomicBool>,
-    /// Whether S3 has taken a conditional write.
-    has_conditions: Arc<AtomicBool>,
     /// Some stores make a bucket at its first write, so a new backup's bucket need not exist when it is read.
     is_new: bool,
 }
@@ -69,15 +67,7 @@ impl Archive {
             Some(_) => return Err(Error::Location(location.into())),
         };
         let location = location.trim_end_matches('/').into();
-        Ok(Self {
-            location,
-            store,
-            folder: None,
-            patience,
-            has_answered: Arc::default(),
-            has_conditions: Arc::default(),
-            is_new: false,
-        })
+        Ok(Self { location, store, folder: None, patience, has_answered: Arc::default(), is_new: false })
     }
 
     /// Like [`Self::open`], but makes a missing folder, which only its owner can read.
@@ -90,9 +80,12 @@ impl Archive {
     }
 
     /// Precedes the writes of a new backup.
-    pub(crate) fn begin_backup(&mut self, id: &str) -> Result<()> {
+    pub(crate) async fn begin_backup(&mut self, id: &str) -> Result<()> {
         self.folder = self.folder_of(id, id);
-        let Some(Folder { home, .. }) = &self.folder else { return Ok(()) };
+        let Some(Folder { home, .. }) = &self.folder else {
+            // A store without conditional writes fails here, and not after the whole copy.
+            return self.replace(&format!("{id}/begun"), &()).await;
+        };
         folder::make_subfolder(home).map_err(|error| Error::Folder(home.display().to_string(), error))
     }
 
@@ -129,7 +122,7 @@ impl Archive {
         }
         let path = name.into();
         let bytes = PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value)));
-        let put = || s3::replace(&*self.store, &self.has_conditions, &path, &bytes);
+        let put = || s3::replace(&*self.store, &path, &bytes);
         let time = transfer_time(2 * bytes.content_length() as u64);
         self.patiently(async || within(time, put()).await).await?;
         Ok(())
@@ -217,6 +210,7 @@ impl Archive {
             // S3 also refuses for passing causes, such as a conflicting write or a request that was signed too long ago.
             let may_pass = match &outcome {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => false,
+                Err(error) if s3::is_not_implemented(error) => false,
                 Err(_) => !self.is_folder() && self.has_answered.load(Relaxed),
             };
             if !may_pass || failing_since.get_or_insert_with(Instant::now).elapsed() >= self.patience {
@@ -268,7 +262,6 @@ mod tests {
             store: Arc::new(ThrottledStore::new(InMemory::new(), config)),
             patience: Duration::from_secs(60),
             has_answered: Arc::new(true.into()),
-            has_conditions: Arc::default(),
             is_new: false,
         };
         let large = "x".repeat(4 << 20);

@@ -77,10 +77,10 @@ pub struct Seals {
     /// The times from which the indexes' staleness counted then. Format 2 ends before this field.
     #[serde(deserialize_with = "or_default")]
     pub(crate) complete_through: Option<PerIndex<Timestamp>>,
-    /// The cluster's when its rules were last read. Every forced recovery raises it.
+    /// Unused, but part of the format.
     #[serde(deserialize_with = "or_default")]
-    pub(crate) era: u64,
-    /// Those of the rules that the cluster has lacked since a forced recovery.
+    pub(crate) _era: u64,
+    /// Those of the rules that the cluster has lost.
     #[serde(deserialize_with = "or_default")]
     pub lost_rules: BTreeSet<RuleId>,
     /// By the command's own clock, a time before it asked for the commits in `through`.

@@ -35,7 +35,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
         progress.inc_length(cluster.wait_for(slots.start, |_| None).await?.documents.values().sum());
     }
     let id = cluster.unique_name();
-    archive.begin_backup(&id)?;
+    archive.begin_backup(&id).await?;
     // A writer may be removed between the commits to copy and any later look.
     let earlier_writers = cluster.writers().await?;
     let (asked, was_closed) = (cluster.env.now(), cluster.may_lack_seals().await?);

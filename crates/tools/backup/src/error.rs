@@ -21,6 +21,8 @@ pub enum Error {
          use the machine's role"
     )]
     NoCredentials,
+    #[error("{given} needs {needed} too")]
+    HalfCredentials { given: String, needed: String },
     #[error("{name} {fault}")]
     Variable { name: String, fault: &'static str },
     #[error("{advice}. The backup's store failed: {cause}")]

@@ -50,14 +50,9 @@ impl SavedOrders {
 
     /// Unites them with the cluster's, and returns the rules that only the backup has.
     ///
-    /// The cluster has all that the backup has, unless a forced recovery lost some. A rule that was lost stays until the
-    /// cluster has it again. A lift that was lost holds until an admin confirms the rules that stand.
-    fn follow(
-        &mut self,
-        cluster: &Orders,
-        are_rules_in_doubt: bool,
-        may_be_lost: impl Fn(RuleId) -> bool,
-    ) -> BTreeSet<RuleId> {
+    /// The cluster has all that the backup has, unless it has lost commits. So a rule stays until the cluster has its end,
+    /// or has it again. A lift that a forced recovery lost holds until an admin confirms the rules that stand.
+    fn follow(&mut self, cluster: &Orders, are_rules_in_doubt: bool) -> BTreeSet<RuleId> {
         let mut own_ends = BTreeMap::<RuleId, Vec<EndedOrder>>::new();
         for end in self.ended.drain(..) {
             own_ends.entry(end.id.rule).or_default().push(end);
@@ -83,7 +78,7 @@ impl SavedOrders {
             }
         }
         self.standing.retain(|StandingOrder { order, .. }| {
-            may_be_lost(order.rule()) && !made_again.contains(&(order.rule(), order.extent.through()))
+            !made_again.contains(&(order.rule(), order.extent.through()))
         });
         let lost = self.rules();
         self.standing.extend(standing);
@@ -95,16 +90,13 @@ impl SavedOrders {
 impl Backup {
     /// Saves the cluster's orders if they have changed. They belong to the backup once the seals file is saved.
     pub(crate) async fn copy_orders(&mut self, cluster: &Cluster) -> Result<()> {
-        // The orders are of this era or a later one, and of no later one than is read after them.
         let terms = &cluster.passed().await?.terms;
         let current = cluster.seal_orders().await?;
         let are_in_doubt = terms.rules_in_doubt.is_some();
         let known_edition = self.seals.orders.as_ref().map_or(0, |file| file.edition);
         if current.edition() != known_edition || are_in_doubt != self.seals.were_rules_in_doubt {
-            let is_recovered = cluster.passed().await?.terms.era != self.seals.era;
             let mut orders = self.orders().await?;
-            let may_be_lost = |rule| is_recovered || self.seals.lost_rules.contains(&rule);
-            let lost_rules = orders.follow(&current, are_in_doubt, may_be_lost);
+            let lost_rules = orders.follow(&current, are_in_doubt);
 
             let name = format!("{}/rules/{}", self.manifest.id, cluster.unique_name());
             self.archive.write(&name, &orders).await?;
@@ -113,7 +105,6 @@ impl Backup {
             self.seals.lost_rules = lost_rules;
             self.seals.were_rules_in_doubt = are_in_doubt;
         }
-        self.seals.era = terms.era;
         Ok(())
     }
 
@@ -158,8 +149,7 @@ mod tests {
             ("so is a second making", orders(&[2], &[1]), orders(&[1], &[]), true, orders(&[2], &[1]), 1),
             ("an admin confirms the rule", orders(&[], &[1]), orders(&[1], &[]), false, orders(&[1], &[]), 0),
         ] {
-            let found =
-                backup.follow(&Orders::restored(cluster.standing, cluster.ended), is_in_doubt, |_| true);
+            let found = backup.follow(&Orders::restored(cluster.standing, cluster.ended), is_in_doubt);
             assert_eq!((backup, found.len()), (expected, lost), "{story}");
         }
     }

@@ -1,9 +1,6 @@
 //! What is particular to S3: its settings, what its refusals mean, and its conditional writes.
 
-use std::{
-    env, iter,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::{env, iter};
 
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, RetryError,
@@ -14,13 +11,14 @@ use object_store::{
 
 use crate::error::{Error, Result};
 
-/// With none of these, the S3 client would spend minutes asking a metadata address that may not exist.
-const CREDENTIAL_SOURCES: [Key; 5] = [
-    Key::AccessKeyId,
-    Key::WebIdentityTokenFile,
-    Key::ContainerCredentialsRelativeUri,
-    Key::ContainerCredentialsFullUri,
-    Key::MetadataEndpoint,
+/// The settings of each source, in the client's order of preference. The client passes over a source that lacks one, and
+/// in the end asks a metadata address that may not exist, or may give another role.
+const CREDENTIAL_SOURCES: [&[Key]; 5] = [
+    &[Key::AccessKeyId, Key::SecretAccessKey],
+    &[Key::WebIdentityTokenFile, Key::RoleArn],
+    &[Key::ContainerCredentialsRelativeUri],
+    &[Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+    &[Key::MetadataEndpoint],
 ];
 
 /// The S3 client's own retries end within seconds, and never renew a request's credentials. So it gets few, and
@@ -63,7 +61,6 @@ fn configured(variables: impl Iterator<Item = (String, String)>) -> Result<Amazo
                 "begins or ends with a space or a line end; remove it"
             }
             (Key::AccessKeyId | Key::SecretAccessKey, _) if value.is_empty() => "is empty",
-            (Key::AccessKeyId, _) if !has(&Key::SecretAccessKey) => "needs AWS_SECRET_ACCESS_KEY too",
             _ if key != endpoint => continue,
             (_, Some("http")) if !allows_http => {
                 "has no TLS; begin it with https://, or set AWS_ALLOW_HTTP=true to send the backup unencrypted"
@@ -73,21 +70,20 @@ fn configured(variables: impl Iterator<Item = (String, String)>) -> Result<Amazo
         };
         return Err(Error::Variable { name, fault });
     }
-    if CREDENTIAL_SOURCES.iter().any(has) { Ok(builder) } else { Err(Error::NoCredentials) }
+    let name = |key: &Key| key.as_ref().to_ascii_uppercase();
+    for source in CREDENTIAL_SOURCES {
+        let Some(given) = source.iter().find(|key| has(key)) else { continue };
+        return match source.iter().find(|key| !has(key)) {
+            Some(needed) => Err(Error::HalfCredentials { given: name(given), needed: name(needed) }),
+            None => Ok(builder),
+        };
+    }
+    Err(Error::NoCredentials)
 }
 
 /// Replaces a file, unless it changes in the meantime. S3 may carry out a request long after it was given up, and a
 /// plain write would then undo later ones.
-///
-/// So a plain write is sent only to a store that gives files no versions, or says that it has no conditional writes.
-/// It never follows another failure, since writes come late just when a store is in trouble. `has_conditions`
-/// remembers that the store has taken a conditional write.
-pub async fn replace(
-    store: &dyn ObjectStore,
-    has_conditions: &AtomicBool,
-    path: &Path,
-    bytes: &PutPayload,
-) -> object_store::Result<()> {
+pub async fn replace(store: &dyn ObjectStore, path: &Path, bytes: &PutPayload) -> object_store::Result<()> {
     let mode = match store.get(path).await {
         Err(object_store::Error::NotFound { .. }) => PutMode::Create,
         found => {
@@ -95,23 +91,13 @@ pub async fn replace(
             let e_tag = found.meta.e_tag.clone();
             // Read to its end, the connection serves the next request.
             found.bytes().await?;
-            match e_tag {
-                None if !has_conditions.load(Relaxed) => PutMode::Overwrite,
-                e_tag => PutMode::Update(UpdateVersion { e_tag, version: None }),
-            }
+            PutMode::Update(UpdateVersion { e_tag, version: None })
         }
     };
-    match store.put_opts(path, bytes.clone(), mode.into()).await {
-        Ok(_) => has_conditions.store(true, Relaxed),
-        Err(error) if is_not_implemented(&error) && !has_conditions.load(Relaxed) => {
-            store.put(path, bytes.clone()).await?;
-        }
-        Err(error) => return Err(error),
-    }
-    Ok(())
+    store.put_opts(path, bytes.clone(), mode.into()).await.map(drop)
 }
 
-fn is_not_implemented(error: &object_store::Error) -> bool {
+pub fn is_not_implemented(error: &object_store::Error) -> bool {
     matches!(error, object_store::Error::NotImplemented { .. }) || code(error) == Some("NotImplemented")
 }
 
@@ -122,6 +108,12 @@ pub fn lacks_bucket(error: &object_store::Error) -> bool {
 
 /// What to check, if a failure points at a setting.
 pub fn advice(error: &object_store::Error) -> Option<&'static str> {
+    if is_not_implemented(error) {
+        return Some(
+            "a backup needs conditional writes, or a late write could take seals out of it; unset \
+             AWS_CONDITIONAL_PUT, or use a folder or another store",
+        );
+    }
     let status = failed_request(error)?.status().map(|status| status.as_u16());
     Some(match (code(error), status) {
         (Some("NoSuchBucket"), _) => "the bucket does not exist; check its name, and AWS_ENDPOINT",
@@ -162,6 +154,26 @@ mod tests {
         let variables: std::collections::BTreeMap<_, _> = usual.iter().chain(changes).copied().collect();
         let variables = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
         configured(variables).err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn half_of_a_source_of_credentials_is_refused_and_not_passed_over() {
+        let full_uri = "AWS_CONTAINER_CREDENTIALS_FULL_URI";
+        for (given, needed) in [
+            (full_uri, "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"),
+            ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", full_uri),
+            ("AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"),
+            ("AWS_ROLE_ARN", "AWS_WEB_IDENTITY_TOKEN_FILE"),
+            ("AWS_SECRET_ACCESS_KEY", "AWS_ACCESS_KEY_ID"),
+        ] {
+            let with = |other: &str| {
+                configured([given, other].map(|name| (name.into(), "unused".into())).into_iter())
+            };
+            let message = with("AWS_METADATA_ENDPOINT").unwrap_err().to_string();
+            assert_eq!(message, format!("{given} needs {needed} too"));
+            with(needed).unwrap();
+            assert_eq!(fault(&[(given, "unused")]), None, "keys come first");
+        }
     }
 
     #[test]

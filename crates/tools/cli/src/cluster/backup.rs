@@ -274,7 +274,7 @@ fn reach(backup: &Backup) -> String {
     let warning = match &lost[..] {
         [] => String::new(),
         ids => format!(
-            " It keeps seal rules that the cluster has lacked since a forced recovery: {}. Make them again there.",
+            " It keeps seal rules that the cluster has lost: {}. Make them again there.",
             ids.join(", ")
         ),
     };

@@ -8,6 +8,7 @@ mod corrections;
 mod histories;
 mod late_writers;
 mod meanwhile;
+mod old_disks;
 mod outages;
 mod past_seals;
 mod receipts;
@@ -54,6 +55,7 @@ impl Place {
     fn s3(address: &str) -> Self {
         let environment = vec![
             ("AWS_ENDPOINT", format!("http://{address}")),
+            ("AWS_METADATA_ENDPOINT", format!("http://{address}")),
             ("AWS_ALLOW_HTTP", "true".into()),
             ("AWS_ACCESS_KEY_ID", "test".into()),
             ("AWS_SECRET_ACCESS_KEY", "test-secret".into()),

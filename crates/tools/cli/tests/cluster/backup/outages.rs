@@ -50,13 +50,17 @@ async fn a_follower_sits_out_every_kind_of_refusal() {
 }
 
 #[tokio::test]
-async fn a_store_with_no_conditional_writes_still_gets_its_seals() {
-    let bucket = Bucket::start().await;
-    bucket.state().lacks_conditions = true;
+async fn a_store_with_no_conditional_writes_is_refused_and_its_backups_can_still_be_read() {
+    let (bucket, empty) = tokio::join!(Bucket::start(), Bucket::start());
     let source = backed_up(&bucket.place).await;
-    source.write("token", deletes([1], 1)).await;
-    bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
-    assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["2 deletes"]);
+    for (bucket, command) in [(&bucket, "backup follow --once"), (&empty, "backup create")] {
+        bucket.state().lacks_conditions = true;
+        bucket.state().writes.clear();
+        refused(bucket.place.run(command, Some(&source)).await, "needs conditional writes");
+        assert!(bucket.state().writes.iter().all(|write| !write.path.ends_with("/seals")));
+    }
+    assert!(empty.state().writes.is_empty());
+    assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["1 delete"]);
 }
 
 #[tokio::test]
