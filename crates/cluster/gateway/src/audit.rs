@@ -1,14 +1,20 @@
 //! The audit log: events with the target `audit` for each delete, hold, seal rule and admin call.
 //!
-//! One event is written before the act, so that a gateway which is killed has still named it. Another has the outcome,
-//! and is written when its [`Audit`] is dropped, so a caller who hangs up leaves one too. The caller's key comes from
-//! the span that the HTTP layer opens.
+//! One event comes before the act, which waits until that event is safe: a recovery makes lost seals again from the log.
+//! Another has the outcome, and is written when its [`Audit`] is dropped, so a caller who hangs up leaves one too. The
+//! caller's key comes from the span that the HTTP layer opens.
+
+mod keeper;
 
 use std::fmt::{Arguments, Write};
 
 use tidemark_api::{ApiError, Seal};
 use tidemark_core::{DocKey, Index, Revision, record::Delete};
 use tidemark_seals::{ExportedFact, Fact};
+
+use self::keeper::Announcement;
+pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, keep_with};
+use crate::error::unavailable;
 
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
 const EVENT_BYTES: usize = 8 << 10;
@@ -24,7 +30,9 @@ pub const NOT_SAVED: &str = "not saved";
 pub const KEEP_ORDER: &str = "keep seal order";
 pub const END_ORDER: &str = "withhold from receipts";
 
+#[must_use]
 pub struct Audit {
+    announcement: Announcement,
     /// Each action and subject makes one event.
     events: Vec<(&'static str, String)>,
     /// Shorter subjects for the outcomes of the events in the same places.
@@ -77,10 +85,20 @@ impl Audit {
     fn announce(events: impl IntoIterator<Item = (&'static str, String)>) -> Self {
         let events =
             Vec::from_iter(events.into_iter().map(|(action, subject)| (action, on_one_line(&subject))));
-        for (action, subject) in &events {
-            tracing::info!(target: "audit", subject = %subject, "{ABOUT_TO}{action}");
+        let announcement = Announcement::of(&events);
+        Self { announcement, events, abridged: Vec::new(), outcome: "unknown".into() }
+    }
+
+    /// Must succeed before the act begins.
+    pub async fn recorded(mut self) -> Result<Self, ApiError> {
+        if self.announcement.is_kept().await {
+            return Ok(self);
         }
-        Self { events, abridged: Vec::new(), outcome: "unknown".into() }
+        self.end(format!("{NOT_SAVED}, as this log could not be written in time"));
+        Err(unavailable(
+            "this gateway cannot write its audit log, so it refuses the change. Use another gateway, and check this \
+             one's log: its disk may be full, or its reader stalled",
+        ))
     }
 
     pub fn end(mut self, outcome: String) {
@@ -92,14 +110,18 @@ impl Audit {
         call: impl Future<Output = Result<T, ApiError>>,
         describe: impl FnOnce(&T) -> String,
     ) -> Result<T, ApiError> {
+        let audit = self.recorded().await?;
         let result = call.await;
-        self.end(result.as_ref().map_or_else(|error| error.code.to_string(), describe));
+        audit.end(result.as_ref().map_or_else(|error| error.code.to_string(), describe));
         result
     }
 }
 
 impl Drop for Audit {
     fn drop(&mut self) {
+        if !self.announcement.is_written {
+            return;
+        }
         // This outcome takes back each entry, so it names them all.
         if self.outcome.starts_with(NOT_SAVED) {
             self.abridged.clear();

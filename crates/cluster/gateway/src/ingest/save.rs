@@ -80,7 +80,7 @@ impl Ingest {
         deletes: &DeleteList,
         save: impl Future<Output = Result<CommitStamp, Unsaved>>,
     ) -> Result<CommitStamp, Unsaved> {
-        let audit = Audit::of_deletes(index, deletes);
+        let audit = Audit::of_deletes(index, deletes).recorded().await?;
         let outcome = match save.await {
             Ok(stamp) => self.learn_steps(index).await.map(|()| stamp).map_err(Unsaved::from),
             unsaved => unsaved,

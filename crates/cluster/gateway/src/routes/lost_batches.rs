@@ -53,6 +53,7 @@ async fn give_up(Services { log, .. }: &Services, batches: &[(BatchId, LostBatch
                 format!("{id} of {bytes} bytes, in {index} commit {commit} of {commit_time}"),
             )
         }));
+    let audits = try_join_all(audits.into_iter().map(Audit::recorded)).await?;
     let ids = batches.iter().map(|(id, _)| *id).collect();
     let saved =
         log.give_up_batches(batches[0].1.index, ids, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log);

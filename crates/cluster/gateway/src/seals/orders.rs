@@ -213,7 +213,8 @@ impl Gateway {
             Ok(standing.iter().find(|it| it.order.extent == extent && is_meant(it)).cloned())
         };
         if extent != Extent::Forever || find().await?.is_some() {
-            self.change_orders(change).await?;
+            let audit = Audit::begin("place seal order", format!("{id} through {}", extent.through()));
+            audit.around(self.change_orders(change), |()| "done".into()).await?;
             return find().await.map_err(unfinished);
         }
         let audit = Audit::begin("add seal rule", format!("{id} {}", as_json(filter)));

@@ -14,9 +14,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tidemark_client::api::Seal;
+use tidemark_client::api::{Seal, SealRule};
 use tidemark_core::{DocKey, Index, Revision, record::Delete};
-use tidemark_gateway::audit::{ABOUT_TO, AND_MORE, DELETE, END_ORDER, KEEP_ORDER, NOT_SAVED};
+use tidemark_gateway::audit::{ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, KEEP_ORDER, NOT_SAVED};
 use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
 
 use self::{
@@ -52,11 +52,46 @@ struct Changes {
     /// The parts so far of long facts, by their events' message and the order's name.
     unfinished: BTreeMap<(String, String), String>,
     rules: LoggedRules,
+    numbers: Vec<EventNumber>,
+}
+
+/// What the logs leave open.
+pub struct Doubts {
+    rules: LoggedRules,
+    /// The events on either side of each gap.
+    gaps: Vec<String>,
+}
+
+impl Doubts {
+    /// Fails if the cluster may lack a seal although all that the logs have is imported.
+    pub fn check(self, in_force: &[SealRule]) -> Result<()> {
+        const NAMED_GAPS: usize = 10;
+        let of_rules = self.rules.check(in_force);
+        ensure!(
+            self.gaps.is_empty(),
+            "all else was imported, but the logs lack events, and so perhaps seals. Give every file of each gateway, or \
+             repeat from the source the seals that were made between:\n{}{}",
+            self.gaps[..self.gaps.len().min(NAMED_GAPS)].join("\n")
+                + if self.gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
+            of_rules.err().map(|error| format!("\nBesides, {error}")).unwrap_or_default()
+        );
+        of_rules
+    }
+}
+
+/// A run's first events may be in older files that nobody needs, so only what is missing between two events counts.
+fn gaps(mut numbers: Vec<EventNumber>) -> Vec<String> {
+    numbers.sort_unstable();
+    let is_gap = |pair: &&[EventNumber]| pair[0].run == pair[1].run && pair[1].number - pair[0].number > 1;
+    numbers.windows(2).filter(is_gap).map(|pair| format!("events {} and {}", pair[0], pair[1])).collect()
 }
 
 impl Changes {
     /// Returns `None` if the event is about a seal, but is not whole.
-    fn note(&mut self, Event { message, subject, outcome }: Event) -> Option<()> {
+    fn note(&mut self, Event { message, number, subject, outcome }: Event) -> Option<()> {
+        if let Some(number) = number {
+            self.numbers.push(EventNumber::parse(&number)?);
+        }
         let changes = match message.trim_start_matches(ABOUT_TO) {
             DELETE => deletes(&subject)?,
             KEEP_ORDER | END_ORDER => {
@@ -120,8 +155,8 @@ impl Changes {
     /// A rule whose lift has no known outcome is neither made nor lifted. Repeating the lift could unseal a docket, and
     /// repeating the rule could veil filings that were public. Its sweep binds the earlier receipts and backups either way,
     /// so its end is kept, under an id that ends no order.
-    fn finish(self) -> (impl Iterator<Item = Result<Entry>>, LoggedRules) {
-        let Self { mut all, mut rules, .. } = self;
+    fn finish(self) -> (impl Iterator<Item = Result<Entry>>, Doubts) {
+        let Self { mut all, mut rules, numbers, .. } = self;
         all.retain(|_, attempts| attempts.may_be_saved || attempts.open > 0);
         let mut lifts = BTreeMap::<OrderId, bool>::new();
         for (change, attempts) in &all {
@@ -153,7 +188,10 @@ impl Changes {
                 _ => Some(Entry::of_fact(word)),
             }
         });
-        (entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)), rules)
+        (
+            entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)),
+            Doubts { rules, gaps: gaps(numbers) },
+        )
     }
 }
 
@@ -208,7 +246,7 @@ fn open(path: &Path) -> Result<Box<dyn BufRead>> {
 }
 
 /// Reads all the logs before it returns any entry.
-pub fn read(paths: &[PathBuf]) -> Result<(impl Iterator<Item = Result<Entry>>, LoggedRules)> {
+pub fn read(paths: &[PathBuf]) -> Result<(impl Iterator<Item = Result<Entry>>, Doubts)> {
     let mut changes = Changes::default();
     let mut has_events = false;
     for path in paths {

@@ -63,19 +63,19 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             format.print(&totals.context("nothing was exported")?, |totals| format!("Exported {totals}"))
         }
         Command::Import { file, audit_log } => {
-            let mut logged_rules = None;
+            let mut doubts = None;
             let report = match &file {
                 Some(file) => import(&client, seal_file::read(file).context("nothing was imported")?).await,
                 None => {
-                    let (entries, rules) = audit_log::read(&audit_log).context("nothing was imported")?;
-                    logged_rules = Some(rules);
+                    let (entries, found) = audit_log::read(&audit_log).context("nothing was imported")?;
+                    doubts = Some(found);
                     import(&client, entries).await
                 }
             };
             let report = report.context("the import did not finish; run it again")?;
             format.print(&report, ToString::to_string)?;
-            if let Some(rules) = logged_rules {
-                rules.check(&patiently(async || client.seal_rules().await).await?)?;
+            if let Some(doubts) = doubts {
+                doubts.check(&patiently(async || client.seal_rules().await).await?)?;
             }
             report.check()
         }

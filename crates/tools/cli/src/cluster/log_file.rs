@@ -2,12 +2,16 @@
 //!
 //! A full `gateway-1.log` is renamed to `gateway-1.20270108T100000.000Z.log`, and then compressed to that name with `.zst`. So
 //! `gateway-1.*log*` lists them in order. None is ever removed, since they have the only record of who sealed what.
+//! If someone else moves the live file away, the next line begins a new one.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     mem::ManuallyDrop,
-    os::fd::{FromRawFd, OwnedFd},
+    os::{
+        fd::{FromRawFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
     path::{Path, PathBuf},
     thread::{self, JoinHandle},
     time::SystemTime,
@@ -35,8 +39,19 @@ pub fn replace_stderr(file: &File) -> io::Result<()> {
     Ok(rustix::io::dup2(file, &mut stderr)?)
 }
 
-fn open(path: &Path) -> io::Result<File> {
-    File::options().create(true).append(true).open(path)
+/// Returns the file, whose name is durable, with its path behind any links.
+fn open(path: &Path) -> io::Result<(File, PathBuf)> {
+    let file = File::options().create(true).append(true).open(path)?;
+    if !file.metadata()?.is_file() {
+        return Ok((file, path.into()));
+    }
+    let path = path.canonicalize()?;
+    File::open(folder(&path))?.sync_all()?;
+    Ok((file, path))
+}
+
+fn folder(log: &Path) -> &Path {
+    log.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 fn stem(path: &Path) -> String {
@@ -51,7 +66,7 @@ fn awaits_compression(log: &Path, name: &str) -> bool {
 
 /// The plain file stays until the compressed one is durable. This also finishes what a crash or a full disk has left.
 fn compress_full_files(log: &Path) -> io::Result<()> {
-    let folder = log.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let folder = folder(log);
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
         let Some(name) = name.to_str().filter(|name| awaits_compression(log, name)) else { continue };
@@ -72,7 +87,7 @@ fn compress_full_files(log: &Path) -> io::Result<()> {
 
 impl LogFile {
     pub fn open(path: PathBuf, full_bytes: u64, on_open: fn(&File) -> io::Result<()>) -> io::Result<Self> {
-        let file = open(&path)?;
+        let (file, path) = open(&path)?;
         on_open(&file)?;
         let room = full_bytes.saturating_sub(file.metadata()?.len());
         let mut log =
@@ -90,10 +105,24 @@ impl LogFile {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         fs::rename(&self.path, &full)?;
-        self.file = open(&self.path).inspect_err(|_| drop(fs::rename(&full, &self.path)))?;
-        self.room = self.full_bytes;
+        self.reopen().inspect_err(|_| drop(fs::rename(&full, &self.path)))?;
         self.start_compressing();
-        (self.on_open)(&self.file)
+        Ok(())
+    }
+
+    /// Later syncs reach only the new file, so this syncs the old one.
+    fn reopen(&mut self) -> io::Result<()> {
+        self.file.sync_data()?;
+        let (file, _) = open(&self.path)?;
+        let room = self.full_bytes.saturating_sub(file.metadata()?.len());
+        (self.on_open)(&file)?;
+        (self.file, self.room) = (file, room);
+        Ok(())
+    }
+
+    fn is_in_place(&self) -> bool {
+        let identity = |found: io::Result<fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
+        identity(fs::metadata(&self.path)) == identity(self.file.metadata())
     }
 
     /// Files that are left over wait for the next call.
@@ -112,6 +141,9 @@ impl LogFile {
 
 impl Write for LogFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if !self.is_within_a_line && !self.is_in_place() {
+            self.reopen()?;
+        }
         if self.room == 0 && !self.is_within_a_line {
             // If it fails, the line goes to the full file, and the next one tries again.
             _ = self.rotate();
@@ -130,6 +162,17 @@ impl Write for LogFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_linked_log_is_rotated_where_the_link_leads() {
+        let [here, there] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [link, target] = [&here, &there].map(|folder| folder.path().join("gateway-1.log"));
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        let mut log = LogFile::open(link, 4, |_| Ok(())).unwrap();
+        ["first\n", "second\n"].iter().for_each(|line| log.write_all(line.as_bytes()).unwrap());
+        assert_eq!(fs::read_to_string(target).unwrap(), "second\n");
+        assert_eq!(fs::read_dir(&here).unwrap().count(), 1);
+    }
 
     #[test]
     fn the_files_in_the_order_of_their_names_have_every_line_whole_and_once() {

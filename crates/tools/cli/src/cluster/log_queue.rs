@@ -32,7 +32,10 @@ struct State {
     bytes: usize,
     lines_queued: u64,
     lines_written: u64,
+    /// Since the last error that gave their number.
     lines_dropped: u64,
+    /// All that were dropped, or that nobody will read.
+    lines_lost: u64,
     is_stuck: bool,
 }
 
@@ -51,10 +54,22 @@ impl LogQueue {
         self.written.wait_while_for(&mut self.state.lock(), is_behind, patience);
     }
 
+    pub fn lines_lost(&self) -> u64 {
+        self.state.lock().lines_lost
+    }
+
+    /// Waits until every line that is queued now has been written, or lost.
+    pub fn await_queued(&self) {
+        let mut state = self.state.lock();
+        let queued = state.lines_queued;
+        self.written.wait_while(&mut state, |state| state.lines_written < queued);
+    }
+
     fn push(&self, line: &[u8]) {
         let mut state = self.state.lock();
         if state.bytes + line.len() > self.max_bytes {
             state.lines_dropped += 1;
+            state.lines_lost += 1;
             return;
         }
         state.lines.push_back(line.into());
@@ -74,11 +89,12 @@ impl LogQueue {
             self.queued.wait_while(&mut state, |state| state.lines.is_empty());
             let line = state.lines.pop_front().expect("it waited for one");
             drop(state);
-            write_in_the_end(&mut output, &line);
+            let is_written = write_in_the_end(&mut output, &line);
 
             let mut state = self.state.lock();
             state.bytes -= line.len();
             state.lines_written += 1;
+            state.lines_lost += u64::from(!is_written);
             self.written.notify_all();
             if !state.lines.is_empty() {
                 continue;
@@ -98,14 +114,15 @@ impl LogQueue {
 }
 
 /// Tries until it works, unless nobody will ever read the output.
-fn write_in_the_end(output: &mut impl Write, mut bytes: &[u8]) {
+fn write_in_the_end(output: &mut impl Write, mut bytes: &[u8]) -> bool {
     while !bytes.is_empty() {
         match output.write(bytes) {
             Ok(written @ 1..) => bytes = &bytes[written..],
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return,
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return false,
             Ok(0) | Err(_) => thread::sleep(RETRY_PAUSE),
         }
     }
+    true
 }
 
 /// The logger hands over each line in one call.

@@ -6,6 +6,7 @@ pub mod init;
 pub mod key;
 mod link;
 mod log_file;
+mod log_keeper;
 mod log_queue;
 pub mod node;
 pub mod settings;

@@ -24,6 +24,7 @@ use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitEx
 use super::{
     link::{self, LinkArgs},
     log_file::{self, LogFile},
+    log_keeper::{self, LogKeeper},
     log_queue::{LogQueue, MAX_QUEUED_BYTES},
     vitals::{self, CountWarnings},
 };
@@ -135,6 +136,11 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     start_logging(log.clone(), args.log_json);
+    if matches!(args.role, Role::Gateway) {
+        // Standard error follows the log into each new file.
+        let keeper = LogKeeper::start(log.clone(), || log_keeper::sync(io::stderr()))?;
+        tidemark_gateway::audit::keep_with(keeper, rand::random());
+    }
     let outcome = run_until_stopped(args).await;
     log.finish(LOG_PATIENCE);
     outcome
@@ -241,9 +247,9 @@ fn apply_delay(text: &str) -> Result<(Index, Duration)> {
 }
 
 fn start_logging(log: Arc<LogQueue>, json: bool) {
-    // Later directives win, so Raft's own, very long log stays off unless it is named.
+    // Later directives win, so Raft's own, very long log stays off unless it is named, and the audit log stays on.
     let wanted = std::env::var("TIDEMARK_LOG").unwrap_or_default();
-    let filter = EnvFilter::new(format!("info,openraft=off,{wanted}"));
+    let filter = EnvFilter::new(format!("info,audit=info,openraft=off,{wanted}"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(log);
     if json {
         logger.json().finish().with(CountWarnings).init()

@@ -4,13 +4,11 @@ use std::{fs, io::Write, path::PathBuf};
 
 use serde_json::json;
 use tidemark_wire::map::Settings;
-use tokio::{
-    net::TcpStream,
-    process::{Child, Command},
-};
+use tokio::process::{Child, Command};
 
 use crate::{
     analyst::{Desk, assert_says},
+    audit_faults::restart_gateway,
     harness::*,
     seals::{audit_log, in_docket, shown},
 };
@@ -162,21 +160,14 @@ fn faketime() -> Option<PathBuf> {
 
 /// Starts the first gateway again, with a clock that is an hour behind.
 async fn set_clock_back(cluster: &mut Cluster) -> Child {
-    let node = cluster.node("gateway-1");
-    node.kill().await;
-    let mut command = Command::new(PROGRAM);
-    command.args(["node", "--data"]).arg(&node.folder).args(&node.arguments).kill_on_drop(true);
-    match faketime() {
-        Some(library) => drop(command.env("LD_PRELOAD", library)),
-        None => eprintln!("skipped the wrong clock: libfaketime is not installed"),
-    }
-    command.envs([("FAKETIME", "-3600"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("NO_FAKE_STAT", "1")]);
-    let child =
-        command.stderr(fs::File::options().append(true).open(&node.log_file).unwrap()).spawn().unwrap();
-    let address = cluster.url.trim_start_matches("http://");
-    eventually("the gateway listens", async || TcpStream::connect(address).await.ok()).await;
-    eventually("the gateway is back", async || cluster.try_search(json!({})).await.ok()).await;
-    child
+    let set_back = |command: &mut Command| {
+        match faketime() {
+            Some(library) => drop(command.env("LD_PRELOAD", library)),
+            None => eprintln!("skipped the wrong clock: libfaketime is not installed"),
+        }
+        command.envs([("FAKETIME", "-3600"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("NO_FAKE_STAT", "1")]);
+    };
+    restart_gateway(cluster, set_back).await
 }
 
 /// Steps 2 and 4 of the runbook "Opening a closed cluster".

@@ -4,6 +4,7 @@
 mod alerts;
 mod analyst;
 mod audit;
+mod audit_faults;
 mod backup;
 mod bad_input;
 mod bench;

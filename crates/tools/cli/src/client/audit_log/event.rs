@@ -8,6 +8,9 @@ const JSON_START: &str = r#"{"timestamp":"#;
 #[derive(Deserialize)]
 pub struct Event {
     pub message: String,
+    /// Outcomes have none, nor has any event up to 0.4.0.
+    #[serde(rename = "event")]
+    pub number: Option<String>,
     pub subject: String,
     pub outcome: Option<String>,
 }
@@ -44,11 +47,15 @@ impl Event {
             rest = rest.split_once("}: ")?.1;
         }
         let (message, rest) = rest.strip_prefix("audit: ")?.split_once(" subject=")?;
+        let (message, number) = match message.split_once(" event=") {
+            Some((message, number)) => (message, Some(number.into())),
+            None => (message, None),
+        };
         let (subject, outcome) =
             match rest.rsplit_once(" outcome=").filter(|_| !message.starts_with(ABOUT_TO)) {
                 Some((subject, outcome)) => (subject, Some(outcome.into())),
                 None => (rest, None),
             };
-        Some(Self { message: message.into(), subject: subject.into(), outcome })
+        Some(Self { message: message.into(), number, subject: subject.into(), outcome })
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tidemark_client::api::{ErrorCode, SealRule, SearchFilter};
+use tidemark_gateway::audit::NOT_SAVED;
 use tidemark_seals::RuleId;
 
 use crate::client::seals::json;
@@ -45,6 +46,7 @@ impl LoggedRules {
         match outcome {
             None => history.makings += 1,
             Some(outcome) if outcome == ErrorCode::InvalidRequest.to_string() => history.makings -= 1,
+            Some(outcome) if outcome.starts_with(NOT_SAVED) => history.makings -= 1,
             Some(_) => {}
         }
         Some(())

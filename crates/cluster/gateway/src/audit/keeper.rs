@@ -1,0 +1,78 @@
+//! Makes sure of the events that come before an act, and numbers them, so that a reader can tell when some are missing.
+
+use std::{fmt, sync::OnceLock, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::timeout};
+
+/// An act is refused if its events take longer to become safe. A busy disk may need seconds for a sync.
+pub const KEEPING_TIME: Duration = Duration::from_secs(10);
+
+/// The place where the process's log ends up.
+pub trait Keeper: Send + Sync {
+    /// Calls `log`, and answers once the lines that it logged are safe. It hangs up if any may be lost, and does so without
+    /// calling `log` if earlier lines have waited for [`KEEPING_TIME`].
+    fn keep(&self, log: &mut dyn FnMut()) -> oneshot::Receiver<()>;
+}
+
+/// A process has one, as it has one logger. A simulation has neither.
+static KEEPER: OnceLock<Box<dyn Keeper>> = OnceLock::new();
+static LAST_EVENT: Mutex<EventNumber> = Mutex::new(EventNumber { run: 0, number: 0 });
+
+/// `run` must be random.
+pub fn keep_with(keeper: impl Keeper + 'static, run: u64) {
+    LAST_EVENT.lock().run = run;
+    KEEPER.get_or_init(|| Box::new(keeper));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EventNumber {
+    /// Names one start of one gateway.
+    pub run: u64,
+    pub number: u64,
+}
+
+impl EventNumber {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (run, number) = text.split_once('-')?;
+        Some(Self { run: u64::from_str_radix(run, 16).ok()?, number: number.parse().ok()? })
+    }
+}
+
+impl fmt::Display for EventNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}-{}", self.run, self.number)
+    }
+}
+
+pub(super) struct Announcement {
+    pub is_written: bool,
+    kept: Option<oneshot::Receiver<()>>,
+}
+
+impl Announcement {
+    pub fn of(events: &[(&'static str, String)]) -> Self {
+        let mut is_written = false;
+        let mut log = || {
+            for (action, subject) in events {
+                // Events are written in the order of their numbers, so a kill leaves no gap.
+                let mut event = LAST_EVENT.lock();
+                event.number += 1;
+                tracing::info!(target: "audit", %event, %subject, "{}{action}", super::ABOUT_TO);
+            }
+            is_written = true;
+        };
+        let kept = KEEPER.get().filter(|_| !events.is_empty()).map(|keeper| keeper.keep(&mut log));
+        if kept.is_none() {
+            log();
+        }
+        Self { is_written, kept }
+    }
+
+    pub async fn is_kept(&mut self) -> bool {
+        match self.kept.take() {
+            Some(kept) => timeout(KEEPING_TIME, kept).await == Ok(Ok(())),
+            None => true,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Tells a gateway when its audit events are safe: synced if the log is a file, and otherwise handed to its reader.
+//!
+//! A thread of its own syncs, so other lines never wait for that, and one sync serves all the events that are waiting.
+
+use std::{collections::VecDeque, io, os::fd::AsFd, sync::Arc, thread, time::Instant};
+
+use parking_lot::{Condvar, Mutex};
+use rustix::fs::{FallocateFlags, FileType, fallocate, fdatasync, fstat};
+use tidemark_gateway::audit::{KEEPING_TIME, Keeper};
+use tokio::sync::oneshot;
+
+use super::log_queue::LogQueue;
+
+/// Room past the file's end, in which about 500,000 deletes go on after another program has filled the disk.
+const RESERVE_BYTES: u64 = 8 << 20;
+
+#[derive(Clone)]
+pub struct LogKeeper {
+    queue: Arc<LogQueue>,
+    waiting: Arc<(Mutex<VecDeque<Waiter>>, Condvar)>,
+}
+
+struct Waiter {
+    since: Instant,
+    /// The queue's count before this one's lines.
+    lines_lost: u64,
+    kept: oneshot::Sender<()>,
+}
+
+/// Makes a log durable, and renews its reserve. A pipe, a socket or a terminal needs neither.
+pub fn sync(log: impl AsFd) -> io::Result<()> {
+    let status = fstat(&log)?;
+    if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
+        return Ok(());
+    }
+    // It moves in whole steps, so most syncs allocate nothing. A disk may be full, or have no such call.
+    let start = status.st_size as u64 / RESERVE_BYTES * RESERVE_BYTES;
+    _ = fallocate(&log, FallocateFlags::KEEP_SIZE, start, 2 * RESERVE_BYTES);
+    Ok(fdatasync(log)?)
+}
+
+impl LogKeeper {
+    pub fn start(
+        queue: Arc<LogQueue>,
+        sync: impl Fn() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Self> {
+        let keeper = Self { queue, waiting: Arc::default() };
+        let syncer = keeper.clone();
+        thread::Builder::new().name("log-sync".into()).spawn(move || syncer.serve(sync))?;
+        Ok(keeper)
+    }
+
+    /// The first round has nobody to answer, but makes the reserve.
+    fn serve(&self, sync: impl Fn() -> io::Result<()>) {
+        let (waiters, added) = &*self.waiting;
+        loop {
+            let count = waiters.lock().len();
+            self.queue.await_queued();
+            let synced = sync().inspect_err(|error| tracing::error!(%error, "this log could not be synced"));
+            let lines_lost = self.queue.lines_lost();
+            let mut waiters = waiters.lock();
+            for waiter in waiters.drain(..count).filter(|it| synced.is_ok() && it.lines_lost == lines_lost) {
+                _ = waiter.kept.send(());
+            }
+            added.wait_while(&mut waiters, |waiters| waiters.is_empty());
+        }
+    }
+}
+
+impl Keeper for LogKeeper {
+    fn keep(&self, log: &mut dyn FnMut()) -> oneshot::Receiver<()> {
+        let ((kept, answer), (waiters, added)) = (oneshot::channel(), &*self.waiting);
+        if waiters.lock().front().is_some_and(|oldest| oldest.since.elapsed() >= KEEPING_TIME) {
+            return answer;
+        }
+        let lines_lost = self.queue.lines_lost();
+        log();
+        waiters.lock().push_back(Waiter { since: Instant::now(), lines_lost, kept });
+        added.notify_one();
+        answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, io::Write};
+
+    use super::*;
+
+    fn is_kept(keeper: &LogKeeper, line: &str) -> bool {
+        keeper.keep(&mut || (&*keeper.queue).write_all(line.as_bytes()).unwrap()).blocking_recv().is_ok()
+    }
+
+    #[test]
+    fn a_line_is_kept_only_by_a_sync_that_began_after_it_was_written() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let queue = LogQueue::start(file.reopen().unwrap(), 1 << 20).unwrap();
+        let durable = Arc::new(Mutex::new(String::new()));
+        let disk = durable.clone();
+        let keeper = LogKeeper::start(queue, move || fs::read_to_string(&file).map(|all| *disk.lock() = all));
+        let (keeper, durable) = (&keeper.unwrap(), &durable);
+        thread::scope(|scope| {
+            for writer in 0..8 {
+                scope.spawn(move || {
+                    for line in (0..50).map(|number| format!("<{writer} {number}>\n")) {
+                        assert!(is_kept(keeper, &line) && durable.lock().contains(&line), "{line}");
+                    }
+                });
+            }
+        });
+    }
+
+    #[test]
+    fn a_line_that_is_dropped_unread_or_not_synced_is_not_kept() {
+        let small = LogKeeper::start(LogQueue::start(io::sink(), 8).unwrap(), || Ok(())).unwrap();
+        assert!(!is_kept(&small, "too long for the queue\n") && is_kept(&small, "short\n"));
+
+        let (_, unread) = io::pipe().unwrap();
+        let queue = LogQueue::start(unread.try_clone().unwrap(), 8).unwrap();
+        assert!(!is_kept(&LogKeeper::start(queue, move || sync(&unread)).unwrap(), "short\n"));
+
+        let failing = || Err(io::ErrorKind::StorageFull.into());
+        assert!(!is_kept(
+            &LogKeeper::start(LogQueue::start(io::sink(), 8).unwrap(), failing).unwrap(),
+            "short\n"
+        ));
+    }
+}

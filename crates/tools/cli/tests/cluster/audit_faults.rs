@@ -1,0 +1,86 @@
+//! No seal is made without its audit event, whatever becomes of the log.
+
+use std::{fs, io, process::Stdio, thread};
+
+use serde_json::json;
+use tidemark_wire::map::Settings;
+use tokio::{
+    net::TcpStream,
+    process::{Child, Command},
+};
+
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+    seals::{audit_log, shown},
+};
+
+async fn small_cluster() -> Cluster {
+    Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, |_| {}).await
+}
+
+/// Starts the first gateway again, with its log on standard error.
+pub async fn restart_gateway(cluster: &mut Cluster, adjust: impl FnOnce(&mut Command)) -> Child {
+    let node = cluster.node("gateway-1");
+    node.kill().await;
+    let mut command = Command::new(PROGRAM);
+    command.args(["node", "--data"]).arg(&node.folder).args(&node.arguments).kill_on_drop(true);
+    adjust(command.stderr(fs::File::options().append(true).open(&node.log_file).unwrap()));
+    let child = command.spawn().unwrap();
+    let address = cluster.url.trim_start_matches("http://");
+    eventually("the gateway listens", async || TcpStream::connect(address).await.ok()).await;
+    eventually("the gateway is back", async || cluster.try_search(json!({})).await.ok()).await;
+    child
+}
+
+#[tokio::test]
+async fn a_gateway_whose_log_is_stalled_refuses_deletes_and_nothing_else() {
+    let mut cluster = small_cluster().await;
+    let (mut reader, writer) = io::pipe().unwrap();
+    let _gateway = restart_gateway(&mut cluster, |command| _ = command.stderr(Stdio::from(writer))).await;
+    cluster.load(&[Filing::ranked(0)]).await;
+    // Its events are more than a pipe holds.
+    let request = json!({"ops": deletes(0..10_000, 1)});
+    cluster.try_write("keyword", request.clone()).await.unwrap_err().assert(503, "unavailable", "audit log");
+    cluster.load(&[Filing::ranked(1)]).await;
+    assert_eq!(shown(&cluster).await, names(0..2));
+
+    thread::spawn(move || io::copy(&mut reader, &mut io::sink()));
+    eventually("deletes are taken", async || cluster.try_write("keyword", request.clone()).await.ok()).await;
+    assert_eq!(shown(&cluster).await, names([]));
+}
+
+#[tokio::test]
+async fn a_quieter_level_leaves_the_audit_log_on() {
+    let mut cluster = small_cluster().await;
+    let _gateway = restart_gateway(&mut cluster, |command| _ = command.env("TIDEMARK_LOG", "warn")).await;
+    cluster.write("keyword", deletes([0], 1)).await;
+    assert_says(&audit_log(&cluster), &[&format!("{:?}@1", name(0))]);
+}
+
+#[tokio::test]
+async fn a_log_that_is_moved_away_goes_on_in_a_new_file_and_an_import_misses_no_file() {
+    let (mut old, new) = tokio::join!(small_cluster(), small_cluster());
+    let (desk, live) = (Desk::new(), old.node("gateway-1").log_file.clone());
+    for (rank, file) in ["first", "second", "third"].into_iter().enumerate() {
+        old.write("keyword", deletes([rank], 1)).await;
+        fs::copy(&live, desk.path().join(file)).unwrap();
+        fs::remove_file(&live).unwrap();
+    }
+    new.load(&ranked(0..4)).await;
+    let failure = desk.run(&new, "seals import --audit-log first third").await.unwrap_err();
+    assert_says(&failure, &["all else was imported", "lack"]);
+    assert_eq!(shown(&new).await, names([1, 3]));
+    desk.run(&new, "seals import --audit-log third first second first").await.unwrap();
+    assert_eq!(shown(&new).await, names([3]));
+}
+
+#[tokio::test]
+async fn a_seal_by_filter_is_logged_when_it_is_placed() {
+    let cluster = small_cluster().await;
+    cluster.post("/v1/seal-orders", json!({"filter": {"party": "Informant"}, "through": 7})).await.unwrap();
+    let log = audit_log(&cluster);
+    let mut by_callers = log.lines().filter(|line| line.contains("key="));
+    assert!(by_callers.any(|line| line.contains("about to place seal order") && line.ends_with("through 7")));
+    assert!(!log.contains("Informant"));
+}
