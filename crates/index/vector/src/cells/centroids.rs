@@ -68,6 +68,16 @@ impl Centroids {
         &self.unit_scales
     }
 
+    /// Their mean at unit length, or zeros.
+    pub fn common_direction(&self) -> Vec<f64> {
+        let mut sums = vec![0_i32; self.width];
+        for row in self.rows.chunks(self.width) {
+            sums.iter_mut().zip(row).for_each(|(sum, &value)| *sum += i32::from(value as i8));
+        }
+        let length = (sums.iter().map(|&sum| i64::from(sum).pow(2)).sum::<i64>() as f64).sqrt().max(1.0);
+        sums.into_iter().map(|sum| f64::from(sum) / length).collect()
+    }
+
     /// A row's dot product with each centroid, times that cell's entry in `scales`.
     pub fn scores(&self, row: &[i8], scales: &[f32]) -> Vec<f32> {
         let mut scores = vec![0.0; self.cells()];

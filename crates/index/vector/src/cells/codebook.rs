@@ -29,6 +29,8 @@ const RULES: &str = "c.rules";
 const SECOND_BELOW: &str = "c.second";
 /// From version 4 on.
 const MOST_STRETCH: &str = "c.long";
+/// From version 7 on.
+const SCATTER: &str = "c.spread";
 /// A cell has a 16-bit number.
 pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
 /// A gateway sends at most this many cells with a query. A shard that needs more ranks the cells itself.
@@ -53,10 +55,12 @@ pub enum CodebookVersion {
     Deep = 5,
     /// Rows compete by merit, and the whole cluster stops by one rule.
     Merit = 6,
+    /// It stops only once its best rows stand clear above the cells that are left.
+    Clearance = 7,
 }
 
 impl CodebookVersion {
-    pub const NEWEST: Self = Self::Merit;
+    pub const NEWEST: Self = Self::Clearance;
 }
 
 pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
@@ -82,6 +86,9 @@ pub(crate) struct Rules {
     /// A row that is over this many times as long as its cell's centre is a stray however well it fits, and never settles.
     /// Version 3 has no such limit.
     pub most_stretch: Option<f32>,
+    /// The standard deviation of a row's score from its centre's, for a query whose [own part](Codebook::own_length) has
+    /// unit length. Only from version 7 on.
+    pub scatter: Option<f32>,
     pub version: CodebookVersion,
     /// The rest were added.
     pub trained_cells: usize,
@@ -107,7 +114,9 @@ impl Rules {
         Ok(Self {
             second_below: optional(SECOND_BELOW)?.unwrap_or(f32::NEG_INFINITY),
             most_stretch,
+            scatter: optional(SCATTER)?,
             version: match (version, most_stretch) {
+                (7, _) => CodebookVersion::Clearance,
                 (6, _) => CodebookVersion::Merit,
                 (5, _) => CodebookVersion::Deep,
                 (_, Some(_)) => CodebookVersion::Lengths,
@@ -129,6 +138,8 @@ pub struct Codebook {
     /// Turns a dot product with a centroid into the score of a typical row of its cell, in units of `longest`.
     probe_scales: Vec<f32>,
     longest: f32,
+    /// The direction of the centroids' mean.
+    common: Vec<f64>,
     fingerprint: u64,
     bytes: Bytes,
 }
@@ -149,6 +160,7 @@ impl Codebook {
             fit: fit.into(),
         };
         let (second_below, most_stretch) = (F32::new(rules.second_below), rules.most_stretch.map(F32::new));
+        let scatter = rules.scatter.map(F32::new);
         let rules = StoredRules {
             tolerance: rules.tolerance.into(),
             least_fit: rules.least_fit.into(),
@@ -166,6 +178,7 @@ impl Codebook {
         ]
         .into_iter()
         .chain(most_stretch.as_ref().map(|most| (MOST_STRETCH, most.as_bytes())))
+        .chain(scatter.as_ref().map(|scatter| (SCATTER, scatter.as_bytes())))
         .try_for_each(|(name, section)| out.section(name, section))
         .and_then(|()| out.finish())
         .expect("writing to memory cannot fail");
@@ -215,7 +228,8 @@ impl Codebook {
             .map(|(length, unit)| length / longest * unit)
             .collect();
         let fingerprint = xxhash_rust::xxh3::xxh3_64(&bytes);
-        Ok(Self { header, rules, centroids, lengths, probe_scales, longest, fingerprint, bytes })
+        let common = centroids.common_direction();
+        Ok(Self { header, rules, centroids, lengths, probe_scales, longest, common, fingerprint, bytes })
     }
 
     /// Tells apart the codebooks that partitions may have under one generation after a forced recovery.
@@ -302,6 +316,21 @@ impl Codebook {
         let errors: Vec<f32> =
             narrow.zip(&wide).map(|(narrow, wide)| f32::from(narrow) * scale - wide).collect();
         length(&errors) * f64::from(wide_scale) * f64::from(self.longest)
+    }
+
+    /// The length of a vector less what all rows have in common, which tells none from another.
+    pub(crate) fn own_length(&self, vector: &[f32]) -> f64 {
+        let along: f64 =
+            vector.iter().zip(&self.common).map(|(&value, common)| f64::from(value) * common).sum();
+        let whole = length(vector);
+        (whole * whole - along * along).max(0.0).sqrt()
+    }
+
+    /// The standard deviation of a row's score from its centre's.
+    pub(crate) fn scatter(&self, query: &Vectors) -> Option<f32> {
+        let scatter = self.rules?.scatter?;
+        let (wide, scale) = self.floats(query);
+        Some((f64::from(scatter) * self.own_length(&wide) * f64::from(scale)) as f32)
     }
 
     fn floats(&self, query: &Vectors) -> (Vec<f32>, f32) {

@@ -46,6 +46,12 @@ impl Ruler {
             .then(|| (f64::from(level) + 0.5 - f64::from(self.level_of_zero)) / self.levels_per_score)
     }
 
+    /// The most that a cell below this level scores.
+    pub fn score_below(self, level: u16) -> f32 {
+        let Some(below) = level.checked_sub(1) else { return f32::NEG_INFINITY };
+        self.score_above(below as u8).map_or(f32::INFINITY, |score| score as f32)
+    }
+
     /// The level of a list of best rows, from its middle and last scores. Rows near the last are the likeliest
     /// to be missed, so a list that is all near its last, as when the best are sealed, counts as lower.
     pub fn list_level(self, middle: f32, last: f32) -> u8 {

@@ -5,6 +5,9 @@
 //! neighbours, more candidates, a query unlike the documents and documents unlike the centroids all make them
 //! come later, so this one rule widens the search for each. The trainer fits its one number, the *tolerance*.
 //!
+//! Cells also fail to yield if they have no eligible rows, which says nothing of those beyond them. So from version 7 on, a search
+//! also goes on while the cells that are left [could yield](possible_yield).
+//!
 //! The search and the trainer's trials both follow this module.
 
 use std::ops::Range;
@@ -24,6 +27,12 @@ const EARLY_CELLS: usize = 8;
 const EARLY_GROWTH: usize = 3;
 /// Under version 6, the tolerance is twice as high once this many cells have been scanned.
 const DOUBLING_CELLS: f32 = 4096.0;
+/// Under version 7, the last row followed must outscore every centre that is left by this many times the rows' scatter,
+const CLEARANCE: f32 = 2.0;
+/// and by so many more if all that are followed are strays, when the cells have shown nothing.
+const STRAYED_CLEARANCE: f32 = 3.0;
+/// The late yield of cells that all yield alike. It is far above any tolerance that the trainer sets.
+const EVEN_YIELD: f32 = 0.4;
 
 /// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
 /// will then have been scanned.
@@ -67,6 +76,15 @@ pub(crate) fn late_yield(
     let expected = part * followed as f32 * (1.0 - strayed).max(LEAST_IN_CELLS);
     let trust = 1.0 - (DOUBT_CELLS + STRAYED_DOUBT_CELLS * strayed * strayed) * inverse;
     if trust > 0.0 { (late / expected).max(f32::MIN_POSITIVE) / trust } else { f32::INFINITY }
+}
+
+/// This too must be within the tolerance. It is high until the cells that are left could hardly yield, even if all their rows were
+/// eligible. The last of the `followed` rows scores `lead` more than any of their centres.
+///
+/// Rows' scores differ from their centres' by `scatter`. Version 6 has none, and no such test.
+pub(crate) fn possible_yield(lead: f32, scatter: Option<f32>, (followed, strays): (usize, usize)) -> f32 {
+    let clearance = CLEARANCE + STRAYED_CLEARANCE * strays as f32 / followed as f32;
+    if scatter.is_some_and(|scatter| lead < clearance * scatter) { EVEN_YIELD } else { 0.0 }
 }
 
 /// Under version 6, the tolerance is multiplied by this. The fewer cells are left, the less they can hold.

@@ -121,6 +121,15 @@ impl<'a> Layer<'a> {
         Some(self.codebook?.rules()?.tolerance)
     }
 
+    pub fn scatter(&self) -> Option<f32> {
+        self.codebook?.scatter(self.search.query)
+    }
+
+    /// No centre of a cell that has yet to be scanned scores more.
+    pub fn centres_left_at_most(&self) -> f32 {
+        self.ruler.score_below(self.scanned)
+    }
+
     pub fn has_sketches(&self) -> bool {
         self.codebook.is_some_and(Codebook::has_sketches)
     }

@@ -1,6 +1,6 @@
 //! Making a codebook from a sample: its cells, the rules by which rows are filed in them, and a first tolerance.
 
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::SlotRange;
 
 use super::{Sample, Stop, k_means, mean, quantile, trainer::MOST_CELLS, trial::Trial};
@@ -71,6 +71,24 @@ fn usual_lengths(training: &Sample, cells: usize) -> Vec<f32> {
     k_means::lengths(&usual, cells)
 }
 
+/// Measures [`Rules::scatter`] on rows that are filed under the codebook, with others of them as the queries.
+fn scatter(rows: &Sample, codebook: &Codebook, random: &StdRng) -> f32 {
+    let (rows, mut random) = (rows.without_long(codebook).0, random.clone());
+    let (mut errors, mut lengths) = (0.0, f64::MIN_POSITIVE);
+    for row in rows.real_rows() {
+        let query = Vec::from_iter(rows.direction(random.random_range(0..rows.len())));
+        let score = |(values, scale): (&[u8], f32)| {
+            let dot: f32 =
+                values.iter().zip(&query).map(|(&value, weight)| f32::from(value as i8) * weight).sum();
+            f64::from(dot) * f64::from(scale)
+        };
+        errors +=
+            (score((rows.row(row), rows.scales[row])) - score(codebook.centre(rows.cells[row]))).powi(2);
+        lengths += codebook.own_length(&query).powi(2);
+    }
+    ((errors / lengths).sqrt() as f32).min(f32::MAX)
+}
+
 /// Trains on most of a sample of so many documents, and measures on the rest.
 pub(super) fn install(
     generation: Generation,
@@ -97,18 +115,21 @@ pub(super) fn install(
         Vec::from_iter(usual_lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)));
     let stretch = |row| measured.length(row) / lengths[usize::from(measured.cells[row])];
     let mut stretches = Vec::from_iter(measured.real_rows().map(stretch).filter(|it| it.is_finite()));
-    let rules = Rules {
+    let mut rules = Rules {
         tolerance: 0.0,
         least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
         second_below: quantile(&mut fits, SECOND_SHARE),
         most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
+        scatter: None,
         version: CodebookVersion::NEWEST,
         trained_cells: cells,
     };
-    let tolerating = |tolerance| {
-        Codebook::new(generation, training.dims, (&rows, &lengths), fit, Rules { tolerance, ..rules })
+    let under = |rules| {
+        Codebook::new(generation, training.dims, (&rows, &lengths), fit, rules)
             .expect("training makes whole blocks of cells")
     };
+    rules.scatter = Some(scatter(&measured, &under(rules), random));
+    let tolerating = |tolerance| under(Rules { tolerance, ..rules });
     let tolerance = match tolerance {
         FirstTolerance::Usual => USUAL_TOLERANCE,
         FirstTolerance::Inherited(last) => UNAUDITED_TOLERANCE * last,

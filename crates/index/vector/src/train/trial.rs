@@ -11,9 +11,9 @@ use zerocopy::IntoBytes;
 use super::{Corpus, Sample, Stop, mean, quantile, sample::may_train};
 use crate::{
     Codebook, Crew, Vectors,
-    cells::{Centroids, LEVELS, count_levels, stopping},
+    cells::{Centroids, LEVELS, Ruler, count_levels, stopping},
     dense::{Goal, Leaders, PROMISED_CANDIDATES, Place},
-    quantize::narrowed,
+    quantize::{self, narrowed},
 };
 
 /// A step of the coarse plane, in multiples of a row's stored scale.
@@ -24,6 +24,9 @@ const FILTERS: [usize; 4] = [1, 4, 16, 64];
 /// Where lengths differ, the best rows are long ones, and mostly strays, which no search misses. A filter may pass none of
 /// them. So each query is also followed among these shares of the rows, the shortest, and again among one in so many.
 const SHORT_FILTERS: [(f64, usize); 6] = [(0.9, 1), (0.5, 1), (0.5, 4), (0.25, 1), (0.25, 4), (0.25, 16)];
+/// A filter, or a seal, may follow the vectors, and leave nothing in the cells near a query. So each is also followed among the
+/// eighth of the rows that is most like one document, and among the half that is least like another.
+const SIDED_FILTERS: [(f32, f64); 2] = [(1.0, 0.125), (-1.0, 0.5)];
 /// Lengths differ if the longest rows are over this many times as long as the others.
 const UNEVEN_LENGTH: f32 = 1.01;
 /// A query's list is this many times as long as the rows that a search follows.
@@ -84,20 +87,40 @@ const KINDS: [Kind; 8] = [
     Kind::Subject,
 ];
 
-/// Passes one in `every` of the rows that are no longer than `longest`.
+/// Passes one in `every` of the rows that are no longer than `longest`, and lie on its side.
 #[derive(Clone, Copy)]
 struct Filter {
     every: usize,
     longest: f32,
+    side: Option<Side>,
+}
+
+/// The rows whose cosine with one of the queries, times `sign`, is at least `least`.
+#[derive(Clone, Copy)]
+struct Side {
+    query: usize,
+    sign: f32,
+    least: f32,
 }
 
 /// The first passes every row.
-fn filters(sources: &Sample) -> Vec<Filter> {
+fn filters(sources: &Sample, queries: &[Query]) -> Vec<Filter> {
     let mut lengths = Vec::from_iter(sources.real_rows().map(|row| sources.length(row)));
     let top = quantile(&mut lengths, 0.999);
-    let short = SHORT_FILTERS.map(|(share, every)| Filter { every, longest: quantile(&mut lengths, share) });
+    let short = SHORT_FILTERS.map(|(share, every)| Filter {
+        every,
+        longest: quantile(&mut lengths, share),
+        side: None,
+    });
     let short = short.into_iter().filter(|filter| UNEVEN_LENGTH * filter.longest < top);
-    FILTERS.map(|every| Filter { every, longest: f32::INFINITY }).into_iter().chain(short).collect()
+    let one_in = |every| Filter { every, longest: f32::INFINITY, side: None };
+    let sided = SIDED_FILTERS.into_iter().enumerate().map(|(query, (sign, share))| {
+        let direction = Vec::from_iter(Centroids::direction(queries[query].narrow.as_bytes()));
+        let cosine = |row| sign * sources.direction(row).zip(&direction).map(|(a, b)| a * b).sum::<f32>();
+        let least = quantile(&mut Vec::from_iter(sources.real_rows().map(cosine)), 1.0 - share);
+        Filter { side: Some(Side { query, sign, least }), ..one_in(1) }
+    });
+    FILTERS.map(one_in).into_iter().chain(short).chain(sided).collect()
 }
 
 /// A search after one of its rounds.
@@ -176,7 +199,7 @@ impl Trial {
         let share = Leaders::promised(slots);
         let measured = share.max(LEAST_MEASURED);
         let followed = measured * Goal::first(PROMISED_CANDIDATES).followed / PROMISED_CANDIDATES;
-        let filters = filters(sources);
+        let filters = filters(sources, &queries);
         let mut lists = Lists::new(&queries, &filters, sources, LIST_DEPTH * followed);
         search(&mut lists)?;
 
@@ -192,8 +215,9 @@ impl Trial {
             .flat_map(|kind| vec![(kind.target_recall(sources.dims) + margin, Vec::new()); filters.len()])
             .collect();
         for (number, query) in queries.iter().enumerate() {
-            let levels = codebook.levels(&query.vector).1;
+            let (ruler, levels) = codebook.levels(&query.vector);
             let counts = count_levels(levels.iter().copied());
+            let scatter = codebook.scatter(&query.vector);
             for (filter, lists) in lists.best.iter_mut().enumerate() {
                 let best = &mut lists[number];
                 best.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
@@ -204,10 +228,13 @@ impl Trial {
                     levels.get(usize::from(place.cell())).copied().filter(|_| is_own)
                 };
                 let highest = |[first, second]: [Place; 2]| level(first).max(level(second));
-                let filed: Vec<_> =
-                    best.iter().map(|&(_, places, counts)| (highest(places), counts)).collect();
+                let filed = Vec::from_iter(best.iter().map(|&(score, places, counts)| Listed {
+                    score: score * COARSE_UNIT * query.length,
+                    level: highest(places),
+                    counts,
+                }));
                 if filed.len() >= followed {
-                    let course = course(&filed, &counts, (measured, followed));
+                    let course = course(&filed, &counts, (ruler, scatter), (measured, followed));
                     classes[number / QUERIES_OF_A_KIND * filters.len() + filter].1.push(course);
                 }
             }
@@ -217,11 +244,23 @@ impl Trial {
     }
 }
 
-/// Follows a search whose best rows are in cells at these levels or are strays, and count towards recall or not. `counts` has
-/// the cells at each level.
+/// One of a query's best rows.
+struct Listed {
+    score: f32,
+    /// That of its higher cell. A stray has none.
+    level: Option<u8>,
+    /// Towards recall.
+    counts: bool,
+}
+
+/// Follows a search that has these best rows. `counts` has the cells at each level.
+///
+/// While it has found too few of them, it may be following worse rows. Those are taken to be what would stop it soonest: strays
+/// that score as much as the last row listed.
 fn course(
-    filed: &[(Option<u8>, bool)],
+    filed: &[Listed],
     counts: &[u32; LEVELS],
+    (ruler, scatter): (Ruler, Option<f32>),
     (measured, followed): (usize, usize),
 ) -> Course {
     let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
@@ -231,24 +270,20 @@ fn course(
             stopping::next_round(lowest, cells, false, |level| counts[usize::from(level)] as usize);
         found_after[levels.start.into()..levels.end.into()].fill(stopping::found_after(cells, after));
         (lowest, cells) = (levels.start, after);
-        let is_found =
-            |(level, _): &&(Option<u8>, bool)| level.is_none_or(|level| u16::from(level) >= lowest);
+        let is_found = |row: &&Listed| row.level.is_none_or(|level| u16::from(level) >= lowest);
         let found: Vec<_> = filed.iter().filter(is_found).take(followed).collect();
-        if found.len() == followed {
-            let lateness = found.iter().filter_map(|&&(level, _)| Some(found_after[usize::from(level?)]));
-            let measured = filed[..measured].iter().filter(|&&(_, counts)| counts);
-            let missed = measured.clone().filter(|row| !is_found(row)).count();
-            course.push(Step {
-                late_yield: stopping::late_yield(
-                    lateness.clone(),
-                    (followed, followed - lateness.count()),
-                    1.0,
-                    cells,
-                ) / stopping::growth(cells),
-                recall: 1.0 - missed as f32 / measured.count().max(1) as f32,
-                scanned: cells as f32 / all_cells as f32,
-            });
-        }
+        let lateness = found.iter().filter_map(|row| Some(found_after[usize::from(row.level?)]));
+        let leaders = (followed, followed - lateness.clone().count());
+        let last = found.get(followed - 1).copied().unwrap_or(&filed[filed.len() - 1]);
+        let lead = last.score - ruler.score_below(lowest);
+        let late_yield = stopping::late_yield(lateness, leaders, 1.0, cells) / stopping::growth(cells);
+        let measured = filed[..measured].iter().filter(|row| row.counts);
+        let missed = measured.clone().filter(|row| !is_found(row)).count();
+        course.push(Step {
+            late_yield: late_yield.max(stopping::possible_yield(lead, scatter, leaders)),
+            recall: 1.0 - missed as f32 / measured.count().max(1) as f32,
+            scanned: cells as f32 / all_cells as f32,
+        });
     }
     course
 }
@@ -265,6 +300,7 @@ fn source_weights(sample: &Sample, cells: usize) -> WeightedIndex<f64> {
 
 struct Query {
     vector: Vectors,
+    length: f32,
     narrow: Vec<i8>,
     is_subject: bool,
     /// The rows that it was made from, which would be too easy to find.
@@ -305,7 +341,8 @@ impl Query {
         let mut narrow: Vec<i8> = narrowed(&values).0.collect();
         narrow.resize(sample.width(), 0);
         let vector = Vectors::quantize(&values, sample.dims).expect("it is short and finite");
-        Self { vector, narrow, is_subject: matches!(kind, Kind::Subject), sources: [first, second] }
+        let length = quantize::length(&values) as f32;
+        Self { vector, length, narrow, is_subject: matches!(kind, Kind::Subject), sources: [first, second] }
     }
 
     /// The scores and places that documents of this length would get, if they and the query were all about one subject.
@@ -385,9 +422,14 @@ impl<'a> Lists<'a> {
             |number, scores| {
                 let scale = scale_of(number);
                 self.rows_seen += 1;
-                let length = Centroids::length(planes[number]) * (scale * COARSE_UNIT);
+                let coarse_length = Centroids::length(planes[number]);
+                let length = coarse_length * (scale * COARSE_UNIT);
+                let is_off = |side: Side| side.sign * scores[side.query] < side.least * coarse_length;
                 for ((filter, bars), lists) in self.filters.iter().zip(&mut self.bars).zip(&mut self.best) {
-                    if !self.rows_seen.is_multiple_of(filter.every) || length > filter.longest {
+                    if !self.rows_seen.is_multiple_of(filter.every)
+                        || length > filter.longest
+                        || filter.side.is_some_and(is_off)
+                    {
                         continue;
                     }
                     let groups = scores.as_chunks::<64>().0.iter().zip(bars.as_chunks_mut::<64>().0);
@@ -426,4 +468,39 @@ fn every_kind_of_query_aims_clear_above_the_promise() {
     for (kind, dims) in KINDS.into_iter().flat_map(|kind| [8, 64, 384].map(|dims| (kind, dims))) {
         assert!(kind.target_recall(dims) >= 0.96, "{kind:?} at {dims} dimensions");
     }
+}
+
+#[test]
+fn a_trial_sees_searches_stop_at_cells_that_a_filter_has_emptied() {
+    use rand::SeedableRng;
+
+    use crate::{CodebookVersion, Directive, Generation, cells::Rules};
+
+    const DIMS: usize = 64;
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut any = || Vec::from_iter((0..DIMS).map(|_| jitter(DIMS, random)));
+    let (groups, mut rows) = ([any(), any()], Sample::new(DIMS));
+    for group in groups.iter().flat_map(|group| std::iter::repeat_n(group, 20_000)) {
+        let values = Vec::from_iter(any().iter().zip(group).map(|(own, shared)| own + shared));
+        let (row, scale) = narrowed(&values);
+        rows.plane.extend(row.map(|value| value as u8));
+        rows.scales.push(scale / quantize::length(&values) as f32);
+        rows.cells.push(0);
+    }
+    let Some(Directive::Install { codebook, .. }) = crate::train(Generation(1), &rows, 1280, 1, &|| false)
+    else {
+        panic!("training makes a codebook");
+    };
+    let newest = Codebook::open(codebook).unwrap();
+    let rules = Rules { scatter: None, version: CodebookVersion::Merit, ..newest.rules().unwrap() };
+    let cells = (newest.centroids().rows(), &vec![newest.fit(); newest.cells()][..]);
+    let careless = Codebook::new(Generation(1), DIMS, cells, newest.fit(), rules).unwrap();
+    rows.assign(newest.centroids(), &|| false);
+
+    let shortfalls = [careless, newest].map(|codebook| {
+        let trial =
+            Trial::on_sample((&rows, SlotRange::ALL), &codebook, &rows, Crew::ALONE, random, &|| false);
+        trial.unwrap().worst_shortfall(0.02)
+    });
+    assert!(shortfalls[0] > 0.2 && shortfalls[1] == 0.0, "{shortfalls:?}");
 }

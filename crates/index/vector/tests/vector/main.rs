@@ -1,6 +1,7 @@
 //! The vector indexes against plain float code and brute force.
 
 mod bulk_load;
+mod groups;
 mod lone_rows;
 mod partition;
 mod released;

@@ -179,7 +179,7 @@ impl Partition {
         self.follow(|own| settler.step(own, &|| false).or_else(|| trainer.step(own, now, &|| false)))
     }
 
-    /// Versions 4 to 6 are trained and laid out alike, and differ only in how they are searched.
+    /// Versions 4 to 7 are trained and laid out alike, and differ only in how they are searched.
     pub fn relabel_codebooks(&mut self, version: CodebookVersion) {
         for codebook in self.codebooks.values_mut() {
             let (sections, mut bytes) = (Sections::open(codebook.bytes().clone()).unwrap(), Vec::new());
@@ -188,6 +188,9 @@ impl Partition {
             out.section("c.header", &header).unwrap();
             for name in ["c.cells", "c.length", "c.rules", "c.second", "c.long"] {
                 out.section(name, &sections.get(name).unwrap()).unwrap();
+            }
+            if version >= CodebookVersion::Clearance {
+                out.section("c.spread", &sections.get("c.spread").unwrap()).unwrap();
             }
             out.finish().unwrap();
             *codebook = Codebook::open(bytes.into()).unwrap().into();

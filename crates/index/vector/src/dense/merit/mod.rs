@@ -181,10 +181,14 @@ impl<'a, C: DenseCollector> MeritSearch<'a, C> {
             Vec::from_iter(self.search.assignment.in_use().map(|used| Layer::new(self.search, used)));
         // A generation from before version 3 has no tolerance of its own.
         let newest = layers.last().and_then(Layer::tolerance).unwrap_or_default();
+        let scatter = layers.last().and_then(Layer::scatter);
         let mut ladders = Vec::from_iter(layers.iter().map(|layer| Ladder {
             tolerance: layer.tolerance().unwrap_or(newest),
+            // The older of two generations may have wider cells.
+            scatter: scatter.map(|newest| layer.scatter().map_or(newest, |own| own.max(newest))),
             all_cells: layer.levels().len() as u32,
             cells: Vec::new(),
+            centres_left: Vec::new(),
         }));
         for round in 0.. {
             self.contest.board.round = round;
@@ -194,6 +198,7 @@ impl<'a, C: DenseCollector> MeritSearch<'a, C> {
                     self.scan_levels(layer, &levels)?;
                 }
                 ladder.cells.push(layer.scanned_cells() as u32);
+                ladder.centres_left.push(layer.centres_left_at_most());
             }
             // Strays may be the best rows, and end the search early. They wait only for a gate to screen them by.
             if round == 0 {

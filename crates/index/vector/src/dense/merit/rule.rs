@@ -61,12 +61,15 @@ pub(super) fn excess(ladders: &[Ladder], round: u8, leaders: &[Mark], followed: 
         }
         let Some(leaders) = leaders.get(..followed) else { return f32::INFINITY };
         let strays = leaders.iter().filter(|mark| mark.home == Home::Strays).count();
+        let lead = leaders[followed - 1].merit - ladder.centres_left[usize::from(round)];
+        let possible = stopping::possible_yield(lead, ladder.scatter, (followed, strays));
         let found = leaders.iter().filter(|mark| mark.home == Home::Cells(layer)).map(|mark| {
             let before = mark.round.checked_sub(1).map_or(0, |round| ladder.cells[usize::from(round)]);
             stopping::found_after(before as usize, ladder.cells[usize::from(mark.round)] as usize)
         });
-        stopping::late_yield(found, (followed, strays), 1.0, scanned)
-            / (stopping::growth(scanned) * ladder.tolerance)
+        let (late, growth) =
+            (stopping::late_yield(found, (followed, strays), 1.0, scanned), stopping::growth(scanned));
+        late.max(possible * growth) / (growth * ladder.tolerance)
     };
     (0..).zip(ladders).map(of_layer).sum()
 }

@@ -85,9 +85,13 @@ impl Mark {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Ladder {
     pub tolerance: f32,
+    /// The standard deviation of a row's score from its centre's. Under version 6 there is none.
+    pub scatter: Option<f32>,
     pub all_cells: u32,
     /// By round: how many cells had been scanned at its end.
     pub cells: Vec<u32>,
+    /// By round: the most that a centre of the other cells scores.
+    pub centres_left: Vec<f32>,
 }
 
 /// A partition's leaders after each of the rounds that it scanned in a pass.
