@@ -53,6 +53,7 @@ impl Case {
         let by = |share: fn(&Likeness) -> f32| share(&other.likeness).total_cmp(&share(&self.likeness));
         by(|likeness| likeness.anywhere)
             .then(by(|likeness| likeness.on_same_side))
+            .then(other.likeness.sameness.cmp(&self.likeness.sameness))
             .then(other.words.cmp(&self.words))
             .then(self.key.cmp(&other.key))
     }

@@ -28,7 +28,10 @@ const IRREGULAR: &str = "addendum/addenda alias/aliases alumnus/alumni amicus/am
 /// Words that are no plurals, or not of the word that their spelling suggests.
 const FALSE_PLURALS: &str = "alexis annis antis apis aris atlantis bonus bris campus cannabis census chris circus corps corpus curtis \
     davis dennis ellis focus francis genus goes harris iris julius juris legis lewis locus lois loris louis lotus marcus \
-    maris minus modus morris nexus noes paris status tennis torus travis virus willis";
+    maris minus modus morris nexus noes paris status tennis torus travis virus willis \
+    actus allis animis annus bellis bonis casus communis consensus contractus cursus delictus denis ferris finis foris fructus \
+    gratis gravis jactus levis litis luis mentis minis morbis mortis omnis pais partis quis regis reis situs suis \
+    transitus usus";
 
 const LATER_IRREGULAR: &str = "summons/summonses atlas/atlases canvas/canvases quiz/quizzes iris/irises leaf/leaves loaf/loaves \
     hoof/hooves scarf/scarves stimulus/stimuli nucleus/nuclei radius/radii fungus/fungi terminus/termini stratum/strata \
@@ -132,7 +135,7 @@ mod tests {
     #[test]
     fn other_words_are_no_forms() {
         let pairs = "new/news doe/does cas/cases los/loses us/uses rat/rates it/its men/mens oman/omen les/less car/cares \
-            corp/corps pari/paris sho/shoes cano/canoes";
+            corp/corps situ/situs transitu/transitus sui/suis qui/quis pari/paris sho/shoes cano/canoes";
         pairs.split(' ').for_each(|pair| assert_eq!(are_forms(pair), [false; 2], "{pair}"));
         assert!(
             ["the", "of", "1983", "10b", "été"]

@@ -18,7 +18,7 @@ mod words;
 mod written;
 
 pub use matching::Places;
-pub use name::{CaseName, Likeness, NameWord};
+pub use name::{CaseName, Likeness, NameWord, Sameness};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
     Authorities, Citing, Condition, Connector, EarlierQuery, FieldName, FieldQuery, Fielded, Manner, Pattern,

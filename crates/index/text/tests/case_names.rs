@@ -180,7 +180,7 @@ fn a_name_finds_a_first_party_whose_ending_was_left_out() {
 
 #[test]
 fn an_ampersand_before_a_companys_name_is_not_lost() {
-    let query = parse("Libel & New York Times Co. v. Sullivan");
+    let query = parse("libel & New York Times Co. v. Sullivan");
     assert!(query.matches("libel in New York Times Co. v. Sullivan") && !query.matches("Arden v. Bell"));
 }
 

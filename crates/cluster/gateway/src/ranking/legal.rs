@@ -10,7 +10,7 @@ use std::{
 
 use tidemark_api::Reason;
 use tidemark_core::{DocKey, PerIndex};
-use tidemark_text::{Authorities, CaseName, Citing, Manner, Query, Syntax, citations_in};
+use tidemark_text::{Authorities, CaseName, Citing, Manner, Query, Sameness, Syntax, citations_in};
 use tidemark_wire::shard::Case;
 
 use super::{
@@ -40,10 +40,19 @@ pub struct Legal {
 impl Legal {
     pub fn of(text: &str, syntax: Syntax, query: &Query, manner: Manner) -> Self {
         if syntax == Syntax::Plain {
-            return Self { name: CaseName::find(text).filter(|name| name.is_marked), ..Self::default() };
+            return Self {
+                name: CaseName::find(text, manner.release).filter(|name| name.is_marked),
+                ..Self::default()
+            };
         }
         let Authorities { cited, citing, name, has_operators } = Authorities::read_as(text, query, manner);
         Self { cited: cited.map(Arc::new), citing, name, has_operators }
+    }
+
+    /// The words of the name that the text surely has.
+    pub fn name_words(&self) -> Vec<&str> {
+        let marked = self.name.iter().filter(|name| name.is_marked);
+        marked.flat_map(|name| &name.words).map(|word| word.text.as_str()).collect()
     }
 
     /// Whether the query cites nothing and has no sure sign of a name, so that its hits' passages will likely be read.
@@ -77,11 +86,14 @@ impl Legal {
 pub fn named_cases(mut cases: Vec<Case>) -> Vec<(Reason, Case)> {
     merit::order_by_name(&mut cases);
     let best = cases.iter().map(|case| case.likeness.on_same_side).fold(0.0, f32::max);
+    let has_same = cases.iter().any(|case| case.likeness.sameness != Sameness::None);
     let close =
         cases.into_iter().filter(|case| case.likeness.on_same_side >= best - LIKENESS_BEHIND_THE_BEST);
-    let reason = |case: &Case| match case.likeness.on_same_side >= LIKENESS_OF_THE_NAME {
-        true => Reason::NamedCase,
-        false => Reason::SimilarName,
+    let reason = |case: &Case| match case.likeness.sameness {
+        Sameness::None if has_same || case.likeness.on_same_side < LIKENESS_OF_THE_NAME => {
+            Reason::SimilarName
+        }
+        _ => Reason::NamedCase,
     };
     close.take(MOST_NAMED).map(|case| (reason(&case), case)).collect()
 }

@@ -63,7 +63,7 @@ pub fn weighed(name: &CaseName, query: &Query, statistics: &Statistics) -> Optio
     (!name.words.is_empty()).then_some(name)
 }
 
-/// Puts the case that a name most likely means first. Of namesakes, that is the long opinion, and the recent one.
+/// Puts the case that a name most likely means first: one with just that title, and of namesakes the long opinion and the recent one.
 pub fn order_by_name(cases: &mut [Case]) {
     let newest = cases.iter().filter_map(|case| case.year).max();
     let fit = |Case { likeness, words, year, .. }: &Case| {
@@ -71,7 +71,7 @@ pub fn order_by_name(cases: &mut [Case]) {
         let length = libm::log(f64::from(words.saturating_add(1).min(OPINION_WORDS)));
         f64::from(of_title) + 0.05 * (length - age(newest, *year).unwrap_or(0.0))
     };
-    cases.sort_by(|a, b| fit(b).total_cmp(&fit(a)));
+    cases.sort_by(|a, b| b.likeness.sameness.cmp(&a.likeness.sameness).then(fit(b).total_cmp(&fit(a))));
 }
 
 /// Gives each hit a score from all its stages, and sorts them by it.

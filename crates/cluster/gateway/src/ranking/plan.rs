@@ -101,10 +101,15 @@ fn fields_as(
 }
 
 /// The query, without its conditions on fields.
-pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
-    let query = match split_fields(text, syntax)? {
-        Some(fielded) => Query::parse(&fielded.rest, text_syntax(syntax)).map(Query::binding),
-        None => Query::parse(text, text_syntax(syntax)),
+pub fn parse_query(
+    text: &str,
+    syntax: Option<Syntax>,
+    release: Option<Release>,
+) -> Result<Arc<Query>, ApiError> {
+    let parse = |text: &str| Query::parse_as(text, text_syntax(syntax), release);
+    let query = match &fields_as(text, syntax, release)? {
+        Some(fielded) => parse(&fielded.rest).map(Query::binding),
+        None => parse(text),
     };
     query.map(Arc::new).map_err(refusal)
 }
@@ -215,11 +220,16 @@ impl Plan {
             Err(_) if !is_first_page => return newest,
             earlier => earlier?,
         };
-        if !newest.is_ok_and(|it| it.query == earlier.query && it.field_queries == earlier.field_queries) {
+        if !newest.is_ok_and(|it| it.reads_like(&earlier)) {
             earlier.warning.get_or_insert_with(fourth_reading);
         }
         earlier.warning = earlier.warning.or(has_passages.then(fourth_passages));
         Ok(earlier)
+    }
+
+    fn reads_like(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|plan| plan.legal.as_deref().map(Legal::name_words));
+        self.query == other.query && self.field_queries == other.field_queries && own == others
     }
 
     fn as_of(

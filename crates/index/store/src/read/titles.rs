@@ -8,16 +8,31 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use tidemark_fields::FieldWords;
 use tidemark_requests::Case;
 use tidemark_segment::Stopped;
-use tidemark_text::CaseName;
+use tidemark_text::{CaseName, NameWord};
 
 use crate::view::check;
 
 /// A segment's place, and that of a value in its field.
 type Title = (usize, u32);
 
+/// For each spelling of a name's word, the lists of its own words in one segment.
+type Spellings<'a> = Vec<Vec<&'a [u32]>>;
+
+fn has(spellings: &[Vec<&[u32]>], value: u32) -> bool {
+    spellings.iter().any(|lists| lists.iter().all(|list| list.binary_search(&value).is_ok()))
+}
+
+/// The values that have a spelling, each once.
+fn values(spellings: &[Vec<&[u32]>]) -> impl Iterator<Item = u32> {
+    spellings.iter().enumerate().flat_map(move |(place, lists)| {
+        let is_whole = move |value| lists.len() == 1 || has(&spellings[place..=place], value);
+        lists[0].iter().copied().filter(move |&value| is_whole(value) && !has(&spellings[..place], value))
+    })
+}
+
 pub(super) struct Titles<'a> {
-    /// Each word's weight, and its list in each segment. The heaviest is first.
-    words: Vec<(u32, Vec<&'a [u32]>)>,
+    /// Each word's weight, and its lists in each segment. The heaviest is first.
+    words: Vec<(u32, Vec<Spellings<'a>>)>,
     /// How many of the words' lists have been read.
     read: usize,
     least_weight: u32,
@@ -27,9 +42,13 @@ pub(super) struct Titles<'a> {
 
 impl<'a> Titles<'a> {
     pub fn new(name: &CaseName, fields: &[Option<FieldWords<'a>>]) -> Self {
-        let lists =
-            |word| fields.iter().map(|field| field.as_ref().map_or(&[][..], |it| it.list(word))).collect();
-        let mut words = Vec::from_iter(name.words.iter().map(|word| (word.weight, lists(&word.text))));
+        let lists_in = |field: &FieldWords<'a>, word: &NameWord| {
+            word.spellings().map(|it| it.split(' ').map(|word| field.list(word)).collect()).collect()
+        };
+        let lists = |word| {
+            fields.iter().map(|field| field.as_ref().map_or(Vec::new(), |it| lists_in(it, word))).collect()
+        };
+        let mut words = Vec::from_iter(name.words.iter().map(|word| (word.weight, lists(word))));
         words.sort_by_key(|&(weight, _)| Reverse(weight));
         let least_share = if name.is_marked { Case::LEAST_LIKENESS } else { 1.0 };
         let least_weight = ((name.weight() as f32 * least_share) as u32).max(1);
@@ -54,10 +73,10 @@ impl<'a> Titles<'a> {
 
     fn read_next_list(&mut self, stop: &dyn Fn() -> bool) -> Result<(), Stopped> {
         let (earlier, later) = self.words.split_at(self.read);
-        for (segment, list) in later[0].1.iter().enumerate() {
+        for (segment, spellings) in later[0].1.iter().enumerate() {
             check(stop)?;
-            for &value in *list {
-                let has = |(_, lists): &&(u32, Vec<&[u32]>)| lists[segment].binary_search(&value).is_ok();
+            for value in values(spellings) {
+                let has = |(_, lists): &&(u32, Vec<Spellings<'_>>)| has(&lists[segment], value);
                 let weight =
                     later[0].0 + later[1..].iter().filter(has).map(|(weight, _)| weight).sum::<u32>();
                 if weight >= self.least_weight && !earlier.iter().any(|word| has(&word)) {

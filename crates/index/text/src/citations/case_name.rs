@@ -58,12 +58,12 @@ const PARTICLES: &[&str] = &[
 /// Between two capitalised words, these may be part of a name or may end it.
 const PREPOSITIONS: &[&str] = &["against", "as", "at", "in", "on", "to"];
 /// The endings of a party's name, which may follow a comma.
-const SUFFIXES: &[&str] = &[
+pub(super) const SUFFIXES: &[&str] = &[
     "al", "co", "corp", "etc", "inc", "jr", "llc", "llp", "lp", "ltd", "na", "pa", "pc", "plc", "sa", "sr",
     "ux",
 ];
 /// A party that ends in one of these or in a suffix is a body, whose name may have commas and an `&`.
-const BODIES: &[&str] = &[
+pub(super) const BODIES: &[&str] = &[
     "administration",
     "assn",
     "association",

@@ -71,7 +71,7 @@ pub(super) fn is_roman(folded: &str) -> bool {
     (1..=6).contains(&folded.len()) && folded.bytes().all(|byte| b"ivx".contains(&byte))
 }
 
-pub(super) fn is_year(folded: &str) -> bool {
+pub(crate) fn is_year(folded: &str) -> bool {
     matches!(folded.parse(), Ok(1600..2200))
 }
 

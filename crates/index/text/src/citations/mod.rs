@@ -16,6 +16,7 @@
 //!
 //! Only queries are read by this grammar. Its tables may therefore grow without a change to any stored filing.
 
+pub(crate) mod ampersands;
 mod authority;
 mod caption;
 mod case_name;
@@ -32,15 +33,16 @@ mod unread;
 
 use std::ops::Range;
 
+pub(crate) use authority::is_party_and_section;
 pub(crate) use caption::part_parties;
 pub(crate) use case_name::VERSUS;
 pub(crate) use docket::part_initials;
 pub(crate) use items::{Item, goes_with};
-pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, split_series};
+pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, is_year, split_series};
 pub(crate) use pieces::{Compound, Piece, Role};
 pub(crate) use unread::unread;
 
-use crate::{Mark, written::Written};
+use crate::{Mark, Release, written::Written};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Kind {
@@ -117,13 +119,13 @@ pub(crate) fn later_section<'q>(
 }
 
 /// The case names and provisions among the pieces, in the order of the query.
-pub(crate) fn compounds(pieces: &[Piece<'_>]) -> Vec<Compound> {
+pub(crate) fn compounds(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
     let mut all = case_name::find(pieces);
     let is_apart = |provision: &Compound| {
         all.iter()
             .all(|name| name.place.end <= provision.place.start || provision.place.end <= name.place.start)
     };
-    all.extend(Vec::from_iter(provision::find(pieces).into_iter().filter(is_apart)));
+    all.extend(Vec::from_iter(provision::find(pieces, release).into_iter().filter(is_apart)));
     all.sort_by_key(|compound| compound.place.start);
     all
 }

@@ -7,6 +7,7 @@ use super::{
     locator::{CLAUSES, LARGE_DIVISIONS, SECTION_WORDS, is_roman, is_year},
     pieces::Doubt,
 };
+use crate::Release;
 
 const ORDINALS: &str = "first second third fourth fifth sixth seventh eighth ninth tenth eleventh twelfth thirteenth \
                         fourteenth fifteenth sixteenth seventeenth eighteenth nineteenth twentieth twenty";
@@ -57,7 +58,7 @@ pub(super) fn is_division(pieces: &[Piece<'_>]) -> bool {
         }
 }
 
-pub(super) fn find(pieces: &[Piece<'_>]) -> Vec<Compound> {
+pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
     let mut found = Vec::new();
     let mut end = 0;
     let begins_one =
@@ -69,7 +70,13 @@ pub(super) fn find(pieces: &[Piece<'_>]) -> Vec<Compound> {
         while let Some(next) = pieces.get(end).filter(|next| next.follows_only(".,")) {
             let is_signed = next.role == Role::Citation(Kind::Law) && next.text.starts_with('§');
             let is_section = is_signed || next.is(SECTION_WORDS);
-            let goes_on = if is_section { takes_section } else { next.is(CLAUSES) };
+            // So is `Title VII § 1983`: an act's own sections have shorter numbers than the Code's.
+            let number = pieces.get(end + usize::from(!is_signed)).map_or("", |it| it.word);
+            let is_of_the_code = release.is_none()
+                && pieces[start].is(&["title"])
+                && is_roman(pieces[start + 1].word)
+                && number.get(..4).is_some_and(is_year);
+            let goes_on = if is_section { takes_section && !is_of_the_code } else { next.is(CLAUSES) };
             if !goes_on || !(is_signed || is_division(&pieces[end..])) {
                 break;
             }

@@ -1,7 +1,7 @@
 //! The citations that a query asks for, which the legal ranking looks up and puts first.
 
 use super::{
-    Condition, Manner, Pattern, Query, Syntax,
+    Condition, Manner, Pattern, Query, Release, Syntax,
     lexer::Token,
     reading::{self, Reading},
     spelling::Phrase,
@@ -21,7 +21,7 @@ pub struct Authorities {
     /// Finds a text that has one of the citations, quoted ones too. Nothing, if the query cites nothing.
     pub cited: Option<Query>,
     pub citing: Citing,
-    /// The first case that it names, before any citation.
+    /// The first case that it names.
     pub name: Option<CaseName>,
     /// It has a quote, an operator or a connector, so a case that is looked up must also match it.
     pub has_operators: bool,
@@ -41,7 +41,7 @@ pub enum Citing {
 
 /// The text with a space after the comma of `Roe v. Wade,410 U.S. 113`, if it has such a one.
 ///
-/// A query takes `Wade,410` for one item, and so misses the citation. Holds repeat that reading, so it stays for the stages.
+/// Earlier releases took `Wade,410` for one item, and saw the citation only in the legal ranking.
 fn spaced(text: &str) -> Option<String> {
     let is_tight = |&at: &usize| {
         text[at + 1..].starts_with(|next: char| next.is_ascii_digit())
@@ -65,7 +65,8 @@ impl Authorities {
         let parse = |text: &str| {
             Query::parse_into(text, Syntax::Legal, Terms::of(manner), !query.forms.is_empty(), None)
         };
-        let reworded = spaced(text).and_then(|text| Some((parse(&text).ok()?, text)));
+        let reworded =
+            manner.release.and_then(|_| spaced(text)).and_then(|text| Some((parse(&text).ok()?, text)));
         let Some((other, text)) = reworded else { return Self::as_read(text, query, manner) };
         let authorities = Self::as_read(&text, &other, manner);
         let citing = match authorities.citing {
@@ -79,7 +80,7 @@ impl Authorities {
     fn as_read(text: &str, query: &Query, manner: Manner) -> Self {
         // Prose without a number or a sign needs no second reading.
         if !query.binds && query.groups.is_empty() {
-            return Self { name: CaseName::find(text), ..Self::default() };
+            return Self { name: CaseName::find(text, manner.release), ..Self::default() };
         }
         let Ok(Reading { tokens, terms }) = reading::read(text, Terms::of(manner)) else {
             return Self::default();
@@ -106,9 +107,8 @@ impl Authorities {
             _ => Citing::Some(query.requiring_one_of(&patterns)),
         };
         let is_grouping = |token: &Token| matches!(token, Token::Open | Token::Close);
-        let first_citation = written.first().and_then(|&citation| text.find(citation));
         Self {
-            name: CaseName::find(&text[..first_citation.unwrap_or(text.len())]),
+            name: name_beside(text, &written, manner.release),
             cited: Query::of_citations(&written),
             citing,
             has_operators: tokens.iter().any(|(_, token)| {
@@ -116,6 +116,24 @@ impl Authorities {
             }),
         }
     }
+}
+
+/// Earlier releases looked only before the first of the `citations`.
+fn name_beside(text: &str, citations: &[&str], release: Option<Release>) -> Option<CaseName> {
+    let mut stretches = vec![text];
+    for citation in citations.iter().take(if release.is_none() { MOST_LOOKED_UP } else { 1 }) {
+        let rest = stretches.pop().unwrap_or_default();
+        let (before, after) = rest.split_once(citation).unwrap_or((rest, ""));
+        // Further pages go with the citation.
+        stretches
+            .extend([before, after.trim_start_matches(|next: char| !next.is_alphabetic() && next != '(')]);
+    }
+    let mut names = stretches.iter().map(|stretch| CaseName::find(stretch, release));
+    let first = names.next()?;
+    if release.is_some() || first.as_ref().is_some_and(|name| name.is_marked) {
+        return first;
+    }
+    names.flatten().find(|name| name.is_marked).or(first)
 }
 
 fn unquoted_citations(token: &Token) -> &[Phrase] {

@@ -61,6 +61,14 @@ pub enum Problem {
         "the and, or or not in this field may be a word or an operator; write it in capitals, or put the words in quotes"
     )]
     UnclearInField,
+    #[error("a field takes no space beside its colon; write it as in title:brown, or leave the colon out")]
+    SpacedField,
+    #[error("this field has a case name and more; give each its own, as in ti(Roe v. Wade) ci(410 U.S. 113)")]
+    MoreThanAName,
+    #[error(
+        "version 0.4.0 read this field in a way that cannot be repeated; search the newest commits, or open the receipt"
+    )]
+    UnrepeatableField,
     #[error(
         "# goes directly before a word or a quote, with no other sign; write NOT #damages, or #damages OR #awards"
     )]

@@ -3,12 +3,12 @@
 //! They restrict the search as a filter does, and add nothing to a score. So each must be required of every hit.
 
 use super::{
-    Manner, Problem, Query, QueryError, Release, Syntax,
+    Manner, Problem, Query, QueryError, Release, Syntax, citations_in,
     lexer::{Token, is_quote, last_stretch},
     reading,
     terms::Terms,
 };
-use crate::CaseName;
+use crate::{CaseName, name::ends_in_year};
 
 /// Each is a pass over the query, and a look-up in every segment.
 pub(super) const MAX_FIELD_QUERIES: usize = 16;
@@ -46,8 +46,8 @@ impl Fielded {
 
     /// With `release`, the fields are read as that earlier one read them.
     pub fn as_of(text: &str, release: Option<Release>) -> Result<Option<Self>, QueryError> {
-        let mut fielded = Self { fields: Vec::new(), rest: with_operators_in_capitals(text)? };
-        while let Some((start, error)) = first_field(&fielded.rest) {
+        let mut fielded = Self { fields: Vec::new(), rest: with_operators_in_capitals(text, release)? };
+        while let Some((start, error)) = first_field(&fielded.rest, release) {
             fielded.take(start, release).map_err(|problem| QueryError { problem, ..error })?;
         }
         Ok((!fielded.fields.is_empty()).then_some(fielded))
@@ -94,7 +94,7 @@ impl Fielded {
         let parts = Vec::from_iter(written.chain(rest));
         let joined = parts.join(" AND ");
         // An `AND` before `search and seizure` would make an operator of its `and`.
-        if with_operators_in_capitals(&joined).is_ok_and(|again| again == joined) {
+        if with_operators_in_capitals(&joined, None).is_ok_and(|again| again == joined) {
             joined
         } else {
             parts.join(" ")
@@ -103,8 +103,9 @@ impl Fielded {
 }
 
 /// The lexer refuses a field wherever it sees one, which finds its offset.
-fn first_field(text: &str) -> Option<(usize, QueryError)> {
-    let error = Query::parse(text, Syntax::Legal).err().filter(|error| error.problem == Problem::Field)?;
+fn first_field(text: &str, release: Option<Release>) -> Option<(usize, QueryError)> {
+    let parsed = Query::parse_as(text, Syntax::Legal, release);
+    let error = parsed.err().filter(|error| error.problem == Problem::Field)?;
     Some((offset_of(&error, text), error))
 }
 
@@ -114,11 +115,11 @@ fn offset_of(error: &QueryError, text: &str) -> usize {
 
 /// Whether a word in lower case is an operator depends on the whole query, so it is decided before the fields are taken out,
 /// with a quote in the place of each. The rest of `ti(roe) and lien and bail` would be three loose words.
-fn with_operators_in_capitals(text: &str) -> Result<String, QueryError> {
+fn with_operators_in_capitals(text: &str, release: Option<Release>) -> Result<String, QueryError> {
     const QUOTE: &str = "\"x\"";
     let mut quoted = text.to_owned();
     for _ in 0..MAX_FIELD_QUERIES {
-        let Some((start, _)) = first_field(&quoted) else { break };
+        let Some((start, _)) = first_field(&quoted, release) else { break };
         let Some((_, value)) = name_and_value(&quoted[start..]) else { break };
         let Some(length) = value_length(value) else { break };
         let field = start..quoted.len() - value.len() + length;
@@ -128,7 +129,7 @@ fn with_operators_in_capitals(text: &str) -> Result<String, QueryError> {
     if quoted == text {
         return Ok(spelled);
     }
-    let tokens = match reading::read(&quoted, Terms::default()) {
+    let tokens = match reading::read(&quoted, Terms::of(Manner { release, ..Manner::default() })) {
         Ok(reading) => reading.tokens,
         Err(error) if error.problem == Problem::UnclearExclusion => {
             return Err(QueryError::new(text, offset_of(&error, &quoted), error.problem));
@@ -183,7 +184,7 @@ fn is_enclosed(value: &str) -> bool {
 
 /// Whether the first `length` bytes of `text` are a bare word that begins a longer item, as in `citation:410 U.S. 113`.
 fn is_cut_short(text: &str, length: usize) -> bool {
-    let end = || first_field(text).map_or(text.len(), |(next, _)| next);
+    let end = || first_field(text, None).map_or(text.len(), |(next, _)| next);
     !is_enclosed(text) && reading::is_inside_item(&text[..end()], length)
 }
 
@@ -226,15 +227,41 @@ fn checked(written: &str, release: Option<Release>) -> Result<String, Problem> {
         return Err(Problem::EmptyPhrase);
     }
     // Any one of loose words is enough, and nearly every title has the `v.` of `title:(roe v. wade)`.
-    let is_name = !query.binds() && CaseName::find(text).is_some_and(|name| name.is_marked);
-    let may_be_operator = |word: &str| ["and", "or", "not"].iter().any(|it| word.eq_ignore_ascii_case(it));
-    if release.is_none() && !query.binds() && text.split_whitespace().skip(1).any(may_be_operator) {
+    let name = CaseName::find(text, release).filter(|name| name.is_marked && !query.binds());
+    // A shard parses the field's text, and knows only today's grammar.
+    if release.is_some()
+        && Query::parse(&understood, Syntax::Legal).ok().as_ref() != Some(&query)
+        && name.is_none()
+    {
+        return Err(Problem::UnrepeatableField);
+    }
+    let doubtful = if release.is_none() { words_like_operators(text) } else { Vec::new() };
+    if !doubtful.is_empty() {
         // The parentheses make operators of such words, as they do outside a field.
-        match understand(written)? {
-            (group, understood) if group.binds() => return Ok(understood),
-            _ if !is_name => return Err(Problem::UnclearInField),
-            _ => {}
+        let (_, understood) = understand(written)?;
+        if words_like_operators(written).is_empty() {
+            return Ok(understood);
+        }
+        let in_name = name.iter().flat_map(|name| &name.words).filter(|word| word.text == "and").count();
+        if doubtful.len() > in_name || doubtful.iter().any(|word| !word.eq_ignore_ascii_case("and")) {
+            return Err(Problem::UnclearInField);
         }
     }
-    Ok(if is_name { format!("\"{text}\"") } else { understood })
+    let has_more =
+        || citations_in(text).iter().any(|it| it.starts_with(char::is_numeric)) || ends_in_year(text);
+    match name {
+        Some(_) if release.is_none() && has_more() => Err(Problem::MoreThanAName),
+        Some(_) => Ok(format!("\"{text}\"")),
+        None => Ok(understood),
+    }
+}
+
+/// Each unquoted `and`, `or` and `not` beside other words that is read as a word.
+fn words_like_operators(text: &str) -> Vec<&str> {
+    let tokens = reading::read(text, Terms::default()).map(|it| it.tokens).unwrap_or_default();
+    let words = tokens.iter().filter_map(|(_, token)| match token {
+        Token::Bare(phrase, _) if tokens.len() > 1 => Some(&text[phrase.place.clone()]),
+        _ => None,
+    });
+    words.filter(|word| ["and", "or", "not"].iter().any(|it| word.eq_ignore_ascii_case(it))).collect()
 }

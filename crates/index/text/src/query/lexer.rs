@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Mark,
-    citations::{self, Compound, Grammar, Kind, Role, earlier},
+    citations::{self, Citation, Compound, Grammar, Kind, Role, earlier},
     words::nominative_end,
     written::Written,
 };
@@ -243,6 +243,9 @@ impl<'a> Lexer<'a> {
         let head =
             rest.find(|character| ends(character) || matches!(character, '(' | ')')).unwrap_or(rest.len());
         let context = Context { before: &self.text[..start], chunk: &rest[..head], after: &rest[head..] };
+        if let Some(problem) = operator::near_field(context).filter(|_| self.terms.release.is_none()) {
+            return Err(self.error(start, problem));
+        }
         if let Some((token, width)) = operator::read(context).map_err(|problem| self.error(start, problem))? {
             return self.push(start..start + width, token);
         }
@@ -268,7 +271,7 @@ impl<'a> Lexer<'a> {
     fn flush(&mut self, end: usize) -> Result<(), QueryError> {
         let mut words = self.words(self.pending..end)?;
         let mut wholes = citations::part_parties(self.text, &mut words);
-        let grammar = self.terms.grammar();
+        let (grammar, is_newest) = (self.terms.grammar(), self.terms.release.is_none());
         if grammar == Grammar::Earlier {
             wholes.clear();
         }
@@ -285,13 +288,25 @@ impl<'a> Lexer<'a> {
                 rest = &rest[length..];
                 continue;
             }
-            let (length, role) = match grammar.find(rest) {
+            let before = &words[..words.len() - rest.len()];
+            let is_meant =
+                |found: &Citation| !is_newest || !citations::is_party_and_section(before, rest, found);
+            let (length, role) = match grammar.find(rest).filter(is_meant) {
                 Some(found) => {
                     self.cited = Some(found.kind);
                     (found.length, Role::Citation(found.kind))
                 }
                 None => {
-                    let attached = rest[1..].iter().take_while(|word| word.is_attached()).count();
+                    // A citation needs no space after a comma: `Mapp v. Ohio,367 U.S. 643`.
+                    let is_cited = |at: usize| {
+                        is_newest
+                            && rest[at].gap.ends_with(',')
+                            && rest[at].starts_with_digit()
+                            && !rest[at - 1].starts_with_digit()
+                            && grammar.find(&rest[at..]).is_some()
+                    };
+                    let attached =
+                        (1..rest.len()).take_while(|&at| rest[at].is_attached() && !is_cited(at)).count();
                     // `No.08-1234` is read as if it had its space.
                     let is_lead = first.is_one_of(&["no", "nos"]) && grammar.find(&rest[1..]).is_some();
                     let length = if is_lead { 1 } else { 1 + attached };

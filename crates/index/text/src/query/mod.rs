@@ -27,6 +27,7 @@ pub use authorities::{Authorities, Citing, citations_in};
 pub use earlier::{EarlierQuery, Release};
 pub use error::{Problem, QueryError};
 pub use fields::{FieldName, FieldQuery, Fielded};
+pub(crate) use spelling::{NAME_WORDS, RAILROAD};
 use terms::Terms;
 
 use crate::{
@@ -155,7 +156,12 @@ pub struct Query {
 impl Query {
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
-        Self::parse_into(text, syntax, Terms::default(), false, None)
+        Self::parse_as(text, syntax, None)
+    }
+
+    /// With `release`, the text is read as that earlier one read it.
+    pub fn parse_as(text: &str, syntax: Syntax, release: Option<Release>) -> Result<Self, QueryError> {
+        Self::parse_into(text, syntax, Terms::of(Manner { release, ..Manner::default() }), false, None)
     }
 
     /// As [`Self::parse`], and also says how the text was understood, in a form that parses to the same query.

@@ -65,6 +65,15 @@ const FUNCTIONS: &[&str] = &[
 /// Westlaw's fields that no word is spelled like, so that a space before the parenthesis leaves no doubt.
 const SPACED_FIELDS: &[&str] = &["allcaps", "atleast", "ci", "da", "ju", "nocaps", "sy", "ti"];
 
+/// Before a colon and a space these are fields, unless they stand inside a sentence.
+const USUAL_FIELDS: &[&str] = &["ci", "citation", "ju", "judge", "judges", "ti", "title"];
+/// These are fields only at the start or after an operator, unlike in `Supreme Court: standing`.
+const USUAL_FILTERS: &[&str] = &["court", "docket", "filed"];
+/// After these, `title` is a subject.
+const TITLE_KINDS: &[&str] = &["clear", "equitable", "legal", "marketable", "of", "quiet"];
+/// A longer query is taken for a sentence.
+const MAX_TERSE_BYTES: usize = 60;
+
 /// A stretch of the query up to a space, quote or parenthesis, and the text on either side.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
@@ -271,6 +280,28 @@ fn foreign(context: Context<'_>) -> Option<Problem> {
             .split_once("..")
             .is_some_and(|(from, to)| [from, to].iter().all(|end| !end.is_empty() && is_digits(end)));
     (is_field || is_function(context) || is_range).then_some(Problem::Field)
+}
+
+/// Why the chunk is refused, if it is meant as a field and is not written as one: `title: brown`, `party1:acme`.
+pub(super) fn near_field(context: Context<'_>) -> Option<Problem> {
+    let Context { before, chunk, after } = context;
+    let (name, value) = chunk.split_once(':').or_else(|| after.strip_prefix(" :").map(|_| (chunk, "")))?;
+    if !name.starts_with(char::is_alphabetic) {
+        return None;
+    }
+    if context.is_operand(value) {
+        let is_sign = |sign: char| "_-".contains(sign) || (sign == '.' && !name.contains(char::is_uppercase));
+        let is_name = name.len() > 2 && name.chars().all(|it| it.is_alphanumeric() || is_sign(it));
+        let is_writable = name.chars().all(|it| it.is_ascii_alphabetic() || it == '_');
+        return (is_name && !is_writable).then_some(Problem::Field);
+    }
+    let follows_nothing = matches!(context.previous(), "" | "AND" | "OR" | "NOT" | "&" | "(");
+    let is_terse = before.len() + after.len() <= MAX_TERSE_BYTES;
+    let is_field = name.contains('_')
+        || (follows_nothing && is_any_of(name, USUAL_FILTERS))
+        || (is_any_of(name, USUAL_FIELDS)
+            && (follows_nothing || (is_terse && !is_any_of(context.previous(), TITLE_KINDS))));
+    (value.is_empty() && is_field && !after.trim_start().is_empty()).then_some(Problem::SpacedField)
 }
 
 /// Whether the chunk names a field or a function, whose parenthesis follows: `ju(scalia)`, `sy,di(lien)`, `atleast5(lien)`.

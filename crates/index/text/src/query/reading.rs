@@ -10,7 +10,7 @@ use super::{
     lower_case, sentence,
     terms::Terms,
 };
-use crate::citations::{self, Compound, Grammar};
+use crate::citations::{self, Compound, Grammar, Piece, Role, ampersands};
 
 pub(super) struct Reading {
     /// Each with its byte offset.
@@ -20,14 +20,21 @@ pub(super) struct Reading {
 
 pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
     let mut loose = tokenize(text, terms, &[])?;
+    if loose.has_only_ampersands(text) && ampersands::are_in_companies(&loose.pieces(text)) {
+        loose.tokens.retain(|(_, token)| !token.is_operator());
+    }
     if loose.terms.grammar() == Grammar::Current && loose.may_have_operator() {
-        let compounds = citations::compounds(&cited::pieces(text, &loose.tokens, &loose.terms));
+        let compounds = citations::compounds(&loose.pieces(text), loose.terms.release);
         if !compounds.is_empty() {
             let mut joined = tokenize(text, loose.terms.emptied(), &compounds)?;
             let outcome = joined.join(text);
             let outcome = joined.check_names(text, &compounds).and(outcome);
             if joined.has_operator() && (outcome.is_ok() || joined.has_sure_operator(text)) {
                 return outcome.map(|()| joined);
+            }
+            // The name stays words, so an `&` between its capitalised ones is no operator.
+            if loose.has_only_ampersands(text) && ampersands::names_one_case(&loose.pieces(text)) {
+                loose.tokens.retain(|token| !sentence::joins_name(text, token));
             }
         }
     }
@@ -38,12 +45,25 @@ pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
 pub(super) fn is_inside_item(text: &str, at: usize) -> bool {
     let Ok(Reading { tokens, terms }) = tokenize(text, Terms::default(), &[]) else { return false };
     let pieces = cited::pieces(text, &tokens, &terms);
-    let compounds = citations::compounds(&pieces);
+    let compounds = citations::compounds(&pieces, None);
     let mut places = pieces.iter().map(|it| &it.place).chain(compounds.iter().map(|it| &it.place));
     places.any(|place| place.start < at && at < place.end)
 }
 
 impl Reading {
+    fn pieces<'a>(&'a self, text: &'a str) -> Vec<Piece<'a>> {
+        cited::pieces(text, &self.tokens, &self.terms)
+    }
+
+    /// Whether it would be plain words but for its `&`. Earlier releases took each for an operator.
+    fn has_only_ampersands(&self, text: &str) -> bool {
+        self.terms.release.is_none()
+            && !self.terms.is_operand
+            && self.has_operator()
+            && !self.has_root()
+            && self.pieces(text).iter().all(|piece| piece.role != Role::Other)
+    }
+
     fn has_operator(&self) -> bool {
         self.terms.is_operand || self.tokens.iter().any(|(_, token)| token.is_operator())
     }

@@ -11,7 +11,7 @@ use super::{
 };
 
 /// Whether the token at `at` is an `&` between two capitalised words.
-fn joins_name(text: &str, (at, token): &(usize, Token)) -> bool {
+pub(super) fn joins_name(text: &str, (at, token): &(usize, Token)) -> bool {
     let (before, rest) = text.split_at(*at);
     let Some(after) = rest.strip_prefix('&').filter(|_| *token == Token::And) else { return false };
     let previous = before.rsplit(|last: char| last.is_whitespace() || last == '(').find(|it| !it.is_empty());

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Words of names, with the full form last. A space stands where an apostrophe splits the word.
-const NAME_WORDS: &[&[&str]] = &[
+pub(crate) const NAME_WORDS: &[&[&str]] = &[
     &["assn", "ass n", "assoc", "association"],
     &["bd", "board"],
     &["bros", "brothers"],
@@ -59,7 +59,7 @@ const PARTY_ENDINGS: [&[&str]; 2] = [
     &["et al", "et ux"],
 ];
 /// The Supreme Court writes `R.` for both kinds of company.
-const RAILROAD: &[&str] = &["r", "rr", "ry", "railroad", "railway"];
+pub(crate) const RAILROAD: &[&str] = &["r", "rr", "ry", "railroad", "railway"];
 /// Words after which texts write `§`, `Sec.` or nothing before a section's number.
 const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 

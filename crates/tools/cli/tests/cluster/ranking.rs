@@ -188,6 +188,21 @@ async fn the_named_case_comes_first_and_a_namesake_is_not_called_that() {
 }
 
 #[tokio::test]
+async fn a_title_that_equals_the_query_comes_before_longer_and_newer_namesakes() {
+    let cluster = Cluster::start().await;
+    let opinion = format!("Green sued the United States. {}", PADDING.repeat(200));
+    let namesake =
+        |n| titled(&format!("central-{n}"), "Central Green Co. v. United States", "2001-02-21", &opinion);
+    let mut all = Vec::from_iter((0..80).map(namesake));
+    all.push(titled("green", "Green v. United States", "1927-01-03", "Affirmed."));
+    let now = json!({"session": cluster.load(&all).await});
+    for text in ["Green v. United States", "green vs united states (1927)", "Green v. U.S."] {
+        let hits = listed(&legal(&cluster, text, now.clone()).await);
+        assert!(hits[0] == "green named_case" && hits[1].ends_with(" similar_name"), "{text}: {hits:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_passage_and_the_votes_of_eligible_filings_reorder_prose_in_any_partitioning() {
     let text = "warnings before custodial questioning";
     let spread = text.replace(' ', &format!(". {}", PADDING.repeat(20)));

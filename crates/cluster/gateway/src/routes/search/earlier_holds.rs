@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tidemark_api::{ApiError, Ranking, SearchRequest};
-use tidemark_text::{EarlierQuery, Release};
+use tidemark_text::{EarlierQuery, Query, Release};
 use tidemark_wire::log::Owner;
 use tokio::time::Instant;
 
 use super::INLINE_TEXT_BYTES;
 use crate::{
     error::unavailable,
-    ranking::{Plan, text_syntax},
+    ranking::{Plan, check_timeout, text_syntax},
     services::Services,
 };
 
@@ -29,7 +29,8 @@ pub(super) async fn release_that_reads(
             request.plurals
                 || request.passages.is_some()
                 || request.ranking == Some(Ranking::Legal)
-                || text.contains([':', '(', '#', '&', '§'])
+                || text.contains([':', '(', '#'])
+                || Query::parse_as(text, syntax, Some(Release::Fourth)) != Query::parse(text, syntax)
                 || EarlierQuery::parse(text, syntax, Release::Third).is_ok_and(|it| it.is_outdated)
         };
         if text.len() <= INLINE_TEXT_BYTES && !has_two_readings() {
@@ -47,6 +48,18 @@ pub(super) async fn release_that_reads(
         Some(last) if at.keyword <= last.fourth => Some(Release::Fourth),
         _ => None,
     })
+}
+
+/// The earlier release whose reading decides what a model is given. Version 0.4.0 used its own for older commits too.
+pub(super) async fn release_that_encodes(
+    services: &Services,
+    request: &SearchRequest,
+) -> Result<Option<Release>, ApiError> {
+    let Some(at) = request.at.filter(|_| services.settings.models.is_some()) else { return Ok(None) };
+    let inner = SearchRequest { at: Some(services.views.numbering().inner_commits(at)), ..request.clone() };
+    let release =
+        Box::pin(release_that_reads(services, &inner, Instant::now() + check_timeout(request)?)).await?;
+    Ok(release.map(|_| Release::Fourth))
 }
 
 /// A hold that version 0.1.0 placed keeps that version's snippets, since its Cite links repeat a search under the hold.

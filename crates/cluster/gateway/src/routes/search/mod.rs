@@ -50,13 +50,14 @@ impl Gateway {
         mut request: SearchRequest,
         sent: Option<Box<RawValue>>,
     ) -> Result<SearchResponse, ApiError> {
-        let Services { settings, views, ring, .. } = self.services()?;
+        let services @ Services { settings, views, ring, .. } = self.services()?;
         let issuer = match sent {
             Some(sent) => Some(Box::pin(Issuer::new(ring, &mut request, sent)).await?),
             None => None,
         };
+        let release = earlier_holds::release_that_encodes(services, &request).await?;
         let mut request =
-            encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
+            encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder(), release).await?;
         let search = async {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
             let era = views.era();

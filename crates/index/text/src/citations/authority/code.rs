@@ -1,9 +1,14 @@
 //! Recognises a code or a set of rules that the table lacks. States have one for each subject, so few are listed.
 
-use super::{Candidate, MAX_UNLISTED_WORDS, SMALL_WORDS};
+use super::{Candidate, MAX_NAME_WORDS, MAX_UNLISTED_WORDS, SMALL_WORDS};
 use crate::{
     Mark,
-    citations::{locator::Lead, names},
+    citations::{
+        Citation, VERSUS,
+        locator::Lead,
+        names::{self, Book},
+        title::Title,
+    },
     words::is_abbreviation,
     written::{Written, joined},
 };
@@ -36,6 +41,30 @@ const CODE_NOUNS: &[&str] = &[
 
 fn is_known(word: &Written<'_>) -> bool {
     names::is_in_vocabulary(&word.text) || word.is_one_of(CODE_NOUNS)
+}
+
+/// Whether the citation that `words` seem to begin with is only a state or the end of a party's name, and then a section:
+/// `Terry v. Ohio § 1983`, `Doe v. Acme Corp. § 1981`. `before` are the words that come first.
+pub(crate) fn is_party_and_section(before: &[Written<'_>], words: &[Written<'_>], found: &Citation) -> bool {
+    let name = &words[found.name.clone()];
+    if found.name.start > 0
+        || name.is_empty()
+        || !words.get(name.len()).is_some_and(|it| it.marks.has(Mark::Section))
+    {
+        return false;
+    }
+    let is_whole_state = name.len() == 1
+        && names::is_state(&name[0].text)
+        && name[0].text.len() > 3
+        && !words[1].gap.contains('.');
+    let is_in_party = |word: &Written<'_>| word.is_capitalised() || word.is_one_of(SMALL_WORDS);
+    let mut earlier = before.iter().rev().take(MAX_NAME_WORDS);
+    let follows_versus = earlier
+        .find(|word| word.is_one_of(VERSUS) || !is_in_party(word))
+        .is_some_and(|it| it.is_one_of(VERSUS));
+    let is_a_code = name.iter().any(|word| word.is_one_of(CODE_NOUNS))
+        || Title::of(name).listed.is_some_and(|listed| listed.book == Book::Code);
+    is_whole_state || (follows_versus && name[0].follows_only(".") && !is_a_code)
 }
 
 impl Candidate<'_, '_> {

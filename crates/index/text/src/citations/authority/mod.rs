@@ -9,6 +9,7 @@ mod reporter;
 
 use std::ops::Range;
 
+pub(crate) use code::is_party_and_section;
 pub(super) use reporter::REPORTER_PARTS;
 
 use super::{

@@ -1,0 +1,141 @@
+//! Case names beside signs, sections and fields, and the titles that they find. Holds of 0.4.0 keep that version's readings.
+
+use tidemark_text::{
+    Authorities, CaseName, Fielded, Manner, Problem, Query, Release, Rules, Sameness, Syntax,
+};
+
+const RELEASES: [Option<Release>; 2] = [None, Some(Release::Fourth)];
+
+fn understood(text: &str, release: Option<Release>) -> Result<String, Problem> {
+    let fielded = Fielded::as_of(text, release).map_err(|error| error.problem)?;
+    let manner = Manner { release, plurals: false, is_operand: fielded.is_some() && release.is_none() };
+    let rest = fielded.as_ref().map_or(text, |it| &it.rest);
+    let (_, rest) = Query::understand_as(rest, Syntax::Legal, manner).map_err(|error| error.problem)?;
+    Ok(fielded.map_or(rest.clone(), |it| it.understood(&rest)))
+}
+
+/// Each text is read so, and was read otherwise by 0.4.0.
+fn assert_corrected(cases: &[(&str, Result<&str, Problem>)]) {
+    for &(text, expected) in cases {
+        let [now, then] = RELEASES.map(|release| understood(text, release));
+        assert_eq!(now, expected.map(String::from), "{text}");
+        assert_ne!(then, now, "{text}");
+    }
+}
+
+#[test]
+fn the_ampersand_of_a_party_is_no_operator() {
+    for name in [
+        "Jennings v. Coal Ridge Improvement & Coal Co.",
+        "jennings v. coal ridge improvement & coal co.",
+        "NORFOLK & WESTERN R. CO. V. AYERS",
+        "united states v. heinszen & co.",
+        "alfred l. snapp & son, inc. v. puerto rico",
+        "atchison, t. & s. f. ry. v. brown & root, inc.",
+        "Peeler & Garrett v. Wausau, Lloyd",
+        "in re lehigh coal & navigation co.",
+    ] {
+        assert_corrected(&[(name, Ok(name))]);
+    }
+    for (text, expected) in [
+        ("roe v. wade & privacy", "\"roe v. wade\" AND privacy"),
+        ("roe v. wade & bank", "\"roe v. wade\" AND bank"),
+        ("Roe v. Wade & insurance company", "\"Roe v. Wade\" AND (insurance OR company)"),
+        ("Doe v. Coal & Coke Co. & lien", "\"Doe v. Coal & Coke Co\" AND lien"),
+        ("coal & coke co.", "coal AND (coke OR co)"),
+    ] {
+        assert_eq!(understood(text, None).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_name_keeps_apart_from_the_citation_after_it() {
+    assert_corrected(&[
+        ("Terry v. Ohio § 1983", Ok("Terry v. Ohio {§ 1983}")),
+        ("Utah § 1983 claims", Ok("Utah {§ 1983} claims")),
+        ("Doe v. Acme Corp. § 1981", Ok("Doe v. Acme Corp. {§ 1981}")),
+        ("warrant NOT Mapp v. Ohio,367 U.S. 643", Ok("warrant NOT {Mapp v. Ohio,367 U.S. 643}")),
+    ]);
+    for cited in ["Ohio Rev. Code § 2903.01", "Cal. Penal Code § 187", "42 U.S.C. § 1983"] {
+        assert_eq!(
+            understood(&format!("Doe v. Poe {cited}"), None).unwrap(),
+            format!("Doe v. Poe {{{cited}}}")
+        );
+    }
+    let matches =
+        |query| Query::parse(query, Syntax::Legal).unwrap().matches("Bias: § 1983, § 703 and Title VII.");
+    assert_eq!(["bias AND Title VII § 1983", "bias AND Title VII § 703"].map(matches), [true, false]);
+}
+
+#[test]
+fn a_field_is_read_as_it_is_meant_or_refused() {
+    assert_corrected(&[
+        ("title: brown", Err(Problem::SpacedField)),
+        ("title : brown", Err(Problem::SpacedField)),
+        ("standing judges: (scalia OR thomas)", Err(Problem::SpacedField)),
+        ("lien AND court: ca1", Err(Problem::SpacedField)),
+        ("lease party1:acme", Err(Problem::Field)),
+        ("lease AND case-name:\"acme\"", Err(Problem::Field)),
+        ("ti(\"united states\" and john smith)", Err(Problem::UnclearInField)),
+        ("ti(john smith or United States v. Wade)", Err(Problem::UnclearInField)),
+        ("ti(john smith and United States v. Wade)", Err(Problem::UnclearInField)),
+        ("ti(wade not Roe v. Wade)", Err(Problem::UnclearInField)),
+        ("ci(388 U.S. 218 and 1 U.S. 1)", Ok("ci({388 U.S. 218} AND {1 U.S. 1})")),
+        ("ti(Roe v. Wade, 410 U.S. 113)", Err(Problem::MoreThanAName)),
+        ("ti(Roe v. Wade (1973))", Err(Problem::MoreThanAName)),
+        ("ti(Doe v. Coal & Coke Co.)", Ok("ti(\"Doe v. Coal & Coke Co.\")")),
+    ]);
+    for text in
+        ["Held: no", "quiet title: elements", "Supreme Court: standing", "at 10:30", "Brady: materiality"]
+    {
+        assert_eq!(understood(text, None).unwrap(), text);
+    }
+    let name = "Securities and Exchange Commission v. Chenery";
+    assert_eq!(understood(&format!("ti({name})"), None).unwrap(), format!("ti(\"{name}\")"));
+}
+
+fn name(text: &str, release: Option<Release>) -> Option<CaseName> {
+    let manner = Manner { release, ..Manner::default() };
+    Authorities::read_as(text, &Query::understand_as(text, Syntax::Legal, manner).unwrap().0, manner).name
+}
+
+#[test]
+fn a_name_has_all_of_its_cases_title() {
+    for (text, title) in [
+        ("U.S. v. Wade", "United States v. Wade"),
+        ("United States v. Acme Company", "U. S. v. Acme Co."),
+        ("Bar Ass'n v. Erie Railroad", "Bar Association v. Erie R."),
+        ("At&t Corp. v. Iowa", "AT&T Corp. v. Iowa"),
+        ("Terry v. Ohio (1968)", "Terry v. Ohio"),
+        ("terry v. ohio 1968", "Terry v. Ohio"),
+        ("Terry v. Ohio § 1983", "Terry v. Ohio"),
+        ("42 U.S.C. § 1983 Monroe v. Pape", "Monroe v. Pape"),
+        ("365 U.S. 167, 171 (1961) Monroe v. Pape", "Monroe v. Pape"),
+        ("slaughter-house cases", "Slaughter-House Cases"),
+    ] {
+        let is_whole = |release| {
+            let likeness = name(text, release).map(|name| name.likeness(title, Rules::NEWEST));
+            likeness.is_some_and(|it| it.on_same_side == 1.0 && it.of_title == 1.0)
+        };
+        assert_eq!(RELEASES.map(is_whole), [true, false], "{text}");
+    }
+}
+
+#[test]
+fn a_title_that_equals_the_query_is_told_from_its_namesakes() {
+    let titles = [
+        "GREEN vs. UNITED STATES",
+        "Green v. U.S.",
+        "Central Green Co. v. United States",
+        "United States v. Green",
+    ];
+    let of = |release| {
+        titles.map(|title| {
+            name("green v. united states", release).unwrap().likeness(title, Rules::NEWEST).sameness
+        })
+    };
+    assert_eq!(
+        RELEASES.map(of),
+        [[Sameness::Text, Sameness::Words, Sameness::None, Sameness::None], [Sameness::None; 4]]
+    );
+}
