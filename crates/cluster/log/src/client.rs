@@ -6,6 +6,7 @@ mod fetch;
 mod holds;
 mod leader;
 mod peers;
+mod recheck;
 mod records;
 mod recovery;
 mod roles;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::{Disk, File, Space, Watch, check_path, folder_of};
+use super::{Disk, File, Space, WRITE_PROBE, Watch, check_path, folder_of};
 
 const ALIGNMENT: usize = 64;
 
@@ -239,15 +239,19 @@ impl MemoryDisk {
     fn change(&self, path: &str) -> io::Result<MutexGuard<'_, State>> {
         check_path(path)?;
         let mut state = self.0.lock();
-        state.count_change()?;
+        state.count_change(path == WRITE_PROBE)?;
         Ok(state)
     }
 }
 
 impl State {
-    fn count_change(&mut self) -> io::Result<()> {
+    /// A probe comes by the clock, so it must not shift the step at which other work fails.
+    fn count_change(&mut self, is_probe: bool) -> io::Result<()> {
         if let Some(left) = &mut self.changes_left {
-            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the simulated disk has failed"))?;
+            if *left == 0 {
+                return Err(io::Error::other("the simulated disk has failed"));
+            }
+            *left -= u64::from(!is_probe);
         }
         self.changes += 1;
         Ok(())
@@ -349,7 +353,12 @@ impl Disk for MemoryDisk {
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let state = self.0.lock();
-        Ok(Arc::new(MemoryFile { disk: self.clone(), inode: state.find(path)?, crashes: state.crashes }))
+        Ok(Arc::new(MemoryFile {
+            disk: self.clone(),
+            inode: state.find(path)?,
+            crashes: state.crashes,
+            is_probe: path == WRITE_PROBE,
+        }))
     }
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
@@ -444,6 +453,7 @@ struct MemoryFile {
     disk: MemoryDisk,
     inode: Inode,
     crashes: u64,
+    is_probe: bool,
 }
 
 impl MemoryFile {
@@ -459,7 +469,7 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.disk()?;
-        disk.count_change()?;
+        disk.count_change(self.is_probe)?;
         let fits = disk.free_bytes().min(bytes.len() as u64) as usize;
         self.inode.lock().bytes.extend_from_slice(&bytes[..fits]);
         if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
@@ -494,7 +504,7 @@ impl File for MemoryFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.disk()?.count_change()?;
+        self.disk()?.count_change(self.is_probe)?;
         let contents = &mut *self.inode.lock();
         if contents.allocated > 0 && size >= contents.bytes.len() as u64 {
             contents.allocated = size - contents.bytes.len() as u64;
@@ -511,7 +521,7 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let outcome = self.disk()?.count_change();
+        let outcome = self.disk()?.count_change(self.is_probe);
         let mut contents = self.inode.lock();
         contents.sync_failed |= outcome.is_err() && contents.bytes.len() > contents.synced;
         if outcome.is_ok() && !contents.sync_failed {
@@ -523,7 +533,7 @@ impl File for MemoryFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         let mut disk = self.disk()?;
-        disk.count_change()?;
+        disk.count_change(self.is_probe)?;
         let more = size.saturating_sub(self.inode.lock().size());
         if more > disk.free_bytes() {
             return Err(ErrorKind::StorageFull.into());

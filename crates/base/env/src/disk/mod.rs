@@ -112,9 +112,11 @@ pub trait Disk: Send + Sync {
     }
 }
 
+const WRITE_PROBE: &str = "write-probe";
+
 /// The smallest write, for a node to learn whether its disk takes any.
 pub fn probe(disk: &dyn Disk) -> io::Result<()> {
-    disk.create("write-probe")?.sync()
+    disk.create(WRITE_PROBE)?.sync()
 }
 
 /// Whether a write failed for lack of bytes, inodes or quota.

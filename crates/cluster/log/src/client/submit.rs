@@ -1,4 +1,4 @@
-//! Saving writes: store the batch, then order it.
+//! Saving writes: store the batch, order it, and check that it is still stored.
 
 use std::{sync::Arc, time::Duration};
 
@@ -87,6 +87,7 @@ impl LogClient {
         let screening = Screening { version: screened, veils };
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
+        let mut stored = None;
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;
@@ -97,12 +98,14 @@ impl LogClient {
                 other => LogError::NotSaved(Refusal::Invalid(other.to_string())),
             })?;
             let bytes = batch.len() as u32;
-            let storing = self.store(StoreBatch { index, batch }, id, deadline);
+            let request = StoreBatch { index, batch };
+            let storing = self.store(request.clone(), id, deadline);
             let (synced, pending) = warn_if_slow("store a batch", index, storing).await?;
             finished("store");
             deadline = deadline.max(Instant::now() + LEAST_TIME_TO_ORDER);
             write.copies = synced.len() as u8;
             write.batch = Some(BatchRef { id, holders: synced.into_iter().chain(pending).collect(), bytes });
+            stored = Some(request).zip(write.batch.clone());
         }
         let submit = Submit {
             index,
@@ -114,6 +117,11 @@ impl LogClient {
             known_step: last_commit.map(|last| last.known_step),
         };
         let ordering = self.send_order(submit, deadline);
-        warn_if_slow("order a write", index, ordering).await.inspect(|_| finished("order"))
+        let stamp = warn_if_slow("order a write", index, ordering).await?;
+        if let Some((request, batch)) = stored {
+            self.recheck(request, &batch, stamp.commit, deadline).await?;
+        }
+        finished("order");
+        Ok(stamp)
     }
 }

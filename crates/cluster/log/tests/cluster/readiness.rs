@@ -91,3 +91,27 @@ async fn a_voter_whose_disk_hangs_or_fails_is_not_ready() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_disks_are_replaced_before_it_is_ordered_is_saved_with_its_copies() {
+    for replaced in [2, 3] {
+        let cluster = Cluster::start(replaced, 3, 0).await;
+        cluster.submit(puts([0], 100)).await;
+        let mut paused =
+            Box::pin(cluster.client.submit(INDEX, puts([1], 100), Instant::now() + seconds(120)));
+        assert!(futures::poll!(&mut paused).is_pending());
+        sleep(seconds(1)).await;
+        for node in &cluster.logs[..replaced as usize] {
+            cluster.bed.crash(node);
+            cluster.bed.disk(node).restore(&DiskImage::new());
+            until_state(&cluster, node, NodeState::Down).await;
+            cluster.restart(node).await;
+            cluster.until_ready().await;
+        }
+        assert_eq!(cluster.batches().await.len(), 1);
+
+        paused.await.unwrap();
+        let copies = cluster.held(&cluster.batches().await[1..]).await;
+        assert!(copies.iter().sum::<usize>() >= 2, "{copies:?}");
+    }
+}
