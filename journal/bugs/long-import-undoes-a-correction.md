@@ -6,8 +6,8 @@
 
 **Cause:** Each batch was stamped with the commit of the one before.
 
-**Fix:** A load keeps its first stamp. An id that it repeats gets one commit more each time.
+**Fix:** A load keeps its first stamp. [Repeats and resumed runs](import-stamp-rises.md) needed more.
 
-**Test:** `a_load_replaces_its_own_puts_but_no_correction_that_was_made_after_it_began`.
+**Test:** `a_load_replaces_no_correction_that_was_made_after_it_began`.
 
 **Cost:** About 40 bytes of memory for each filing, by estimate.

@@ -1,19 +1,16 @@
 //! Bulk loading: parts of a size that the link takes.
 //!
 //! A loader is for content that was fixed before the loader was made, such as that of files. So it takes one stamp in each
-//! index and keeps it, and even a load of hours undoes no correction that is made meanwhile. Only an id that the load repeats
-//! gets more: one commit for each earlier call that had it.
+//! index and keeps it, and even a load of hours undoes no correction that is made meanwhile. One stamp can't order two
+//! calls, so they must not put the same id and revision.
 
-use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_api::{
     ApiError, ErrorCode, HeldDocument, Op, ReadRequest, Session, Status, WriteRequest, WriteResponse,
 };
-use tidemark_core::{Commit, DocKey, Index, PerIndex};
+use tidemark_core::{Commit, Index, PerIndex};
 use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{Client, Error, deliver::Pauses};
@@ -39,8 +36,7 @@ pub struct Loader {
     patience: Duration,
     learned: Mutex<Learned>,
     stamps: PerIndex<OnceCell<Commit>>,
-    /// How many calls have saved each id, by the start of its key.
-    saves: Mutex<HashMap<[u8; 8], PerIndex<u32>>>,
+    highest_stamps: PerIndex<Option<Commit>>,
     slow_turn: tokio::sync::Mutex<()>,
 }
 
@@ -68,9 +64,19 @@ impl Loader {
             patience,
             learned: learned.into(),
             stamps: PerIndex::default(),
-            saves: Mutex::default(),
+            highest_stamps: PerIndex::default(),
             slow_turn: Default::default(),
         }
+    }
+
+    /// For content that was fixed before these commits were made, and so must lose to all that has been stamped since.
+    pub fn with_stamps_up_to(self, highest_stamps: PerIndex<Option<Commit>>) -> Self {
+        Self { highest_stamps, ..self }
+    }
+
+    /// The stamp in an index. Until that has been taken, the highest that it may be.
+    pub fn stamp(&self, index: Index) -> Option<Commit> {
+        self.stamps[index].get().copied().into_iter().chain(self.highest_stamps[index]).min()
     }
 
     /// Takes the stamp for an index now, and not with the first batch. If this fails, that batch tries again.
@@ -83,42 +89,27 @@ impl Loader {
         let _ = self.stamps[index].get_or_try_init(take).await;
     }
 
-    /// Saves the ops in as many batches as it takes. They replace those of this loader's earlier calls that have returned.
+    /// Saves the ops in as many batches as it takes. They keep the write's own stamp, if it is below the loader's.
     /// The write must have no watermark, since its first part would claim the rest.
     pub async fn load(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {
         assert!(write.complete_through.is_none(), "a write with a watermark can't be split");
         let take = async || self.next_commit(index).await.map(|session| session.0[index]);
-        let stamp = *self.stamps[index].get_or_try_init(take).await?;
+        self.stamps[index].get_or_try_init(take).await?;
+        write.stamp = self.stamp(index).into_iter().chain(write.stamp).min();
         write.land_within = Some(LAND_WITHIN);
         // Parts share a stamp, so the ops of one id keep their order only within a part.
         write.ops.sort_by(|one, other| one.id.cmp(&other.id));
-        let (mut by_saves, mut keys) = (BTreeMap::<u32, VecDeque<Op>>::new(), Vec::new());
-        for op in std::mem::take(&mut write.ops) {
-            let key = *DocKey::of(&op.id).0.first_chunk().expect("a key has 16 bytes");
-            by_saves
-                .entry(self.saves.lock().get(&key).map_or(0, |saves| saves[index]))
-                .or_default()
-                .push_back(op);
-            keys.push(key);
+        let (mut rest, mut loaded) = (VecDeque::from(std::mem::take(&mut write.ops)), Loaded::default());
+        // With the session, the load stops if the cluster has lost its earlier parts.
+        let mut session = Session::default();
+        session.0[index] = self.learned.lock().written.0[index];
+        write.session = Some(session);
+        while !rest.is_empty() {
+            let saved = self.save_part(index, &mut write, &mut rest).await?;
+            self.learned.lock().note_written(saved.session);
+            loaded.session = loaded.session.merge(saved.session);
+            loaded.superseded.extend(saved.superseded.unwrap_or_default());
         }
-        let mut loaded = Loaded::default();
-        for (saves, mut rest) in by_saves {
-            // The index has reached this commit, since each of those saves landed after its own stamp.
-            write.stamp = Some(Commit(stamp.0 + u64::from(saves)));
-            // With the session, the load stops if the cluster has lost its earlier parts.
-            let mut session = Session::default();
-            session.0[index] = self.learned.lock().written.0[index];
-            write.session = Some(session);
-            while !rest.is_empty() {
-                let saved = self.save_part(index, &mut write, &mut rest).await?;
-                self.learned.lock().note_written(saved.session);
-                loaded.session = loaded.session.merge(saved.session);
-                loaded.superseded.extend(saved.superseded.unwrap_or_default());
-            }
-        }
-        keys.dedup();
-        let mut saves = self.saves.lock();
-        keys.into_iter().for_each(|key| saves.entry(key).or_default()[index] += 1);
         Ok(loaded)
     }
 

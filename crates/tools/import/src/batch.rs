@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use tidemark_client::api::{Op, Tokens, Vector};
 use tidemark_core::{DocKey, Index, PerIndex, Revision};
 
-use crate::{BadInput, Error, Filing, Input, Place, blanks, conflicts};
+use crate::{BadInput, Error, Filing, Input, Place, blanks, conflicts, repeats::Replaced};
 
 /// Makes both kinds of vector from a text.
 pub type Encode = Arc<dyn Fn(&str) -> Result<(Vector, Tokens), String> + Send + Sync>;
@@ -46,8 +46,14 @@ impl Batch {
         }
     }
 
-    /// `made` stands in for the vectors that the filing lacks.
-    fn add(&mut self, mut filing: Filing, made: Option<(Vector, Tokens)>, input: &Input) {
+    /// `made` stands in for the vectors that the filing lacks. It has no put for an index in which it `is_replaced`.
+    fn add(
+        &mut self,
+        mut filing: Filing,
+        made: Option<(Vector, Tokens)>,
+        is_replaced: PerIndex<bool>,
+        input: &Input,
+    ) {
         self.filings += 1;
         self.input_bytes += filing.bytes() as u64;
         let mut is_blank = PerIndex::<bool>::default();
@@ -57,6 +63,9 @@ impl Batch {
             filing.vector.get_or_insert(vector);
             filing.tokens.get_or_insert(tokens);
         }
+        filing.text.take_if(|_| is_replaced.keyword);
+        filing.vector.take_if(|_| is_replaced.dense);
+        filing.tokens.take_if(|_| is_replaced.token);
         self.bytes += filing.bytes();
         for index in Index::ALL.into_iter().filter(|&index| filing.has_content_for(index)) {
             if input.redact {
@@ -84,6 +93,7 @@ impl Batch {
 pub struct Batcher<'a> {
     pub input: &'a Input,
     pub encode: Option<Encode>,
+    pub replaced: &'a Replaced,
     /// Takes each batch, and says whether more are wanted.
     pub send: &'a dyn Fn(Batch) -> bool,
     /// Takes the input bytes of each filing that an earlier run saved.
@@ -112,7 +122,7 @@ impl Batcher<'_> {
             }
             bytes += filing.bytes();
             to_encode += if self.encode.is_some() && filing.lacks_vectors() { filing.bytes() } else { 0 };
-            group.push(filing);
+            group.push((number, filing));
             if bytes >= BATCH_BYTES || group.len() >= BATCH_FILINGS || to_encode >= enough_to_encode {
                 (bytes, to_encode) = (0, 0);
                 if !self.send_group(mem::take(&mut group))? {
@@ -126,15 +136,15 @@ impl Batcher<'_> {
         Ok(self.send_group(group).map(drop)?)
     }
 
-    fn send_group(&self, group: Vec<Filing>) -> Result<bool, BadInput> {
+    fn send_group(&self, group: Vec<(u64, Filing)>) -> Result<bool, BadInput> {
         let made: Vec<_> = match &self.encode {
             None => group.iter().map(|_| None).collect(),
             Some(encode) => (group.par_iter().with_max_len(1))
-                .map(|filing| filing.text.as_deref().filter(|_| filing.lacks_vectors()).map(&**encode))
+                .map(|(_, filing)| filing.text.as_deref().filter(|_| filing.lacks_vectors()).map(&**encode))
                 .collect(),
         };
         let (mut open, mut fault) = (None, None);
-        for (filing, made) in group.into_iter().zip(made) {
+        for ((number, filing), made) in group.into_iter().zip(made) {
             let made = match made.transpose() {
                 Ok(made) => made,
                 Err(cause) => {
@@ -142,7 +152,12 @@ impl Batcher<'_> {
                     break;
                 }
             };
-            open.get_or_insert_with(|| Batch::new(filing.place.clone())).add(filing, made, self.input);
+            open.get_or_insert_with(|| Batch::new(filing.place.clone())).add(
+                filing,
+                made,
+                self.replaced.of(number),
+                self.input,
+            );
             if open.take_if(|batch| batch.is_full()).is_some_and(|batch| !(self.send)(batch)) {
                 return Ok(false);
             }

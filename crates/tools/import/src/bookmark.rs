@@ -1,49 +1,76 @@
-//! How far an unfinished import got.
+//! How far an unfinished import got, and the stamps that it began with.
 //!
 //! A bookmark is named by a hash of the cluster's id and of every filing, so it can't be applied to other
 //! input or to a new cluster at the same address. It only ever counts filings that every index has saved.
-//! They may have been replaced or lost since, so it is only an upper bound: see [`crate::resume`]. Writing a filing
-//! twice is harmless, so a bookmark that is lost or unreadable costs only time.
+//! They may have been replaced or lost since, so it is only an upper bound: see [`crate::resume`]. If a bookmark
+//! is lost, the next run counts as a new import.
 
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
+use tidemark_core::{Commit, PerIndex};
+
+use crate::Import;
+
 /// A later version's bookmarks have other names, and so are never misread.
 const NAMING: &str = "tidemark import bookmark, version 1";
 
-pub struct Bookmark(Option<PathBuf>);
+pub struct Bookmark {
+    count: Option<PathBuf>,
+    stamps: Option<PathBuf>,
+}
 
 impl Bookmark {
-    pub fn new(
-        folder: Option<&Path>,
-        cluster: &str,
-        input: blake3::Hash,
-        fills_vectors: bool,
-        redacts: bool,
-    ) -> Self {
+    /// `history` is the folder of the import's cluster.
+    pub fn new(import: &Import, history: Option<&Path>) -> Self {
+        let Import { input, survey, encode, status, bookmarks, .. } = import;
         let mut hasher = blake3::Hasher::new_derive_key(NAMING);
         hasher
-            .update(input.as_bytes())
-            .update(&[u8::from(fills_vectors) | u8::from(redacts) << 1])
-            .update(cluster.as_bytes());
-        Self(folder.map(|folder| folder.join(hasher.finalize().to_hex().as_str())))
+            .update(survey.hash.as_bytes())
+            .update(&[u8::from(encode.is_some())
+                | u8::from(input.redact) << 1
+                | u8::from(input.replace) << 2])
+            .update(status.cluster.as_bytes());
+        let name = hasher.finalize().to_hex();
+        Self {
+            count: bookmarks.as_ref().map(|folder| folder.join(name.as_str())),
+            stamps: history.map(|folder| folder.join(format!("{name}.stamps"))),
+        }
     }
 
     pub fn read(&self) -> u64 {
-        let count = || fs::read_to_string(self.0.as_ref()?).ok()?.strip_suffix('\n')?.parse().ok();
+        let count = || fs::read_to_string(self.count.as_ref()?).ok()?.strip_suffix('\n')?.parse().ok();
         count().unwrap_or(0)
     }
 
     pub fn write(&self, filings: u64) {
-        if let Some(path) = &self.0 {
-            let _ = path.parent().map(fs::create_dir_all);
-            let _ = fs::write(path, format!("{filings}\n"));
-        }
+        write(self.count.as_deref(), format!("{filings}\n"));
+    }
+
+    pub fn stamps(&self) -> PerIndex<Option<Commit>> {
+        let stamps = || serde_json::from_slice(&fs::read(self.stamps.as_ref()?).ok()?).ok();
+        stamps().unwrap_or_default()
+    }
+
+    pub fn keep_stamps(&self, stamps: PerIndex<Option<Commit>>) {
+        write(
+            self.stamps.as_deref().filter(|_| self.stamps() != stamps),
+            serde_json::json!(stamps).to_string(),
+        );
     }
 
     pub fn remove(&self) {
-        let _ = self.0.as_ref().map(fs::remove_file);
+        for file in self.count.iter().chain(&self.stamps) {
+            let _ = fs::remove_file(file);
+        }
+    }
+}
+
+fn write(file: Option<&Path>, content: String) {
+    if let Some(file) = file {
+        let _ = file.parent().map(fs::create_dir_all);
+        let _ = fs::write(file, content);
     }
 }

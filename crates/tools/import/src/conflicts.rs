@@ -5,22 +5,29 @@
 //! A redaction seals only lower revisions, so it must have a higher one than all text and vectors that it is to remove. That the
 //! cluster already has the redacted text at that revision proves nothing: a plain put may have laid it over the old
 //! text, which holds and receipts then still show. So an equal revision passes only as the repeat of a redaction that
-//! this machine has checked.
+//! this machine has checked, and only if nobody has put that revision since. To find out, the content is sent again with
+//! its last stamp. That changes nothing, and the answer says whether a later put is held.
 
-use std::{collections::HashSet, fs, path::Path};
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs,
+    path::Path,
+};
 
 use serde_json::json;
 use tidemark_client::{
     Loader,
-    api::{ErrorCode, Fields, HeldDocument, Op, OpKind, Status, tokens_as_stored},
+    api::{
+        ErrorCode, Fields, HeldDocument, MadeBy, Op, OpKind, Status, Wait, WriteRequest, tokens_as_stored,
+    },
 };
-use tidemark_core::{Index, PerIndex, Revision, TokenBits};
+use tidemark_core::{Commit, Index, PerIndex, Revision, TokenBits};
 
 use crate::{
     BadInput, Error, Filing, Input,
     blanks::{held_values, is_blank},
     error::excerpt,
-    memory::{Digest, Memory, digest},
+    memory::{Digest, Memory, Stamped, digest},
     survey::MAX_FAULTS,
 };
 
@@ -28,8 +35,11 @@ use crate::{
 /// another file of the same name.
 const ORIGINS: &str = "origins";
 /// Each redacted content that passed the check, since the last import into its index without `--redact`.
-const REDACTIONS: PerIndex<&str> =
-    PerIndex { keyword: "redactions", dense: "dense-redactions", token: "token-redactions" };
+const REDACTIONS: PerIndex<&str> = PerIndex {
+    keyword: "keyword-redaction-stamps",
+    dense: "dense-redaction-stamps",
+    token: "token-redaction-stamps",
+};
 /// Each of those texts that was found to leave no vectors. Under lag that is known only after the text is saved.
 const CLEARED: &str = "cleared-redactions";
 /// How far a stored vector may be from the one that was sent, as a share of its length, since the index rounds it.
@@ -71,6 +81,15 @@ fn content_of(filing: &Filing, index: Index) -> Option<Digest> {
     let start = json!([filing.id, filing.revision]).to_string();
     let values: Vec<_> = own_values(filing, index)?.iter().flat_map(|value| value.to_le_bytes()).collect();
     Some(digest("tidemark import vectors, version 1", &[start.as_bytes(), &values]))
+}
+
+fn put_of(filing: &Filing, index: Index) -> Option<Op> {
+    let Filing { id, revision, text, fields, vector, tokens, .. } = filing;
+    Some(match index {
+        Index::Keyword => Op::put_text(id, *revision, text.clone()?, fields.clone()),
+        Index::Dense => Op::put_vector(id, *revision, vector.clone()?.0),
+        Index::Token => Op::put_tokens(id, *revision, tokens.clone()?),
+    })
 }
 
 /// Whether the index shows what the filing brings for it, at its revision.
@@ -147,17 +166,27 @@ pub struct Uncovered {
 pub struct Conflicts<'a> {
     input: &'a Input,
     origins: Memory,
-    redactions: PerIndex<Memory>,
+    made_by: Option<&'a MadeBy>,
+    redactions: PerIndex<Stamped>,
+    /// The contents of the group in hand that each index has held unchanged since this machine's redaction.
+    untouched: PerIndex<HashSet<Digest>>,
     cleared: Memory,
     /// The texts whose redaction the cluster holds already, and which left no vectors then.
     repeats: HashSet<Digest>,
 }
 
 impl<'a> Conflicts<'a> {
-    pub fn new(input: &'a Input, history: Option<&Path>) -> Self {
-        let open = |name| Memory::open(history.map(|history| history.join(name)));
-        let redactions = PerIndex::from_fn(|index| open(REDACTIONS[index]));
-        Self { input, origins: open(ORIGINS), redactions, cleared: open(CLEARED), repeats: HashSet::new() }
+    pub fn new(input: &'a Input, history: Option<&Path>, made_by: Option<&'a MadeBy>) -> Self {
+        let file = |name| history.map(|history| history.join(name));
+        Self {
+            input,
+            origins: Memory::open(file(ORIGINS)),
+            made_by,
+            redactions: PerIndex::from_fn(|index| Memory::open(file(REDACTIONS[index]))),
+            untouched: PerIndex::default(),
+            cleared: Memory::open(file(CLEARED)),
+            repeats: HashSet::new(),
+        }
     }
 
     pub async fn check_texts(&mut self, loader: &Loader) -> Result<Compared, Error> {
@@ -165,12 +194,16 @@ impl<'a> Conflicts<'a> {
         let mut groups = self.input.groups(|input, filing| input.redact || filing.is_whole_file);
         while let Some(group) = groups.recv().await {
             let group = group.map_err(|bad| Error::Rejected(vec![bad]))?;
-            for (filing, held) in group.iter().zip(&self.read_texts(loader, &group).await?) {
+            let held = self.read_texts(loader, &group).await?;
+            let untouched = self.find_untouched(loader, Index::Keyword, &group, &held).await;
+            self.untouched.keyword = untouched.map_err(|error| Error::Uncompared(error.into()))?;
+            for (filing, held) in group.iter().zip(&held) {
                 faults.extend(self.fault(filing, held).map(|cause| filing.place.bad(cause)));
                 let is_replaced = held.revision < Some(filing.revision);
                 compared.strangers += u64::from(is_replaced && self.is_stranger(filing, held));
                 compared.expected.extend(version_held(held).into_iter().chain(version_of(filing)));
                 self.remember(filing, held);
+                self.remember_redaction(loader, filing, Index::Keyword);
             }
             if faults.len() >= MAX_FAULTS {
                 break;
@@ -200,6 +233,11 @@ impl<'a> Conflicts<'a> {
             let read = |index| loader.read_as_of(index, &ids, status);
             let (dense, token) = tokio::try_join!(read(Index::Dense), read(Index::Token))
                 .map_err(|error| unread(error.into()))?;
+            (self.untouched.dense, self.untouched.token) = tokio::try_join!(
+                self.find_untouched(loader, Index::Dense, &group, &dense),
+                self.find_untouched(loader, Index::Token, &group, &token)
+            )
+            .map_err(|error| unread(error.into()))?;
             for (filing, (dense, token)) in group.iter().zip(dense.iter().zip(&token)) {
                 let fault = self.redaction_fault(filing, Index::Dense, dense);
                 if let Some(cause) = fault.or_else(|| self.redaction_fault(filing, Index::Token, token)) {
@@ -210,7 +248,7 @@ impl<'a> Conflicts<'a> {
                 }
                 version_of(filing).into_iter().for_each(|text| self.cleared.add(text));
                 for index in [Index::Dense, Index::Token] {
-                    content_of(filing, index).into_iter().for_each(|it| self.redactions[index].add(it));
+                    self.remember_redaction(loader, filing, index);
                 }
             }
         }
@@ -219,18 +257,23 @@ impl<'a> Conflicts<'a> {
 
     /// To be called before the first vector is written.
     pub fn save_vectors(&self) {
-        [&self.cleared, &self.redactions.dense, &self.redactions.token].into_iter().for_each(Memory::save);
+        self.cleared.save();
+        [&self.redactions.dense, &self.redactions.token].into_iter().for_each(Memory::save);
     }
 
     fn remember(&mut self, filing: &Filing, held: &HeldDocument) {
         if let Some(text) = filing.text.as_ref().filter(|_| filing.is_whole_file) {
             self.origins.add(origin(&filing.place.file, text));
         }
-        if let Some(text) = version_of(filing).filter(|_| self.input.redact) {
-            if self.cleared.knows(&text) && self.is_repeat(filing, Index::Keyword, held) {
-                self.repeats.insert(text);
-            }
-            self.redactions.keyword.add(text);
+        let is_repeat = self.is_repeat(filing, Index::Keyword, held);
+        self.repeats.extend(version_of(filing).filter(|text| is_repeat && self.cleared.knows(text)));
+    }
+
+    fn remember_redaction(&mut self, loader: &Loader, filing: &Filing, index: Index) {
+        if self.input.redact
+            && let Some((content, stamp)) = content_of(filing, index).zip(loader.stamp(index))
+        {
+            self.redactions[index].add(content, stamp);
         }
     }
 
@@ -310,8 +353,38 @@ impl<'a> Conflicts<'a> {
 
     fn is_repeat(&self, filing: &Filing, index: Index, held: &HeldDocument) -> bool {
         follows_a_seal(filing, held)
-            && holds_same(filing, index, held)
-            && content_of(filing, index).is_some_and(|it| self.redactions[index].knows(&it))
+            && content_of(filing, index).is_some_and(|it| self.untouched[index].contains(&it))
+    }
+
+    async fn find_untouched(
+        &self,
+        loader: &Loader,
+        index: Index,
+        filings: &[Filing],
+        held: &[HeldDocument],
+    ) -> Result<HashSet<Digest>, tidemark_client::Error> {
+        let mut by_stamp = BTreeMap::<Commit, Vec<&Filing>>::new();
+        for (filing, held) in filings.iter().zip(held) {
+            if self.input.redact
+                && follows_a_seal(filing, held)
+                && holds_same(filing, index, held)
+                && let Some(stamp) =
+                    content_of(filing, index).and_then(|it| self.redactions[index].stamp(&it))
+            {
+                by_stamp.entry(stamp).or_default().push(filing);
+            }
+        }
+        let mut untouched = HashSet::new();
+        for (stamp, filings) in by_stamp {
+            let ops = Vec::from_iter(filings.iter().filter_map(|filing| put_of(filing, index)));
+            let (stamp, wait, models) = (Some(stamp), Some(Wait::Searchable), self.made_by.cloned());
+            let loaded = loader.load(index, WriteRequest { stamp, wait, models, ..ops.into() }).await?;
+            let lost = HashSet::<String>::from_iter(loaded.superseded);
+            untouched.extend(
+                filings.iter().filter(|it| !lost.contains(&it.id)).filter_map(|it| content_of(it, index)),
+            );
+        }
+        Ok(untouched)
     }
 
     async fn read_texts(&self, loader: &Loader, filings: &[Filing]) -> Result<Vec<HeldDocument>, Error> {

@@ -17,9 +17,9 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
     Client, Loaded, Loader,
-    api::{MadeBy, Op, OpKind, Session, Wait, WriteRequest},
+    api::{MadeBy, Op, OpKind, Session, Status, Wait, WriteRequest},
 };
-use tidemark_core::{DocKey, Index, PerIndex};
+use tidemark_core::{Commit, DocKey, Index, PerIndex};
 use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
@@ -39,7 +39,8 @@ const SHORT_LAG_MS: u64 = 1000;
 
 pub struct Import {
     pub client: Client,
-    pub cluster: String,
+    /// From before the input was first read.
+    pub status: Status,
     pub input: Input,
     pub survey: Survey,
     /// For the filings that have text and lack vectors.
@@ -47,7 +48,7 @@ pub struct Import {
     pub made_by: Option<MadeBy>,
     /// Where bookmarks are kept.
     pub bookmarks: Option<PathBuf>,
-    /// Where imports note, for each cluster, the origins of text files and their redactions.
+    /// Where imports note, for each cluster, the origins of text files, redactions, and the stamps of unfinished runs.
     pub history: Option<PathBuf>,
     /// How long one batch is retried.
     pub patience: Duration,
@@ -59,6 +60,9 @@ pub struct Import {
 pub struct Outcome {
     /// Filings that an earlier run had saved.
     pub resumed_after: u64,
+    /// Whether it kept the stamps of an unfinished run.
+    #[serde(skip)]
+    pub has_earlier_stamps: bool,
     /// The puts that this run saved.
     pub written: PerIndex<u64>,
     /// Those among them that lost to a higher revision, a later put or a seal.
@@ -84,17 +88,19 @@ struct Saved {
 impl Import {
     /// Returns once every filing is readable.
     pub async fn run(self) -> Result<Outcome, Error> {
-        let loader = Loader::new(self.client.clone(), self.patience);
         let history = self
             .history
             .as_ref()
-            .map(|all| all.join(blake3::hash(self.cluster.as_bytes()).to_hex().as_str()));
+            .map(|all| all.join(blake3::hash(self.status.cluster.as_bytes()).to_hex().as_str()));
         let history = history.as_deref();
+        let bookmark = &Bookmark::new(&self, history);
+        let stamps = self.highest_stamps(bookmark).await?;
+        let loader = self.loader().with_stamps_up_to(stamps);
         if !self.input.redact && self.survey.whole_files == 0 {
             let uncovered = SetOnce::new_with(Some(HashSet::new()));
-            return self.deliver(loader, history, &Compared::default(), &uncovered).await;
+            return self.deliver(loader, bookmark, history, &Compared::default(), &uncovered).await;
         }
-        let mut conflicts = Conflicts::new(&self.input, history);
+        let mut conflicts = Conflicts::new(&self.input, history, self.made_by.as_ref());
         let compared = conflicts.check_texts(&loader).await?;
         // Under lag the vectors are checked while the texts are written, and only the vectors wait for that.
         let mut lagging = None;
@@ -115,7 +121,7 @@ impl Import {
         let check = async {
             let mut found = Uncovered::default();
             if let Some(status) = &lagging {
-                let loader = Loader::new(self.client.clone(), self.patience);
+                let loader = self.loader().with_stamps_up_to(stamps);
                 found = conflicts.check_vectors(&loader, status, Error::VectorsUnchecked).await?;
                 conflicts.save_vectors();
             }
@@ -123,25 +129,38 @@ impl Import {
             Ok(found.faults)
         };
         let (faults, outcome) =
-            tokio::try_join!(check, self.deliver(loader, history, &compared, &uncovered))?;
+            tokio::try_join!(check, self.deliver(loader, bookmark, history, &compared, &uncovered))?;
         if faults.is_empty() { Ok(outcome) } else { Err(Error::VectorsLeft(faults)) }
+    }
+
+    fn loader(&self) -> Loader {
+        Loader::new(self.client.clone(), self.patience)
+    }
+
+    /// The first commits after the import first began. They beat all that was saved by then, and no later correction.
+    async fn highest_stamps(&self, bookmark: &Bookmark) -> Result<PerIndex<Option<Commit>>, Error> {
+        // Only a leader knows an index's newest commit.
+        let after =
+            |status: &Status| status.indexes.map(|it| it.log.as_ref().map(|_| it.saved_commit.next()));
+        let mut bounds = vec![bookmark.stamps(), after(&self.status)];
+        // A redaction notes its stamps before it writes.
+        if self.input.redact && after(&self.status).values().any(Option::is_none) {
+            bounds
+                .push(after(&self.loader().status().await.map_err(|error| Error::Uncompared(error.into()))?));
+        }
+        Ok(PerIndex::from_fn(|index| bounds.iter().filter_map(|bound| bound[index]).min()))
     }
 
     /// No vectors are written until `uncovered` is known, and then none for its ids.
     async fn deliver(
         &self,
         loader: Loader,
+        bookmark: &Bookmark,
         history: Option<&Path>,
         compared: &Compared,
         uncovered: &SetOnce<HashSet<String>>,
     ) -> Result<Outcome, Error> {
-        let bookmark = Bookmark::new(
-            self.bookmarks.as_deref(),
-            &self.cluster,
-            self.survey.hash,
-            self.encode.is_some(),
-            self.input.redact,
-        );
+        let has_earlier_stamps = bookmark.stamps().values().any(Option::is_some);
         let bookmarked = bookmark.read().min(self.survey.filings - 1);
         let resumed = resume::find(&loader, &self.input, bookmarked, self.encode.is_some()).await?;
         let resumed_after = resumed.after;
@@ -153,24 +172,28 @@ impl Import {
         if let Some(history) = history.filter(|_| !self.input.redact) {
             fed.clone().for_each(|index| forget_redactions(history, index));
         }
-        // A model may take long over the first batch, which should not undo a correction that is made meanwhile.
+        // An index that had no leader at first may have one now, and a model may take long over the first batch.
         join_all(fed.map(|index| loader.begin(index))).await;
         let loader = Arc::new(loader);
+        let keep_stamps = || bookmark.keep_stamps(PerIndex::from_fn(|index| loader.stamp(index)));
+        keep_stamps();
         let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
-        let (input, encode, progress, hash) =
-            (self.input.clone(), self.encode.clone(), self.progress.clone(), self.survey.hash);
+        let (input, encode, progress) = (self.input.clone(), self.encode.clone(), self.progress.clone());
+        let (hash, replaced) = (self.survey.hash, self.survey.replaced.clone());
         let reader = tokio::task::spawn_blocking(move || {
             let skipped = |bytes| {
                 progress.inc(bytes);
                 progress.reset_eta();
             };
             let send = |batch| sender.blocking_send(batch).is_ok();
-            Batcher { input: &input, encode, send: &send, skipped: &skipped }.run(resumed_after, hash)
+            Batcher { input: &input, encode, replaced: &replaced, send: &send, skipped: &skipped }
+                .run(resumed_after, hash)
         });
 
         let mut done = resumed_after;
         let mut outcome = Outcome {
             resumed_after,
+            has_earlier_stamps,
             not_taken: resumed.not_taken,
             strangers: compared.strangers,
             ..Outcome::default()
@@ -178,7 +201,7 @@ impl Import {
         let (mut in_flight, mut keys_in_flight) = (FuturesOrdered::new(), VecDeque::<HashSet<DocKey>>::new());
         let (mut next, mut has_more) = (None::<Batch>, true);
         while has_more || next.is_some() || !in_flight.is_empty() {
-            // A later put of one revision needs a higher stamp, which it gets once the earlier one is saved.
+            // A batch may read what the cluster holds under its ids, and must then find the earlier batches' puts.
             let may_go = |batch: &mut Batch| {
                 in_flight.len() < BATCHES_IN_FLIGHT
                     && keys_in_flight.iter().all(|keys| keys.is_disjoint(&batch.keys))
@@ -198,6 +221,7 @@ impl Import {
                     keys_in_flight.pop_front();
                     outcome.add(&saved);
                     done += saved.filings;
+                    keep_stamps();
                     bookmark.write(done);
                     self.progress.inc(saved.input_bytes);
                     self.progress.set_message(format!("{done} of {} filings", self.survey.filings));
@@ -227,12 +251,6 @@ impl Import {
             Some(id) => Err(Error::Overtaken { id: excerpt(id), from: from.clone() }),
             None => Ok(()),
         };
-        let save_texts = async {
-            let held = read().await?;
-            stop_at(&compared.changed(&held))?;
-            let yielding = replacing_nothing(held, &texts);
-            self.write(loader, Index::Keyword, texts, &yielding, from).await
-        };
         let save_vectors = async |lost: &[String]| {
             let vectors = [(Index::Dense, dense), (Index::Token, token)].into_iter();
             try_join_all(vectors.filter(|(_, ops)| !ops.is_empty()).map(async |(index, ops)| {
@@ -245,11 +263,19 @@ impl Import {
             }))
             .await
         };
+        let save_texts = async |texts| self.write(loader, Index::Keyword, texts, &HashSet::new(), from).await;
         let (mut parts, vectors) = if batch.compared.is_empty() {
-            tokio::try_join!(save_texts, save_vectors(&[]))?
+            tokio::try_join!(save_texts(texts), save_vectors(&[]))?
         } else {
-            let parts = save_texts.await?;
-            let lost = compared.changed(&read().await?);
+            let held = read().await?;
+            stop_at(&compared.changed(&held))?;
+            // A put that yields has no stamp, so even an older import's would undo it. It only claims its place.
+            let new = replacing_nothing(held, &texts);
+            let claims = texts.iter().filter(|op| new.contains(&op.id)).cloned().collect();
+            self.write(loader, Index::Keyword, claims, &new, from).await?;
+            let mut lost = if new.is_empty() { Vec::new() } else { compared.changed(&read().await?) };
+            let parts = save_texts(texts.into_iter().filter(|op| !lost.contains(&op.id)).collect()).await?;
+            lost.extend(compared.changed(&read().await?));
             let vectors = save_vectors(&lost).await?;
             stop_at(&lost)?;
             (parts, vectors)

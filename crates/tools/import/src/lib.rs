@@ -1,6 +1,6 @@
 //! Reads files of filings and writes them to a cluster.
 //!
-//! The input is read twice, in bounded memory. [`Input::survey`] checks all of it before anything is written;
+//! The input is read twice, with 40 bytes of memory a filing. [`Input::survey`] checks all of it before anything is written;
 //! [`Import::run`] then sends it, from where an earlier run of the same input stopped.
 
 mod batch;
@@ -15,6 +15,7 @@ mod lists;
 mod memory;
 mod options;
 mod picking;
+mod repeats;
 mod resume;
 mod source;
 mod survey;

@@ -1,8 +1,8 @@
 //! Finds where an interrupted import may go on.
 //!
 //! Its bookmark says what was saved once. Another writer may have replaced some of that since, or a forced recovery
-//! may have lost it. So the bookmarked filings are read back, and the import resumes at the first for which writing it
-//! again would change something.
+//! may have lost it. So the bookmarked filings are read back, and the import resumes at the first that differs. It
+//! keeps its first stamp, so it brings back what was lost, and only reports what was replaced.
 
 use std::collections::HashMap;
 

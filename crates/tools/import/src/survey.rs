@@ -1,16 +1,20 @@
 //! The first pass: checks every filing, so that a fault near the end is not found after hours of writing.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use tidemark_client::api::{ApiError, MadeBy, Status};
 use tidemark_core::{DocKey, Index, PerIndex, limits::MAX_DOCUMENT_TOKENS};
 
-use crate::{BadInput, Error, Filing, Input, Place, columns::Columns, error::excerpt, source};
+use crate::{
+    BadInput, Error, Filing, Input, Place,
+    columns::Columns,
+    error::excerpt,
+    repeats::{Puts, Replaced},
+    source,
+};
 
 /// Enough to show a pattern, and few enough to read.
 pub(crate) const MAX_FAULTS: usize = 10;
-/// Repeats are only looked for among this many ids, in under 40 MB.
-const MAX_REMEMBERED_IDS: usize = 900_000;
 
 #[derive(Clone, Debug)]
 pub struct Survey {
@@ -20,8 +24,7 @@ pub struct Survey {
     pub content: PerIndex<u64>,
     /// How many have text, and lack a kind of vector.
     pub encodable: u64,
-    /// How many texts have the id and revision of an earlier one, which they replace.
-    pub repeats: u64,
+    pub replaced: Replaced,
     /// How many texts are empty.
     pub empty: u64,
     /// Files in folders that are not text files.
@@ -38,9 +41,9 @@ impl Input {
     /// With a cluster, also checks that it takes the input's vectors, which `MadeBy` says the origin of.
     pub fn survey(&self, cluster: Option<(&Status, &MadeBy)>, progress: impl Fn()) -> Result<Survey, Error> {
         self.check_options().map_err(|bad| Error::Rejected(vec![bad]))?;
-        let (mut filings, mut bytes, mut encodable, mut repeats, mut empty) = (0, 0, 0, 0, 0);
+        let (mut filings, mut bytes, mut encodable, mut empty) = (0, 0, 0, 0);
         let (mut content, mut hasher) = (PerIndex::<u64>::default(), blake3::Hasher::new());
-        let (mut seen, mut faults) = (HashSet::new(), Vec::new());
+        let (mut puts, mut faults) = (Puts::default(), Vec::new());
         let (mut columns, mut file_ids) = (Columns::new(self), FileIds::default());
         for filing in self.filings() {
             let checked = filing.and_then(|filing| {
@@ -61,13 +64,8 @@ impl Input {
                 .into_iter()
                 .for_each(|index| content[index] += u64::from(filing.has_content_for(index)));
             encodable += u64::from(filing.lacks_vectors());
-            if let Some(text) = &filing.text {
-                empty += u64::from(text.trim().is_empty());
-                let key = (DocKey::of(&filing.id), filing.revision);
-                let is_new =
-                    if seen.len() < MAX_REMEMBERED_IDS { seen.insert(key) } else { !seen.contains(&key) };
-                repeats += u64::from(!is_new);
-            }
+            empty += u64::from(filing.text.as_ref().is_some_and(|text| text.trim().is_empty()));
+            puts.add(&filing, cluster.is_some_and(|(status, _)| status.models.is_some()));
             progress();
         }
         let other_files = source::other_files(self);
@@ -89,7 +87,7 @@ impl Input {
             bytes,
             content,
             encodable,
-            repeats,
+            replaced: puts.replaced(),
             empty,
             other_files,
             whole_files: file_ids.0.len() as u64,

@@ -25,6 +25,9 @@ A filing is searchable only once all three indexes hold it. Unless other writers
   - to have them made from the text, import into a cluster from `tidemark up --dir NEW --models default`;
   - or, for keyword search alone and no download, import again with --blank-vectors.";
 
+const RESUMED_ADVICE: &str = "this run finished an earlier import, and so replaced nothing that was written after that \
+                              began. To replace that too, run the command once more.";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -100,7 +103,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let import = Import {
         client: client.clone(),
-        cluster: status.cluster,
+        status: status.clone(),
         input: args.input,
         survey: survey.clone(),
         encode,
@@ -174,7 +177,11 @@ impl Report {
         for (number, noun, what) in [
             (survey.other_files, "file", "skipped: in a folder, only .txt and .md files are read"),
             (survey.empty, "filing", "had no text"),
-            (survey.repeats, "filing", "replaced by a later one in the input with the same id and revision"),
+            (
+                survey.replaced.texts(),
+                "filing",
+                "replaced by a later one in the input with the same id and revision",
+            ),
             (
                 self.outcome.strangers,
                 "filing",
@@ -187,6 +194,9 @@ impl Report {
             ),
         ] {
             self.warnings.extend((number > 0).then(|| format!("{} {what}.", count(number, noun))));
+        }
+        if self.outcome.not_taken > 0 && self.outcome.has_earlier_stamps {
+            self.warnings.push(RESUMED_ADVICE.into());
         }
     }
 

@@ -1,5 +1,7 @@
 //! `import` beside what the cluster already holds, and over links that misbehave.
 
+mod stamps;
+
 use std::{
     fs,
     sync::{
@@ -264,6 +266,7 @@ async fn an_import_resumes_at_the_first_filing_that_has_changed_since_it_stopped
         import_while_a_file_goes_away(&cluster, &desk, numbered(2000)).await;
         cluster.write(index, json!([put])).await;
         assert_eq!(desk.json(&cluster, "import first.jsonl second.jsonl").await["resumed_after"], unchanged);
+        assert_eq!(desk.json(&cluster, "import first.jsonl second.jsonl").await["resumed_after"], 0);
         assert_eq!(text_of(&cluster, "700").await, "right");
     }
 }
@@ -538,7 +541,7 @@ async fn batches_shrink_to_fit_a_proxys_limit() {
 }
 
 #[tokio::test]
-async fn a_load_replaces_its_own_puts_but_no_correction_that_was_made_after_it_began() {
+async fn a_load_replaces_no_correction_that_was_made_after_it_began() {
     let cluster = Cluster::start().await;
     let put = |id, text| json!({"op": "put", "id": id, "revision": 1, "text": text});
     let client = tidemark_client::Client::for_url(&cluster.url).unwrap();
@@ -547,10 +550,10 @@ async fn a_load_replaces_its_own_puts_but_no_correction_that_was_made_after_it_b
         let write = serde_json::from_str(&json!({"ops": ops}).to_string()).unwrap();
         loader.load(tidemark_core::Index::Keyword, write).await.unwrap()
     };
-    load(json!([put("a", "draft")])).await;
+    load(json!([put("a", "draft"), put("a", "final")])).await;
     cluster.write("keyword", json!([put("b", "corrected")])).await;
-    load(json!([put("a", "second draft")])).await;
-    load(json!([put("a", "final"), put("b", "draft")])).await;
+    load(json!([put("c", "other")])).await;
+    load(json!([put("b", "draft")])).await;
     let held = loader.read(tidemark_core::Index::Keyword, &["a".into(), "b".into()]).await.unwrap();
     assert_eq!(Vec::from_iter(held.into_iter().flat_map(|it| it.text)), ["final", "corrected"]);
 }

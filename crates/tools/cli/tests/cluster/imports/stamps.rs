@@ -1,0 +1,98 @@
+//! No import undoes a correction that was made after it first began.
+
+use super::*;
+
+fn correction(id: &str) -> Value {
+    json!({"op": "put", "id": id, "revision": 1, "text": "corrected"})
+}
+
+/// A proxy through which `id` is corrected, just after the `nth` answer to a path with this ending.
+async fn correcting_after(cluster: &Gateway, ending: &'static str, nth: usize, id: &'static str) -> Gateway {
+    let (gateway, answers) = (Arc::new(Gateway::new(cluster.url.clone())), AtomicUsize::new(1));
+    proxy_after(cluster, move |path| {
+        let (is_due, gateway) =
+            (path.ends_with(ending) && answers.fetch_add(1, SeqCst) == nth, gateway.clone());
+        async move {
+            if is_due {
+                // What comes within one commit of the import's start counts as simultaneous.
+                gateway.write("keyword", json!([])).await;
+                gateway.write("keyword", json!([correction(id)])).await;
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn the_last_of_an_inputs_repeats_wins_but_not_over_a_correction() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let batch = |number: usize| (0..2000).map(move |id| json!({"id": id, "text": format!("draft {number}")}));
+    desk.write("repeats.jsonl", (0..8).flat_map(batch));
+    let said =
+        desk.run(&correcting_after(&cluster, "keyword/write", 1, "7").await, "import repeats.jsonl").await;
+    assert_eq!([text_of(&cluster, "6").await, text_of(&cluster, "7").await], ["draft 7", "corrected"]);
+    assert_says(&said.unwrap(), &["1 filing not taken"]);
+}
+
+#[tokio::test]
+async fn a_correction_that_is_made_while_the_input_is_checked_stays() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    desk.write("a.jsonl", [json!({"id": "a", "text": "draft"})]);
+    let said = desk.run(&correcting_after(&cluster, "/status", 1, "a").await, "import a.jsonl").await;
+    assert_eq!(text_of(&cluster, "a").await, "corrected");
+    assert_says(&said.unwrap(), &["1 filing not taken"]);
+}
+
+#[tokio::test]
+async fn a_resumed_import_undoes_no_correction_and_a_new_one_replaces_all() {
+    let (cluster, desk, line) = (Cluster::start().await, Desk::new(), "import first.jsonl second.jsonl");
+    let held = async || {
+        let vector = held_in(&cluster, "dense", "5").await["vector"][0].as_f64().unwrap().round();
+        json!([text_of(&cluster, "700").await, text_of(&cluster, "last").await, vector])
+    };
+    import_while_a_file_goes_away(&cluster, &desk, numbered(2000)).await;
+    cluster.write("keyword", json!([correction("700"), correction("last")])).await;
+    cluster.write("dense", json!([{"op": "put", "id": "5", "revision": 1, "vector": [1, 0, 0, 0]}])).await;
+    let said = desk.run(&cluster, line).await.unwrap();
+    assert_eq!(held().await, json!(["corrected", "corrected", 1.0]));
+    assert_says(&said, &["3 filings not taken", "once more"]);
+    assert!(!desk.run(&cluster, line).await.unwrap().contains("not taken"));
+    assert_eq!(held().await, json!(["right", "right", 0.0]));
+}
+
+#[tokio::test]
+async fn a_new_text_file_and_a_redaction_beat_a_late_put_that_began_before_them() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    fs::write(desk.path().join("order.txt"), "corrected").unwrap();
+    for (revision, line) in [(1, "import order.txt"), (2, "import order.txt --redact --revision 2")] {
+        let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+        assert_eq!(desk.json(&cluster, line).await["written"]["keyword"], 1);
+        let draft = json!({"op": "put", "id": "order.txt", "revision": revision, "text": "draft"});
+        cluster.try_write("keyword", json!({"ops": [draft], "stamp": stamp})).await.unwrap();
+        assert_eq!(text_of(&cluster, "order.txt").await, "corrected", "{line}");
+    }
+}
+
+#[tokio::test]
+async fn a_redaction_is_no_repeat_once_another_writer_has_put_its_revision() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    for (index, key, secret, clean) in [
+        ("keyword", "text", json!("Jane Doe"), json!("a minor")),
+        ("dense", "vector", json!([1, 0, 0, 0]), json!([0, 1, 0, 0])),
+    ] {
+        cluster.write("keyword", json!([correction(index)])).await;
+        desk.write("clean.jsonl", [json!({"id": index, "revision": 2, key: clean})]);
+        for _ in 0..3 {
+            desk.run(&cluster, "import clean.jsonl --redact").await.unwrap();
+        }
+        for content in [secret, clean] {
+            cluster.write(index, json!([{"op": "put", "id": index, "revision": 2, key: content}])).await;
+        }
+        for _ in 0..2 {
+            assert_says(
+                &desk.run(&cluster, "import clean.jsonl --redact").await.unwrap_err(),
+                &["give it revision 3"],
+            );
+        }
+    }
+}
