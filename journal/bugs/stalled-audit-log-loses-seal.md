@@ -12,6 +12,7 @@ A gateway reserves room in its log file, so deletes go on for a while on a full 
 Making the seal first and withholding only the confirmation was rejected. A sweep's retry does not list again what it has deleted, so those events would never be written.
 
 **Tests.** `a_gateway_whose_log_is_stalled_refuses_deletes_and_nothing_else` and `a_quieter_level_leaves_the_audit_log_on` failed without the fix.
+The tester's script filled the pipe with deletes and required each to be confirmed, which is this very bug. Its copy in `tests/bugs/fixed` stops filling at the first refusal.
 
 **Cost.** Availability: with no gateway whose log works, nothing can be sealed. The reserve takes up to 16 MiB of disk.
 

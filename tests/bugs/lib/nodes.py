@@ -124,6 +124,10 @@ class Cluster:
                 return True
             time.sleep(0.2)
 
+    def open(self):
+        self.must("GET", "/v1/status")
+        subprocess.run([BIN, "open", "--url", "http://" + self.gateways[0].http], check=True, timeout=60)
+
     def call(self, method, path, body=None, gateway=0, timeout=40):
         """(status, answer); status 0 if there was no answer."""
         links = self.local.__dict__.setdefault("links", {})
