@@ -140,11 +140,15 @@ fn a_name_whose_ends_are_unclear_is_refused() {
 
 #[test]
 fn without_an_operator_a_name_stays_words() {
-    for name in ["Roe v. Wade", "brown v. board of education", "(see Roe v. Wade) and its progeny"] {
+    for name in [
+        "Roe v. Wade",
+        "brown v. board of education",
+        "(see Roe v. Wade) and its progeny",
+        "Baltimore & Ohio R. Co. v. United States",
+    ] {
         assert!(!parse(name).binds(), "{name}");
     }
     for caption in [
-        "Baltimore & Ohio R. Co. v. United States",
         "Musick, Peeler & Garrett v. Employers Ins. of Wausau",
         "RUST v. SULLIVAN, SECRETARY OF HEALTH AND HUMAN SERVICES",
     ] {

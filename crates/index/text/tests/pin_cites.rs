@@ -138,3 +138,24 @@ fn a_hold_of_0_4_0_keeps_its_passages_and_pages() {
     let found = Vec::from_iter(found.iter().map(|it| (&it.text[..9], it.page.as_deref())));
     assert_eq!(found, [("A warrant", Some("560")), ("A warrant", Some("137"))]);
 }
+
+proptest::proptest! {
+    #[test]
+    fn any_signs_give_passages_that_are_slices_and_apart(
+        pieces in proptest::collection::vec(
+            proptest::sample::select(&[
+                "lien", "lien ", "so ", " ", "-", "-\n", "\n\n", "*", "*5", "*6 ", "*6A", "[", "]", "[1]", "1", "¹", "†", "é", "契約",
+                "at ", "NOTES", "FN", ".", "'", "~",
+            ][..]),
+            0..150,
+        ),
+    ) {
+        let text = Vec::from_iter(written_out(&pieces.concat()).chars());
+        let mut found = passages("lien AND (so OR 5 OR 契)", &pieces.concat(), 10);
+        found.sort_by_key(|it| it.place.start);
+        assert!(found.windows(2).all(|pair| pair[0].place.end <= pair[1].place.start));
+        for Passage { text: quoted, place, .. } in found {
+            assert_eq!(String::from_iter(&text[place.start as usize..place.end as usize]), quoted);
+        }
+    }
+}

@@ -247,3 +247,11 @@ fn footnotes_end_where_their_page_does() {
         assert!(!finds("immuargument") && !finds("\"immu argument\""), "{text}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the word is missed")]
+fn a_bracketed_word_that_is_hyphenated_at_a_line_end_is_found_whole() {
+    let query = tidemark_text::Query::parse("qualified", tidemark_text::Syntax::Legal).unwrap();
+    assert!(query.matches("has [q]ualified immunity") && query.matches("has quali-\nfied immunity"));
+    assert!(query.matches("has [q]uali-\nfied immunity"), "the word is missed");
+}
