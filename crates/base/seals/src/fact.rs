@@ -4,8 +4,9 @@ use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use serde::{Deserialize, Serialize};
+use tidemark_core::{Filter, Revision, Scalar, limits::MAX_REVISION};
 
-use crate::{EndedOrder, StandingOrder, Veil, order::short_hash};
+use crate::{EndedOrder, RuleId, StandingOrder, Veil, order::short_hash};
 
 /// No text of an earlier release has a colon.
 const PREFIX: &str = "f:";
@@ -23,6 +24,29 @@ pub enum Fact {
 pub struct InvalidFact;
 
 impl Fact {
+    /// Whether a cluster could have made it. A checksum shows only that it has not changed since someone wrote it.
+    pub(crate) fn is_lawful(&self) -> bool {
+        let is_revision = |revision: Revision| (1..=MAX_REVISION).contains(&revision.0);
+        let is_for_seals = |filter: &Filter| {
+            let mut values = filter.0.iter().flat_map(|(_, condition)| condition.scalars());
+            !filter.is_only_for_searches()
+                && !values.any(|it| matches!(it, Scalar::Float(it) if !it.is_finite()))
+        };
+        match self {
+            Self::Veil(veil) => is_revision(veil.version.revision),
+            Self::Standing(StandingOrder { order, .. }) => {
+                is_revision(order.extent.through())
+                    && !order.filter.0.is_empty()
+                    && is_for_seals(&order.filter)
+                    && order.rule() == RuleId::of(&order.filter)
+            }
+            Self::Ended(EndedOrder { filter, through, .. }) => {
+                let conditions = filter.lists().len() + filter.ranges().0.len();
+                is_revision(*through) && conditions > 0 && is_for_seals(filter.ranges())
+            }
+        }
+    }
+
     fn checksum(&self) -> [u8; 4] {
         (short_hash(self) as u32).to_le_bytes()
     }
@@ -41,7 +65,7 @@ impl FromStr for Fact {
     fn from_str(text: &str) -> Result<Self, InvalidFact> {
         let bytes = BASE64.decode(text.strip_prefix(PREFIX).ok_or(InvalidFact)?).map_err(|_| InvalidFact)?;
         match postcard::take_from_bytes::<(Self, [u8; 4])>(&bytes) {
-            Ok(((fact, checksum), [])) if checksum == fact.checksum() => Ok(fact),
+            Ok(((fact, checksum), [])) if checksum == fact.checksum() && fact.is_lawful() => Ok(fact),
             _ => Err(InvalidFact),
         }
     }
@@ -49,9 +73,36 @@ impl FromStr for Fact {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{DocKey, Revision};
+    use tidemark_core::{Condition, DocKey, Timestamp};
 
     use super::*;
+    use crate::{Extent, SealOrder};
+
+    #[test]
+    fn a_fact_that_no_cluster_could_make_is_refused_despite_its_checksum() {
+        let order = |conditions: &[Condition], extent| {
+            let filter = Filter(conditions.iter().map(|it| ("title".into(), it.clone())).collect());
+            StandingOrder::foreign(SealOrder::new(filter.into(), extent, Timestamp(0), 7))
+        };
+        let is = |value| [Condition::AnyOf(vec![Scalar::Float(value)])];
+        let reads = |fact: Fact| fact.to_string().parse::<Fact>().is_ok();
+        let mut lawful = order(&is(1.5), Extent::Forever);
+        assert!(reads(Fact::Ended(lawful.ended())) && reads(Fact::Standing(lawful.clone())));
+        lawful.order.id.rule.0 += 1;
+        assert!(!reads(Fact::Standing(lawful)));
+        for unlawful in [
+            order(&[], Extent::Forever),
+            order(&[Condition::Words("roe".into())], Extent::Forever),
+            order(&[Condition::Not(Filter::default())], Extent::Forever),
+            order(&is(f64::NAN), Extent::Through(Revision(0))),
+            order(&is(1.5), Extent::Through(Revision(MAX_REVISION + 1))),
+        ] {
+            assert!(!reads(Fact::Ended(unlawful.ended())) && !reads(Fact::Standing(unlawful)));
+        }
+        for revision in [0, MAX_REVISION + 1] {
+            assert!(!reads(Fact::Veil(Veil::whole(DocKey::of("a"), Revision(revision)))));
+        }
+    }
 
     #[test]
     fn a_fact_reads_back_unless_it_is_cut_or_changed() {

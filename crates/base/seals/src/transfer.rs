@@ -80,7 +80,7 @@ impl FromStr for ExportedFact {
             Ok(rule @ Fact::Standing(_)) => rule,
             _ => Fact::Ended(past_seal(text).ok_or(InvalidFact)?.into()),
         };
-        Ok(Self::new(fact, None))
+        if fact.is_lawful() { Ok(Self::new(fact, None)) } else { Err(InvalidFact) }
     }
 }
 
