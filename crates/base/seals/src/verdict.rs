@@ -267,7 +267,10 @@ impl EndedOrder {
     /// If a sweep passed over the cited row, the filing had left the docket by then, and a later match is a return. Any
     /// other filing that still matches is taken to have stayed, and to have been filed after the order.
     fn is_cleared_by(&self, cited: &Row, shown: &Row, has_seen_row: bool) -> bool {
-        let is_cited = shown.version.revision == cited.version.revision && shown.fields == cited.fields;
+        // A later put may have the same revision and fields, and a redacted text.
+        let is_cited = shown.version.revision == cited.version.revision
+            && shown.version.stamp <= cited.version.stamp
+            && shown.fields == cited.fields;
         let is_edit =
             shown.version.revision >= cited.version.revision && self.filter.matches_json(shown.fields);
         is_cited || (is_edit && !has_seen_row)

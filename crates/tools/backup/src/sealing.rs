@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidemark_core::{CommitStamp, DocKey, Index, Seals, SlotRange, Veil, View, record::Put};
+use tidemark_core::{CommitStamp, DocKey, Index, PutStamp, Seals, SlotRange, Veil, View, record::Put};
 use tidemark_log::{LogError, Submission};
 use tidemark_seals::{EndedOrder, Kinship, OldCluster, Orders, Row, Source, Verdict};
 use tidemark_wire::{
@@ -29,6 +29,10 @@ pub(crate) struct Sealing<'a> {
     at: CommitStamp,
     /// The veils that the old cluster had at that commit.
     first_veils: BTreeMap<DocKey, Vec<Veil>>,
+    /// What the keyword rows get in place of stamps, if the backup has none. The old cluster has since stamped them by their
+    /// commits, and its veils go by those stamps. This one is no lower than that of any put up to the backup, and is lower
+    /// than every later one.
+    lacking_stamp: Option<PutStamp>,
 }
 
 impl<'a> Sealing<'a> {
@@ -42,7 +46,13 @@ impl<'a> Sealing<'a> {
             first_veils.entry(veil.key).or_default().push(veil);
         }
         let at = CommitStamp { commit: backup.commits().keyword, ..backup.manifest.at.keyword };
-        Ok(Self { cluster, old_cluster, at, first_veils })
+        let manifest = &backup.manifest;
+        let lacking_stamp = manifest.outer_at.is_none().then(|| PutStamp::before(manifest.at.keyword.commit));
+        Ok(Self { cluster, old_cluster, at, first_veils, lacking_stamp })
+    }
+
+    fn stamp(&self, puts: &mut [Put]) {
+        puts.iter_mut().for_each(|put| put.stamp = self.lacking_stamp.unwrap_or(put.stamp));
     }
 
     /// Adds the backup's deletes, veils, orders and ends to the cluster. Doing so again changes nothing.
@@ -100,7 +110,8 @@ impl<'a> Sealing<'a> {
 
     /// Saves the keyword puts that the cluster's orders admit. Each of the others gets a veil, and a removal that keeps out
     /// the texts which it had replaced.
-    async fn submit_judged(&self, submission: Submission) -> Result<CommitStamp> {
+    async fn submit_judged(&self, mut submission: Submission) -> Result<CommitStamp> {
+        self.stamp(&mut submission.puts);
         loop {
             let orders = self.cluster.seal_orders().await?;
             let mut judged = Submission { screened: Some(orders.standing.version), ..submission.clone() };
@@ -131,7 +142,8 @@ impl<'a> Sealing<'a> {
             return Ok(());
         }
         let orders = Orders::restored(standing, ended);
-        let veil = async |puts: Vec<Put>| {
+        let veil = async |mut puts: Vec<Put>| {
+            self.stamp(&mut puts);
             let verdicts = self.judge(&orders, &puts).await?;
             self.send_veils(verdicts.into_values().flat_map(|verdict| verdict.veils).collect()).await
         };

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
-use tidemark_core::{Commit, CommitStamp, DocKey, Index, PerIndex, PutStamp, PutVersion, Timestamp};
+use tidemark_core::{
+    Commit, CommitStamp, DocKey, Index, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil,
+};
 use tidemark_seals::{Citation, Orders, Row, Seals, Source};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
@@ -32,6 +34,29 @@ struct Case {
     /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
     kept_through: PerIndex<Option<Timestamp>>,
     parted_at: Option<Commit>,
+    origin: Origin,
+}
+
+/// Where a receipt lies in this cluster's history. Those of 0.3.0 and earlier have no stamps, so this must place their hits.
+#[derive(Clone, Copy)]
+struct Origin {
+    /// The receipt's keyword commit, as clients saw it.
+    commit: Commit,
+    /// What a restore has added to this cluster's numbers.
+    offset: u64,
+    is_inherited: bool,
+}
+
+impl Origin {
+    /// The highest stamp that this cluster can have for a cited row. None if a veil may cover the row, and nothing can tell.
+    fn stamp(self, cited: Revision, veils: &[Veil]) -> Option<PutStamp> {
+        match self.commit.0.checked_sub(self.offset).filter(|_| !self.is_inherited) {
+            // The rows of those releases are stamped by the log's own numbers.
+            Some(own) => Some(PutStamp::before(Commit(own))),
+            None if veils.iter().any(|veil| veil.version.revision == cited && !veil.spares_earlier) => None,
+            None => Some(PutStamp::before(self.commit.max(Commit(self.offset)))),
+        }
+    }
 }
 
 impl Case {
@@ -41,8 +66,8 @@ impl Case {
         let standing = &self.standings[place];
         let key = DocKey::of(&hit.id);
         let stage = &self.stages.keyword;
-        // The receipts of earlier releases have no stamps.
-        let stamp = self.stamps.get(place).copied().unwrap_or(PutStamp::before(stage.commit));
+        let unstated = || self.origin.stamp(hit.revisions.keyword, &standing.veils);
+        let Some(stamp) = self.stamps.get(place).copied().or_else(unstated) else { return false };
         let cited = Row {
             key,
             version: PutVersion { revision: hit.revisions.keyword, stamp },
@@ -100,7 +125,13 @@ impl Gateway {
         let is_after_backup =
             key.losses.backup().is_some_and(|backup| backup.keyword < stages.keyword.commit_time);
         let parted_at = is_after_backup.then(|| views.numbering().outer(Index::Keyword, Commit(1)));
-        let case = Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, parted_at });
+        let origin = Origin {
+            commit: stages.keyword.commit,
+            offset: views.numbering().offsets.keyword,
+            is_inherited: key.losses.backup().is_some(),
+        };
+        let case =
+            Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, parted_at, origin });
 
         let judged = case.clone();
         let judge = move || {
@@ -147,5 +178,29 @@ impl Gateway {
             }
         }
         Ok(opened)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{Condition, Filter, MatchedValues, Scalar};
+
+    use super::*;
+
+    #[test]
+    fn an_unstamped_hit_passes_a_veil_only_if_it_surely_came_after_the_veiled_put() {
+        const OFFSET: u64 = 1 << 50;
+        let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Integer(7)]))]);
+        let version = |stamp| PutVersion { revision: Revision(1), stamp };
+        let is_shown = |commit, is_inherited, veiled| {
+            let veils =
+                [Veil::new(DocKey::of("a"), version(veiled), MatchedValues::of(&filter, r#"{"docket": 7}"#))];
+            let stamp =
+                Origin { commit: Commit(commit), offset: OFFSET, is_inherited }.stamp(Revision(1), &veils);
+            stamp.is_some_and(|stamp| !veils[0].covers(version(stamp), || "{}"))
+        };
+        let born_in_20 = PutStamp::before(Commit(20));
+        assert_eq!([19, 21].map(|commit| is_shown(OFFSET + commit, false, born_in_20)), [false, true]);
+        assert_eq!([PutStamp::ZERO, born_in_20].map(|veiled| is_shown(21, true, veiled)), [false, false]);
     }
 }
