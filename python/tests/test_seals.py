@@ -46,3 +46,11 @@ def test_a_seal_names_the_filings_that_it_cannot_judge(client):
 def test_a_seal_without_an_extent_is_refused(client):
     with pytest.raises(ApiError, match="either"):
         client.seal({"docket": "three"}, through=None)
+
+
+def test_a_writer_names_a_put_that_a_rule_may_mean_and_delivers_the_rest(client):
+    client.seal({"docket": "24-cv-7"}, through="forever")
+    doubtful, public = (Put(id, 1, text="x", fields={"docket": id}) for id in ("24-CV-7", "24-cv-8"))
+    with pytest.raises(TidemarkError, match="'24-CV-7'], 1 in all"):
+        client.writer("keyword").write([doubtful, public])
+    assert readable(client, doubtful.id, public.id) == [public.id]

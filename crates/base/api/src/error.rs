@@ -18,6 +18,8 @@ pub enum ErrorCode {
     NotFound,
     /// `at` or `cursor` is older than `session`.
     SessionAhead,
+    /// A seal by filter holds, but has left filings that it might have meant.
+    ValuesInDoubt,
     /// The commit is no longer kept.
     ViewExpired,
     IndexLagging,
@@ -37,7 +39,7 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::SessionAhead => 409,
+            Self::SessionAhead | Self::ValuesInDoubt => 409,
             Self::ViewExpired => 410,
             Self::TooLarge => 413,
             Self::IndexLagging | Self::Overloaded | Self::HoldBudget => 429,

@@ -17,6 +17,12 @@ impl ValueHash {
         Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
+    /// A day's own hash stands for its times too, and those may lie outside a range that the day is in. No spelled value
+    /// begins with a space.
+    fn of_bare_day(field: &str, day: &str) -> Self {
+        Self::of(field, &format!(" {day}"))
+    }
+
     /// For each condition of the filter, a value of the fields that meets it.
     pub(crate) fn meeting(
         filter: &Filter,
@@ -24,7 +30,13 @@ impl ValueHash {
     ) -> impl Iterator<Item = Option<Self>> {
         filter.0.iter().map(|(field, condition)| {
             let values = Scalar::all_of(fields.get(field)?);
-            Some(Self::of(field, &condition.met_by(&values)?.spelled()))
+            let value = condition.met_by(&values)?;
+            let is_bounded_by_time = || {
+                matches!(condition, Condition::Range(..))
+                    && condition.scalars().into_iter().any(Scalar::is_time)
+            };
+            let hash = if value.is_day() && is_bounded_by_time() { Self::of_bare_day } else { Self::of };
+            Some(hash(field, &value.spelled()))
         })
     }
 
@@ -36,6 +48,7 @@ impl ValueHash {
                 let spelled = value.spelled();
                 let day = spelled.get(..DAY_BYTES).filter(|day| Scalar::Text((*day).into()).names(&value));
                 hashes.extend(day.into_iter().chain([&*spelled]).map(|name| Self::of(field, name)));
+                hashes.extend(value.is_day().then(|| Self::of_bare_day(field, &spelled)));
             }
         }
         hashes

@@ -7,6 +7,7 @@ mod filter;
 mod hashed_filter;
 mod index;
 mod lift;
+pub mod likeness;
 pub mod limits;
 mod models;
 mod numbering;

@@ -131,6 +131,8 @@ impl Seals<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Bound;
+
     use super::*;
     use crate::{Condition, Scalar};
 
@@ -165,6 +167,23 @@ mod tests {
                 expected,
                 "{row:?} {docket}"
             );
+        }
+    }
+
+    #[test]
+    fn a_day_that_met_a_range_of_times_does_not_stand_for_its_times() {
+        let [day, afternoon] =
+            ["2024-03-05", "2024-03-05T15:00:00Z"].map(|it| format!(r#"{{"filed": "{it}"}}"#));
+        let before =
+            |end: &str| Condition::Range(Bound::Unbounded, Bound::Excluded(Scalar::Text(end.into())));
+        for (condition, expected) in [
+            (before("2024-03-05T12:00:00Z"), [true, false]),
+            (before("2024-03-06"), [true, true]),
+            (Condition::AnyOf(vec![Scalar::Text("2024-03-05".into())]), [true, true]),
+        ] {
+            let matched = MatchedValues::of(&Filter(vec![("filed".into(), condition)]), &day);
+            let veil = Veil::new(DocKey::default(), version(1, 5), matched);
+            assert_eq!([&day, &afternoon].map(|fields| veil.covers(version(1, 6), || fields)), expected);
         }
     }
 

@@ -35,7 +35,7 @@ pub enum OrderChange {
     Place { filter: Arc<Filter>, extent: Extent, nonce: u64 },
     /// Ends the sweeps of those of these orders that still stand.
     NoteSwept(Vec<OrderId>),
-    /// Ends every order that makes up a rule.
+    /// Ends every order that makes up a rule. Only in the logs of earlier releases.
     Lift(RuleId),
     /// Adds the orders and ends of another cluster, or of lost commits. Repeating it changes nothing.
     Unite { standing: Vec<StandingOrder>, ended: Vec<EndedOrder>, kinship: Kinship },
@@ -46,6 +46,10 @@ pub enum OrderChange {
     /// Adds ends as [`Self::Unite`] does, where writers may deliver history that they covered. It is refused while analysts
     /// can read an index whose writers are behind `began`. Puts that were tested before it must be tested again.
     ImportEnds { ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp },
+    /// Ends those of these orders that still stand. It is refused if none does.
+    LiftOrders(Vec<OrderId>),
+    /// Adds orders and ends as [`Self::Unite`] does, but on a caller's word. It is no import, so it begins no refill.
+    Record { standing: Vec<StandingOrder>, ended: Vec<EndedOrder>, kinship: Kinship },
 }
 
 /// How far the commit numbers of united orders hold here.
@@ -213,13 +217,11 @@ impl OrderBook {
                 self.standing_edition = now.edition;
                 Ok(())
             }
-            OrderChange::Lift(rule) => {
-                let ends = Vec::from_iter(self.rule(*rule).map(StandingOrder::ended));
-                ends.first().ok_or(Refused::NoSuchRule)?;
-                self.check_room_for_ends()?;
-                ends.into_iter().for_each(|end| self.insert_ended(end, now));
-                Ok(())
-            }
+            OrderChange::Lift(rule) => self.lift(self.rule(*rule).map(StandingOrder::ended).collect(), now),
+            OrderChange::LiftOrders(ids) => self.lift(
+                ids.iter().filter_map(|id| self.standing.get(id)).map(StandingOrder::ended).collect(),
+                now,
+            ),
             OrderChange::ImportEnds { ended, kinship, began } => {
                 if now.shown_through.is_some_and(|reached| reached < *began) {
                     return Err(Refused::WritersBehind);
@@ -229,7 +231,8 @@ impl OrderBook {
                 self.standing_edition = now.edition;
                 ended.iter().try_for_each(|order| self.unite_ended(order, *kinship, now))
             }
-            OrderChange::Unite { standing, ended, kinship } => {
+            OrderChange::Unite { standing, ended, kinship }
+            | OrderChange::Record { standing, ended, kinship } => {
                 ended.iter().try_for_each(|order| self.unite_ended(order, *kinship, now))?;
                 standing.iter().try_for_each(|order| self.unite_standing(order, *kinship, now))
             }
@@ -264,6 +267,13 @@ impl OrderBook {
             self.check_room_for_ends()?;
         }
         self.insert_standing(StandingOrder { is_own: true, ..StandingOrder::foreign(order) }, now)
+    }
+
+    fn lift(&mut self, ends: Vec<EndedOrder>, now: Moment) -> Result<(), Refused> {
+        ends.first().ok_or(Refused::NoSuchRule)?;
+        self.check_room_for_ends()?;
+        ends.into_iter().for_each(|end| self.insert_ended(end, now));
+        Ok(())
     }
 
     pub(crate) fn note_swept(&mut self, id: OrderId, now: Moment) {

@@ -108,8 +108,7 @@ impl EndedOrder {
     pub fn ends(&self, order: &SealOrder) -> bool {
         let End::Earlier(past) = self.end else { return self.id == order.id };
         let is_lift = self.through == Extent::Forever.through() && past.swept_before.is_some();
-        let is_earlier_rule = order.id.nonce == short_hash(&order.created);
-        is_lift && is_earlier_rule && self.id.rule == order.rule() && order.created <= past.ended
+        is_lift && order.is_earlier_rule() && self.id.rule == order.rule() && order.created <= past.ended
     }
 }
 

@@ -15,6 +15,7 @@
 
 mod book;
 mod conversions;
+mod doubt_index;
 pub mod earlier;
 mod fact;
 mod filter_index;

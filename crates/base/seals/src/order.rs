@@ -10,7 +10,7 @@ use tidemark_core::{Commit, Filter, HashedFilter, Revision, Timestamp, limits::M
 
 use crate::earlier::PastEnd;
 
-/// A hash of a filter. It is a rule's public name, so a rule that is made twice is listed once.
+/// A hash of a filter. A rule's [public id](crate::Orders::public_id) begins with it, so a rule that is made twice is listed once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RuleId(pub(crate) u64);
 
@@ -39,8 +39,9 @@ impl fmt::Display for RuleId {
 impl FromStr for RuleId {
     type Err = ParseIntError;
 
+    /// Takes a public id too.
     fn from_str(text: &str) -> Result<Self, ParseIntError> {
-        u64::from_str_radix(text, 16).map(Self)
+        u64::from_str_radix(text.split_once('-').map_or(text, |(rule, _)| rule), 16).map(Self)
     }
 }
 
@@ -87,6 +88,11 @@ impl SealOrder {
     /// The order for a rule of 0.3.0 or earlier. A cluster, its backups and its files all arrive at the same id.
     pub fn of_earlier_rule(filter: Arc<Filter>, created: Timestamp) -> Self {
         Self::new(filter, Extent::Forever, created, short_hash(&created))
+    }
+
+    /// Whether it is such an order. An import gives it another `created`, and then this can't tell.
+    pub(crate) fn is_earlier_rule(&self) -> bool {
+        self.id.nonce == short_hash(&self.created)
     }
 
     pub fn rule(&self) -> RuleId {

@@ -6,11 +6,12 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 use tidemark_core::{Filter, Scalar, ValueHash};
 
 use crate::{
-    Conversions, EndedOrder, Fact, MatchedValues, OrderId, RulesVersion, StandingOrder,
-    filter_index::FilterIndex,
+    Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, RuleId, RulesVersion, StandingOrder,
+    doubt_index::DoubtIndex, filter_index::FilterIndex,
 };
 
 /// Differs after any change to a list of orders, so that a caller who has the list is not sent it again. An empty book's is 0.
@@ -27,6 +28,17 @@ impl Orders {
     pub fn edition(&self) -> Edition {
         // One commit may change both lists, and give them the same edition.
         self.standing.edition ^ self.ended.edition.rotate_left(1)
+    }
+
+    /// The id by which users list and lift a rule. Once a rule with its filter has ended, it names the very order, so that a
+    /// late copy of that lift finds nothing.
+    pub fn public_id(&self, OrderId { rule, nonce }: OrderId) -> String {
+        let ended = &self.ended.orders;
+        let same = ended[ended.partition_point(|it| it.id.rule < rule)..].iter();
+        match same.take_while(|it| it.id.rule == rule).any(|it| it.through == Extent::Forever.through()) {
+            true => format!("{rule}-{nonce:016x}"),
+            false => rule.to_string(),
+        }
     }
 
     pub fn facts(&self) -> impl Iterator<Item = Fact> {
@@ -50,8 +62,10 @@ pub struct StandingOrders {
 #[derive(Debug)]
 struct StandingIndex {
     filters: FilterIndex,
-    /// The orders that 0.2.0 may have made of a long whole number, of which it kept only the nearest double.
-    rounded: Vec<usize>,
+    doubts: DoubtIndex,
+    /// The orders that 0.2.0 may have made of a long whole number, of which it kept only the nearest double. Each has the
+    /// fields of those numbers.
+    rounded: Vec<(usize, Vec<String>)>,
 }
 
 impl StandingOrders {
@@ -86,21 +100,41 @@ impl StandingOrders {
         let mut found = index.filters.candidates(&fields);
         found.retain(|&place| filter(place).matches(&fields));
         if !index.rounded.is_empty() {
-            let rounded = serde_json::from_str(json).unwrap_or_default();
-            let is_missed =
-                |&&place: &&usize| filter(place).matches(&rounded) && !filter(place).matches(&fields);
-            found.extend(index.rounded.iter().filter(is_missed));
+            let rounded: Map<String, Value> = serde_json::from_str(json).unwrap_or_default();
+            for (place, names) in index.rounded.iter().filter(|(place, _)| !filter(*place).matches(&fields)) {
+                let mut fields = fields.clone();
+                fields
+                    .extend(names.iter().filter_map(|name| Some((name.clone(), rounded.get(name)?.clone()))));
+                found.extend(filter(*place).matches(&fields).then_some(*place));
+            }
         }
         found.into_iter().map(|place| &self.orders[place]).collect()
     }
 
+    /// A rule that would match the fields by another reading of their values, unless some rule surely does.
+    pub fn doubting(&self, json: &str) -> Option<RuleId> {
+        let fields = Filter::read_fields(json);
+        let candidates = self.index.get_or_init(|| self.build_index()).doubts.candidates(&fields);
+        let rule = candidates
+            .into_iter()
+            .map(|place| &self.orders[place].order)
+            .find(|it| it.filter.may_match(&fields))?;
+        (!self.matching(json).iter().any(|it| it.order.is_rule())).then(|| rule.rule())
+    }
+
     fn build_index(&self) -> StandingIndex {
         let filters = self.iter().map(|it| &*it.order.filter).enumerate();
-        let rounded = filters.clone().filter(|(_, filter)| {
-            filter.0.iter().flat_map(|(_, condition)| condition.scalars()).any(Scalar::may_be_rounded)
-        });
+        let may_be_old =
+            |it: &StandingOrder| it.order.is_rule() && (!it.is_own || it.order.is_earlier_rule());
+        let rounded =
+            filters.clone().filter(|&(place, _)| may_be_old(&self.orders[place])).map(|(place, filter)| {
+                let long =
+                    filter.0.iter().filter(|(_, it)| it.scalars().into_iter().any(Scalar::may_be_rounded));
+                (place, Vec::from_iter(long.map(|(name, _)| name.clone())))
+            });
         StandingIndex {
-            rounded: rounded.map(|(place, _)| place).collect(),
+            rounded: rounded.filter(|(_, names)| !names.is_empty()).collect(),
+            doubts: DoubtIndex::new(filters.clone().filter(|&(place, _)| self.orders[place].order.is_rule())),
             filters: FilterIndex::new(filters),
         }
     }
@@ -190,5 +224,19 @@ mod tests {
         assert_eq!(matches(Scalar::Float(case.parse().unwrap()), case), 1);
         assert_eq!(matches(Scalar::Text(case.into()), case), 1);
         assert_eq!(matches(Scalar::Text(case.into()), "9400111899223197428491"), 0);
+    }
+
+    #[test]
+    fn a_rule_that_is_made_here_rounds_nothing_and_no_rule_rounds_another_field() {
+        let is = |field: &str, value| (field.to_owned(), Condition::AnyOf(vec![value]));
+        let matches = |conditions, is_own| {
+            let order = SealOrder::new(Arc::new(Filter(conditions)), Extent::Forever, Timestamp(5), 1);
+            let rule = StandingOrder { is_own, ..StandingOrder::foreign(order) };
+            let orders = StandingOrders::new(RulesVersion::default(), 1, vec![rule]);
+            orders.matching(r#"{"amount": 1e30, "case": 18446744073709551617}"#).len()
+        };
+        assert_eq!(matches(vec![is("case", Scalar::Float(2f64.powi(64)))], true), 0);
+        let neighbour = is("case", Scalar::Text("18446744073709551616".into()));
+        assert_eq!(matches(vec![is("amount", Scalar::Float(1e30)), neighbour], false), 0);
     }
 }

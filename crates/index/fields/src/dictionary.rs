@@ -9,14 +9,14 @@ use std::{
 };
 
 use tidemark_core::{
-    Between, Condition, Filter, Scalar,
+    Between, Condition, Filter, Scalar, likeness,
     spelling::{self, DAY_BYTES},
 };
 
 use tidemark_segment::Stopped;
 use tidemark_text::{Query, Syntax};
 
-use crate::{FieldWords, compound::Compound, likeness, segment::Field, term};
+use crate::{FieldWords, compound::Compound, segment::Field, term};
 
 /// The terms for each of [`Shapes::starts`].
 const SPACING: usize = 8;
@@ -131,12 +131,11 @@ impl<'f> Sought<'f> {
 
 impl<'f> SoughtValue<'f> {
     fn new(value: &'f Scalar) -> Self {
-        let spelled = value.spelled();
         Self {
             value,
             typed: value.typed().map(|typed| term::of_scalar(&typed)),
-            is_day: spelled.len() == DAY_BYTES && spelling::day(&spelled).is_some(),
-            text: term::of_scalar(&Scalar::Text(spelled)),
+            is_day: value.is_day(),
+            text: term::of_scalar(&Scalar::Text(value.spelled())),
         }
     }
 }
@@ -271,12 +270,8 @@ impl Search<'_> {
 
     fn doubtful_values(&mut self, values: &[SoughtValue<'_>]) {
         let sought = BTreeSet::from_iter(values.iter().map(|value| likeness::plain(term::text(&value.text))));
-        // A stored number or boolean has lost its spelling, so 12.5 may have been `12.50`, and true `TRUE`.
-        for spelled in &sought {
-            let flag = spelled.to_ascii_lowercase().parse().ok().map(Scalar::Bool);
-            if let Some(term) = flag.or_else(|| Scalar::of_numeral(spelled)).as_ref().map(term::of_scalar) {
-                self.found.push(self.below(&term)..self.through(&term, usize::MAX));
-            }
+        for term in sought.iter().filter_map(|plain| likeness::typed(plain)).map(|it| term::of_scalar(&it)) {
+            self.found.push(self.below(&term)..self.through(&term, usize::MAX));
         }
         self.test(Self::other_texts(self.shapes), |own| {
             let own = own.spelled();

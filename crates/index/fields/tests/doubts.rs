@@ -26,6 +26,8 @@ fn verdicts(condition: Condition, values: &[&str]) -> String {
     assert_eq!(segment.matcher_of(&Sought::new(&filter, &|| false)).unwrap().rows(), matching);
     let verdict = |row: usize| {
         assert_eq!(filter.matches_json(&rows[row]), matching[row], "{}", rows[row]);
+        let may_match = filter.may_match(&Filter::read_fields(&rows[row]));
+        assert_eq!(may_match, matching[row] || in_doubt[row], "{}", rows[row]);
         match (matching[row], in_doubt[row]) {
             (true, false) => '+',
             (false, true) => '?',
@@ -152,9 +154,9 @@ fn a_range_tells_numbers_of_over_38_digits_apart() {
 #[test]
 fn a_boolean_is_in_doubt_for_a_spreadsheets_spelling() {
     let flags = ["true", "false", r#""TRUE""#, r#""true""#, "1"];
-    assert_eq!(verdicts(is(json!("TRUE")), &flags), "?-+--");
+    assert_eq!(verdicts(is(json!("TRUE")), &flags), "?-+?-");
     assert_eq!(verdicts(is(json!("False")), &flags), "-?---");
-    assert_eq!(verdicts(is(json!(true)), &flags), "+--+-");
+    assert_eq!(verdicts(is(json!(true)), &flags), "+-?+-");
 }
 
 #[test]
@@ -166,6 +168,13 @@ fn a_docket_with_commas_or_other_dashes_is_in_doubt() {
     let dockets = [r#""24-1138""#, r#""24–1138""#];
     assert_eq!(verdicts(is(json!("24-1138")), &dockets), "+?");
     assert_eq!(verdicts(is(json!("24–1138")), &dockets), "?+");
+}
+
+#[test]
+fn a_value_in_other_letter_case_is_in_doubt() {
+    let dockets = [r#""24-cv-7""#, r#""24-CV-7""#, r#""24–Cv–7; 24-cv-8""#, r#""24-CR-7""#];
+    assert_eq!(verdicts(is(json!("24-cv-7")), &dockets), "+??-");
+    assert_eq!(verdicts(is(json!("MUÑOZ")), &[r#""Muñoz""#, r#""Munoz""#]), "?-");
 }
 
 #[test]

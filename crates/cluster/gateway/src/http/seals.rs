@@ -57,8 +57,10 @@ async fn add_seal_rule(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Write(Index::Keyword)).await?;
     let rule: api::SealRuleRequest = service.parse(body).await?;
     let landing = api::Landing { session: rule.session, land_within: rule.land_within };
-    let add =
-        service.gateway.within(Index::Keyword, landing, async |gateway| gateway.add_seal_rule(rule).await);
+    let is_admin = key.has_any(&[Role::Admin]);
+    let add = service
+        .gateway
+        .within(Index::Keyword, landing, async |gateway| gateway.add_seal_rule_as(rule, is_admin).await);
     done(&add.instrument(caller(&key)).await?)
 }
 

@@ -22,6 +22,7 @@ use crate::{
         Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Unsaved, Upload, apply_stamp, look_for_rivals,
         with_other_content,
     },
+    seals::Unstored,
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -40,6 +41,7 @@ fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> W
         commit_time: stamp.time,
         session: session_after(session, index, commit),
         superseded: None,
+        withheld: BTreeMap::new(),
     }
 }
 
@@ -105,7 +107,8 @@ impl Gateway {
         let counts = (submission.puts.len(), submission.deletes.len());
         let mut batch = Arc::new(submission);
         let outcome = save_unless_rivalled(services, index, &mut batch, deletes).await;
-        let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
+        let (stamp, Unstored { erased, withheld }) =
+            outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit, head).await;
         self.counters().count_saved(index, counts);
         let superseded = match (wait == Wait::Searchable).then_some(&batch.puts) {
@@ -119,9 +122,16 @@ impl Gateway {
                     ))
                 })?)
             }
-            None => Some(erased).filter(|ids| !ids.is_empty()),
+            None => {
+                let ids = BTreeSet::from_iter(erased.into_iter().chain(withheld.keys().cloned()));
+                Some(Vec::from_iter(ids)).filter(|ids| !ids.is_empty())
+            }
         };
-        Ok(WriteResponse { superseded, ..saved(views, index, stamp, landing.session.unwrap_or_default().0) })
+        Ok(WriteResponse {
+            superseded,
+            withheld,
+            ..saved(views, index, stamp, landing.session.unwrap_or_default().0)
+        })
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
@@ -144,13 +154,12 @@ impl Gateway {
     }
 }
 
-/// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
 async fn save_unless_rivalled(
     services: &Services,
     index: Index,
     batch: &mut Arc<Submission>,
     deletes: DeleteList,
-) -> Result<(CommitStamp, Vec<String>), ApiError> {
+) -> Result<(CommitStamp, Unstored), ApiError> {
     for attempt in 1.. {
         let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
             services.save_screened(batch, &deletes).await
@@ -159,7 +168,7 @@ async fn save_unless_rivalled(
                 .ingest
                 .save(index, Submission::clone(batch), deletes.clone())
                 .await
-                .map(|it| (it, Vec::new()))
+                .map(|it| (it, Unstored::default()))
         };
         let is_suspect = match outcome {
             Err(Unsaved::TurnedAway { is_suspect }) if attempt < MOST_ATTEMPTS => is_suspect,

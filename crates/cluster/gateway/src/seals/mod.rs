@@ -1,6 +1,7 @@
 //! Seals by filter, and receipts. This module fetches what a verdict needs, and saves what it calls for. The verdicts
 //! themselves are those of [`tidemark_seals`].
 
+mod doubts;
 mod listing;
 mod orders;
 pub mod receipts;
@@ -17,7 +18,7 @@ use tidemark_seals::{Orders, RuleId, StandingOrders};
 use tidemark_wire::Refusal;
 use tokio::time::Instant;
 
-pub use self::sweep::SweepTargets;
+pub use self::{screen::Unstored, sweep::SweepTargets};
 use crate::{error::unavailable, ingest::SUBMIT_TIMEOUT, services::Services};
 
 pub const RULES_IN_DOUBT: &str = "a forced recovery may have lost the lifting of a seal rule. An admin must check \

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use tidemark_api::{
     ApiError, ErrorCode, SealOrderRequest, SealOrderResponse, SealRule, SealRuleList, SealRuleRequest,
     SealRuleResponse, SearchFilter, Sweep, WithholdRequest,
@@ -9,7 +10,7 @@ use tidemark_api::{
 use tidemark_core::{Commit, DocKey, Filter, HashedFilter, Index, PerIndex, Revision, limits::MAX_REVISION};
 use tidemark_log::{LogError, Submission};
 use tidemark_seals::{
-    End, EndedOrder, Extent, Fact, Kinship, OrderChange, OrderId, RuleId, SealOrder, StandingOrder,
+    End, EndedOrder, Extent, Fact, Kinship, OrderChange, OrderId, Orders, RuleId, SealOrder, StandingOrder,
     earlier::{PastSeal, Reach},
 };
 use tidemark_wire::log::Rejection;
@@ -25,7 +26,19 @@ use crate::{
     gateway::Gateway,
     ranking::{Cursors, check_new_filter, checked_filter},
     services::Services,
+    view::READ_TIMEOUT,
 };
+
+/// What the next request for a seal does.
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Sweep {
+        order: OrderId,
+        after: Option<DocKey>,
+    },
+    /// It is a request of its own, since an error could not list the filings of the last page.
+    NameDoubts,
+}
 
 /// The rules that these orders make up, oldest first. Of several orders with one filter, this cluster's own is shown.
 fn rules<'a>(orders: impl Iterator<Item = &'a StandingOrder>) -> Vec<&'a StandingOrder> {
@@ -37,9 +50,9 @@ fn rules<'a>(orders: impl Iterator<Item = &'a StandingOrder>) -> Vec<&'a Standin
     rules
 }
 
-fn described(StandingOrder { order, is_own, is_swept, .. }: &StandingOrder) -> SealRule {
+fn described(StandingOrder { order, is_own, is_swept, .. }: &StandingOrder, among: &Orders) -> SealRule {
     SealRule {
-        id: order.rule().to_string(),
+        id: among.public_id(order.id),
         filter: SearchFilter((*order.filter).clone()),
         created: order.created,
         swept: *is_swept,
@@ -69,7 +82,7 @@ fn check_through(through: Revision) -> Result<Revision, ApiError> {
 /// The order is saved by now, so no failure may look like a refusal.
 fn unfinished(error: ApiError) -> ApiError {
     match error.code {
-        ErrorCode::NotFound => error,
+        ErrorCode::NotFound | ErrorCode::ValuesInDoubt => error,
         _ => unavailable(format!(
             "the seal is saved, and the cluster goes on with it, but its sweep did not finish: {}",
             error.message
@@ -83,8 +96,10 @@ fn no_such_rule() -> ApiError {
 
 impl Gateway {
     pub async fn seal_rules(&self) -> Result<SealRuleList, ApiError> {
-        let standing = self.services()?.standing_orders().await?;
-        Ok(SealRuleList { rules: rules(standing.iter()).into_iter().map(described).collect() })
+        let orders = self.services()?.seal_orders(soon()).await?;
+        Ok(SealRuleList {
+            rules: rules(orders.standing.iter()).into_iter().map(|it| described(it, &orders)).collect(),
+        })
     }
 
     /// Places an order, or with a cursor sweeps a page for it. No request does both: a sweep may be tried again for long, and
@@ -98,39 +113,66 @@ impl Gateway {
             _ => return Err(ApiError::invalid("give either `through`, a revision, or `\"forever\": true`")),
         };
         let cursors = Cursors::new(services.cluster, &("seal", &filter, extent));
-        let has_ended = || match extent {
-            Extent::Forever => Err(lifted_meanwhile()),
-            // Another gateway has finished its sweep.
-            Extent::Through(_) => Ok(SealOrderResponse::default()),
-        };
         let Some(cursor) = request.cursor else {
             services.check_unless_a_rules(&filter).await?;
-            return self.place(filter, extent).await?.map_or_else(has_ended, |order| {
-                Ok(SealOrderResponse {
-                    rule: order.order.is_rule().then(|| described(&order)),
-                    cursor: Some(cursors.write(&(order.order.id, None::<DocKey>))),
-                    ..SealOrderResponse::default()
-                })
+            let (rule, step) = match self.place(filter, extent).await? {
+                Some(order) if extent == Extent::Forever => (
+                    Some(services.describe(&order).await?),
+                    Step::Sweep { order: order.order.id, after: None },
+                ),
+                Some(order) => (None, Step::Sweep { order: order.order.id, after: None }),
+                None if extent == Extent::Forever => return Err(lifted_meanwhile()),
+                None => (None, Step::NameDoubts),
+            };
+            let placed =
+                services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?.newest.keyword.commit;
+            let cursor = Some(cursors.write(&(step, placed)));
+            return Ok(SealOrderResponse { rule, cursor, ..SealOrderResponse::default() });
+        };
+        let (step, placed): (Step, Commit) = cursors.read(&cursor)?;
+        let orders = services.orders_of(RuleId::of(&filter)).await?;
+        let Step::Sweep { order: id, after } = step else {
+            services.check_doubts(&filter, placed).await.map_err(unfinished)?;
+            let rule = rules(orders.standing.iter()).pop().filter(|_| extent == Extent::Forever);
+            return Ok(SealOrderResponse {
+                rule: rule.map(|it| described(it, &orders)),
+                ..SealOrderResponse::default()
             });
         };
-        let (id, after): (OrderId, Option<DocKey>) = cursors.read(&cursor)?;
-        let orders = services.orders_of(id.rule).await?;
-        let (order, swept) = match (orders.standing.get(id), orders.ended.get(id)) {
-            (Some(order), _) => self.sweep_on(order.clone(), after).await?,
-            (None, Some(_)) => return has_ended(),
+        let (rule, swept) = match (orders.standing.get(id), orders.ended.get(id)) {
+            (Some(order), _) => {
+                let (order, swept) = self.sweep_on(order.clone(), after).await?;
+                (order.order.is_rule().then(|| described(&order, &orders)), swept)
+            }
+            (None, Some(_)) if extent == Extent::Forever => return Err(lifted_meanwhile()),
+            // Another gateway has finished its sweep.
+            (None, Some(_)) => (None, Swept::default()),
             (None, None) => return Err(not_found("a forced recovery has lost this seal; make it again")),
+        };
+        let next = match swept.last {
+            None => services.check_doubts(&filter, placed).await.err().map(|_| Step::NameDoubts),
+            after => Some(Step::Sweep { order: id, after }),
         };
         let numbering = services.views.numbering();
         Ok(SealOrderResponse {
-            rule: order.order.is_rule().then(|| described(&order)),
+            rule,
             documents: swept.documents,
             commits: PerIndex::from_fn(|index| swept.commits[index].map(|it| numbering.outer(index, it))),
-            cursor: swept.last.map(|last| cursors.write(&(order.order.id, Some(last)))),
+            cursor: next.map(|next| cursors.write(&(next, placed))),
         })
     }
 
     /// Makes the rule if it is new, and sweeps one page. It needs no cursor, since a rule seals all that it lists.
     pub async fn add_seal_rule(&self, request: SealRuleRequest) -> Result<SealRuleResponse, ApiError> {
+        self.add_seal_rule_as(request, true).await
+    }
+
+    /// Another cluster's rule counts as an import only if an admin adds it, since an import changes what all rules do.
+    pub(crate) async fn add_seal_rule_as(
+        &self,
+        request: SealRuleRequest,
+        is_admin: bool,
+    ) -> Result<SealRuleResponse, ApiError> {
         let services = self.services()?;
         let filter = sealing_filter(request.filter)?;
         let rule = match request.created {
@@ -138,7 +180,9 @@ impl Gateway {
                 let standing = services.orders_of(RuleId::of(&filter)).await?.standing;
                 rules(standing.iter().filter(|it| it.order.created == created)).pop().cloned()
             }
-            None if request.imported || request.sweep == Sweep::Matching => self.adopt_rule(filter).await?,
+            None if request.imported || request.sweep == Sweep::Matching => {
+                self.adopt_rule(filter, is_admin).await?
+            }
             None => {
                 if request.sweep == Sweep::Forever {
                     services.check_unless_a_rules(&filter).await?;
@@ -148,12 +192,19 @@ impl Gateway {
         };
         let rule = rule.ok_or_else(lifted_meanwhile)?;
         if request.sweep == Sweep::None {
-            return Ok(SealRuleResponse { rule: described(&rule), documents: Vec::new() });
+            return Ok(SealRuleResponse { rule: services.describe(&rule).await?, documents: Vec::new() });
         }
         let as_asked =
             StandingOrder { is_own: rule.is_own && request.sweep == Sweep::Forever, ..rule.clone() };
         let (StandingOrder { is_swept, .. }, Swept { documents, .. }) = self.sweep_on(as_asked, None).await?;
-        Ok(SealRuleResponse { rule: described(&StandingOrder { is_swept, ..rule }), documents })
+        if is_swept {
+            let placed = services.targets(std::slice::from_ref(&rule)).await.map_err(unfinished)?[0];
+            services.check_doubts(&rule.order.filter, placed).await.map_err(unfinished)?;
+        }
+        Ok(SealRuleResponse {
+            rule: services.describe(&StandingOrder { is_swept, ..rule }).await?,
+            documents,
+        })
     }
 
     /// Sweeps one page, and returns the order as that leaves it.
@@ -179,7 +230,11 @@ impl Gateway {
     }
 
     /// Takes over another cluster's rule, of which only the filter is known.
-    async fn adopt_rule(&self, filter: Arc<Filter>) -> Result<Option<StandingOrder>, ApiError> {
+    async fn adopt_rule(
+        &self,
+        filter: Arc<Filter>,
+        is_import: bool,
+    ) -> Result<Option<StandingOrder>, ApiError> {
         if let Some(rule) =
             rules(self.services()?.orders_of(RuleId::of(&filter)).await?.standing.iter()).pop()
         {
@@ -192,8 +247,11 @@ impl Gateway {
             Default::default(),
             self.env().random_id() as u64,
         );
-        let standing = vec![StandingOrder::foreign(order)];
-        let change = OrderChange::Unite { standing, ended: Vec::new(), kinship: Kinship::Stranger };
+        let (standing, ended, kinship) = (vec![StandingOrder::foreign(order)], Vec::new(), Kinship::Stranger);
+        let change = match is_import {
+            true => OrderChange::Unite { standing, ended, kinship },
+            false => OrderChange::Record { standing, ended, kinship },
+        };
         self.add_order(&filter, Extent::Forever, change, |_| true).await
     }
 
@@ -228,14 +286,17 @@ impl Gateway {
         let audit = Audit::begin("lift seal rule", format!("{id:?}"));
         let services = self.services()?;
         let lift = async {
-            let id = id.parse().map_err(|_| no_such_rule())?;
-            let standing = services.orders_of(id).await?.standing;
-            let rule = rules(standing.iter()).pop().ok_or_else(no_such_rule)?;
-            let orders = standing.iter().filter(|it| it.order.is_rule());
-            let ends = Vec::from_iter(orders.map(|it| Fact::Ended(it.ended())));
-            let lift = self.change_orders(OrderChange::Lift(id));
+            let known = services.orders_of(id.parse().map_err(|_| no_such_rule())?).await?;
+            let orders = Vec::from_iter(known.standing.iter().filter(|it| it.order.is_rule()));
+            // No late copy of a bounded lift can land, so it may name just the filter.
+            let is_named = (self.last_commit().is_some() && !id.contains('-'))
+                || orders.iter().any(|it| known.public_id(it.order.id).eq_ignore_ascii_case(id));
+            let rule = rules(known.standing.iter()).pop().filter(|_| is_named).ok_or_else(no_such_rule)?;
+            let ends = Vec::from_iter(orders.iter().map(|it| Fact::Ended(it.ended())));
+            let lift =
+                self.change_orders(OrderChange::LiftOrders(orders.iter().map(|it| it.order.id).collect()));
             Audit::of_facts(services.cluster, &ends).around(lift, |()| "done".into()).await?;
-            Ok(described(rule))
+            Ok(described(rule, &known))
         };
         audit.around(lift, |rule| format!("lifted {}", as_json(&rule.filter.0))).await
     }
@@ -276,7 +337,7 @@ impl Gateway {
             }
         };
         let audit = Audit::of_facts(services.cluster, &[Fact::Ended(ended.clone())]);
-        let change = OrderChange::Unite { standing: Vec::new(), ended: vec![ended], kinship };
+        let change = OrderChange::Record { standing: Vec::new(), ended: vec![ended], kinship };
         audit.around(self.change_orders(change), |()| "done".into()).await
     }
 
@@ -290,6 +351,11 @@ impl Gateway {
 }
 
 impl Services {
+    /// For a rule that has just been saved.
+    async fn describe(&self, rule: &StandingOrder) -> Result<SealRule, ApiError> {
+        Ok(described(rule, &self.orders_of(rule.order.rule()).await.map_err(unfinished)?))
+    }
+
     /// A rule that an earlier release made may have a bound which a new filter may not.
     pub(super) async fn check_unless_a_rules(&self, filter: &Filter) -> Result<(), ApiError> {
         let Err(refusal) = check_new_filter(filter) else { return Ok(()) };

@@ -24,7 +24,7 @@ use tidemark_core::{
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
     stored::or_default,
 };
-use tidemark_seals::OrderBook;
+use tidemark_seals::{OrderBook, OrderChange};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
@@ -336,9 +336,12 @@ impl State {
             }
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
-            Action::ChangeRules(change) => self.change_orders(record, |book, now| book.replay(change, now)),
+            Action::ChangeRules(change) => {
+                self.change_orders(record, true, |book, now| book.replay(change, now))
+            }
             Action::ChangeOrders(change) => {
-                self.change_orders(record, |book, now| book.change(change, now))?;
+                let may_import = !matches!(change, OrderChange::Record { .. });
+                self.change_orders(record, may_import, |book, now| book.change(change, now))?;
                 record.deletes.extend(change.deletes());
                 Ok(())
             }

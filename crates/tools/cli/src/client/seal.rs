@@ -13,8 +13,8 @@ use serde::Serialize;
 use tidemark_client::{
     Client, ClientOptions, Error,
     api::{
-        HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, Seal, SealImport, SealOrderRequest,
-        SealRule, SearchFilter, WriteRequest,
+        ErrorCode, HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, Seal, SealImport,
+        SealOrderRequest, SealRule, SearchFilter, WriteRequest,
     },
 };
 use tidemark_core::{
@@ -195,7 +195,7 @@ async fn check_doubts(client: &Client, filter: &FilterArgs) -> Result<()> {
     let more = if in_doubt.len() > ids.len() { " and others" } else { "" };
     ensure!(
         in_doubt.is_empty(),
-        "the filter can't judge {}, and leaves them shown: {}{more}. A date, number or boolean there can be read \
+        "the filter can't judge {}, and leaves them shown: {}{more}. A value there can be read \
          in more than one way. Seal by id those that are meant.{}",
         count(in_doubt.len() as u64, "filing"),
         ids.join(", "),
@@ -243,10 +243,14 @@ impl Report {
         let mut request = SealOrderRequest { filter, through, forever, ..SealOrderRequest::default() };
         let mut swept = Vec::new();
         loop {
-            let answer = patiently(async || client.seal(&request).await).await?;
+            let answer = match patiently(async || client.seal(&request).await).await {
+                // The seal holds. The command names those filings after its report, as it does in a dry run.
+                Err(error) if error.code() == Some(ErrorCode::ValuesInDoubt) => break,
+                answer => answer?,
+            };
             swept.extend(answer.documents);
             self.commits = PerIndex::from_fn(|index| answer.commits[index].or(self.commits[index]));
-            self.rule = answer.rule;
+            self.rule = answer.rule.or(self.rule.take());
             request.cursor = answer.cursor;
             if request.cursor.is_none() {
                 break;

@@ -16,9 +16,9 @@ use tidemark_client::api::{Seal, SearchFilter, json_problem};
 use tidemark_core::Timestamp;
 use tidemark_seals::{ExportedFact, Fact};
 
-/// Version 1 has no past seals, version 2 no times of rules, version 3 no veils or ids of orders, and version 4 no
-/// recoveries in its veils.
-const VERSION: u32 = 5;
+/// Version 1 has no past seals, version 2 no times of rules, version 3 no veils or ids of orders, version 4 no
+/// recoveries in its veils, and version 5 no veil over a day apart from its times.
+const VERSION: u32 = 6;
 
 /// One line.
 #[derive(Serialize, Deserialize)]

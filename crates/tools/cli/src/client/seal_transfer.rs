@@ -9,7 +9,7 @@ use tidemark_client::{
     api::{SealImport, SealRule, SearchFilter},
 };
 use tidemark_core::{Timestamp, limits::MAX_BATCH_OPS};
-use tidemark_seals::{ExportedFact, Fact, SealOrder, StandingOrder};
+use tidemark_seals::{ExportedFact, Fact, RuleId, SealOrder, StandingOrder};
 
 use super::{
     output::count,
@@ -124,11 +124,12 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
     standing.retain(SealOrder::is_rule);
     standing.sort_by_key(SealOrder::rule);
     standing.dedup_by_key(|order| order.rule());
-    let imported = BTreeSet::from_iter(standing.iter().map(|order| order.rule().to_string()));
+    let imported = BTreeSet::from_iter(standing.iter().map(SealOrder::rule));
     let mut rules = patiently(async || client.seal_rules().await).await?;
+    let is_imported = |rule: &mut SealRule| rule.id.parse().is_ok_and(|id| imported.contains(&id));
     let in_force =
-        BTreeSet::from_iter(rules.extract_if(.., |rule| imported.contains(&rule.id)).map(|rule| rule.id));
-    standing.retain(|order| !in_force.contains(&order.rule().to_string()));
+        BTreeSet::<RuleId>::from_iter(rules.extract_if(.., is_imported).flat_map(|rule| rule.id.parse()));
+    standing.retain(|order| !in_force.contains(&order.rule()));
     totals.rules = in_force.len() as u64;
     Ok(Report {
         totals,

@@ -1,5 +1,7 @@
 //! How far a rule seals, and that it seals nothing once it is lifted.
 
+mod doubts;
+
 use std::{fs, process::Stdio};
 
 use serde_json::{Value, json};

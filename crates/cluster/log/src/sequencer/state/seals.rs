@@ -40,6 +40,7 @@ impl State {
     pub(super) fn change_orders(
         &mut self,
         record: &Record,
+        may_import: bool,
         change: impl FnOnce(&mut OrderBook, Moment) -> Result<(), Refused>,
     ) -> Result<(), Rejection> {
         let foreign = |book: &OrderBook| book.standing().filter(|order| !order.is_own).count();
@@ -50,7 +51,7 @@ impl State {
         let (ended, all) = self.seal_orders.counts();
         // The end of an order that stood here only moves it from one list to the other.
         let has_foreign_end = ended > ended_before && all > all_before;
-        if has_foreign_end || foreign(&self.seal_orders) > foreign_before {
+        if may_import && (has_foreign_end || foreign(&self.seal_orders) > foreign_before) {
             self.provenance.door.refilled_since = Some(now.time);
         }
         outcome.map_err(|refused| match refused {

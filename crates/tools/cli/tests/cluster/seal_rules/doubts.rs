@@ -1,0 +1,99 @@
+//! Neither a value in doubt, a late lift nor a writer's call gets a filing past a rule in silence.
+
+use serde_json::json;
+use tidemark_client::{Client, ClientOptions};
+use tidemark_core::Index;
+use tidemark_gateway::keys::{self, Role};
+
+use super::SMALL;
+use crate::{
+    analyst::Desk,
+    harness::*,
+    seals::{FOREVER, deleted_revision, in_docket, shown},
+};
+
+#[tokio::test]
+async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_withholds_such_puts() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.load(&[in_docket(0, 1, "24-cv-7"), in_docket(1, 1, "24-CV-7")]).await;
+    let filter = json!({"filter": {"docket": "24-cv-7"}});
+    for extent in [json!({"through": 1}), json!({"forever": true})] {
+        let mut order = with(filter.clone(), extent);
+        let refused = loop {
+            match cluster.post("/v1/seal-orders", order.clone()).await {
+                Ok(answer) => {
+                    order["cursor"] = answer["cursor"].as_str().expect("it must not succeed").into()
+                }
+                Err(refused) => break refused,
+            }
+        };
+        refused.assert(409, "values_in_doubt", &name(1));
+    }
+    cluster.post("/v1/seal-rules", filter).await.unwrap_err().assert(409, "values_in_doubt", &name(1));
+
+    let arrivals = [in_docket(2, 1, "24–cv–7"), in_docket(3, 1, "24-cv-70")];
+    let saved = cluster.write("keyword", Vec::from_iter(arrivals.iter().map(|it| it.put("keyword")))).await;
+    assert_eq!(saved["withheld"], json!({name(2): cluster.client.seal_rules().await.unwrap()[0].id}));
+    assert_eq!(saved["superseded"], json!([name(2)]));
+    cluster.load(&arrivals).await;
+    assert_eq!(shown(&cluster).await, names([1, 3]));
+    cluster.load(&[in_docket(2, 1, "24-cv-8")]).await;
+    assert_eq!(shown(&cluster).await, names([1, 2, 3]));
+}
+
+#[tokio::test]
+async fn a_late_lift_without_a_bound_leaves_the_rule_that_was_made_again() {
+    let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let mut lifted = Vec::new();
+    for _ in 0..3 {
+        let made = cluster.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}})).await.unwrap();
+        for id in &lifted {
+            cluster.delete(&format!("/v1/seal-rules/{id}")).await.unwrap_err().assert(
+                404,
+                "not_found",
+                "this id",
+            );
+        }
+        let id = cluster.client.seal_rules().await.unwrap().remove(0).id;
+        assert_eq!(made["rule"]["id"], id);
+        desk.run(&cluster, &format!("seals lift {id}")).await.unwrap();
+        lifted.push(id);
+    }
+    assert_eq!(cluster.client.seal_rules().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn no_call_of_a_write_key_weakens_a_rule_or_closes_the_cluster() {
+    let (mut cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let path = desk.path().join("keys.json");
+    let key = Some(keys::create(&path, "writer", &[Role::Write(Index::Keyword)]).unwrap());
+    let gateway = cluster.node("gateway-2");
+    gateway.kill().await;
+    gateway.arguments.push(format!("--api-keys={}", path.display()));
+    gateway.start().unwrap();
+    let url = gateway.url().unwrap();
+    let writer =
+        Gateway { client: Client::new(&ClientOptions { key, ..ClientOptions::new([&url]) }).unwrap(), url };
+    writer.client.wait_until_ready(PATIENCE).await.unwrap();
+
+    cluster.load(&[in_docket(0, 1, "ended")]).await;
+    desk.run(&cluster, "seal --where docket=ended --through 1").await.unwrap();
+    desk.run(&cluster, "seal --where docket=sealed --forever").await.unwrap();
+    let deliver = async |filings: &[Filing]| {
+        let ops = Vec::from_iter(filings.iter().map(|it| it.put("keyword")));
+        let behind =
+            json!({"writer": "slow", "complete_through": "2020-01-01T00:00:00Z", "wait": "searchable"});
+        writer.try_write("keyword", with(behind, json!({"ops": ops}))).await.unwrap();
+    };
+    deliver(&[]).await;
+    for (rank, path, call) in [
+        (1, "/v1/receipts/withhold", json!({"through": 1})),
+        (3, "/v1/receipts/withhold", json!({"through": 1, "ended": "2021-01-01T00:00:00Z"})),
+        (5, "/v1/seal-rules", json!({"imported": true})),
+    ] {
+        writer.post(path, with(call, json!({"filter": {"docket": "other"}}))).await.unwrap();
+        deliver(&[in_docket(rank, 1, "sealed"), in_docket(rank + 1, 1, "ended")]).await;
+        let is_open = cluster.try_search(json!({})).await.is_ok();
+        assert_eq!((is_open, deleted_revision(&cluster, rank).await), (true, json!(FOREVER)), "{path}");
+    }
+}

@@ -1,0 +1,13 @@
+# A veil hid a correction that added a time to a day
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** A draft had `2024-03-05`, and its correction 15:00 that day. A seal of what was filed before noon hid both.
+
+**Cause.** A veil keeps the hash of the value that matched, and a day's hash stands for its times too.
+
+**Fix.** A day that meets a range with a time in a bound gets a hash that only the bare day has. Veils that 0.4.0 made stay as they are, since they don't say which filter made them. A higher revision passes those.
+
+**Test.** `a_day_that_met_a_range_of_times_does_not_stand_for_its_times`.
+
+**Cost.** Seals files are version 6, since 0.4.0 would not know that hash.
