@@ -122,3 +122,43 @@ fn a_parallel_reporters_page_keeps_two_stars() {
         ("<p>li<a class='page-label' data-citation-index='2'>*77</a>en b</p>", "lien **77 b"),
     ]);
 }
+
+#[test]
+fn redlines_values_and_footnote_letters_join_no_words() {
+    assert_converted(&[
+        ("<p>in <strike>thirty</strike><u>sixty</u> days</p>", "in thirty sixty days"),
+        ("<p>the <ins>tenant</ins><b><s>land</s></b><del>lord</del> pays</p>", "the tenant landlord pays"),
+        ("<p><label>Filed</label><time>2020</time></p>", "Filed 2020"),
+        (
+            "<p>estoppel<sup>D</sup> and CLAIM<sup>c</sup> in 1984<sup>d</sup></p>",
+            "estoppel D and CLAIM c in 1984 d",
+        ),
+        ("<p>Rule 23<a class='footnote'>d</a></p>", "Rule 23 d"),
+        ("<p>M<sup>C</sup>DONALD, 2<sup>D</sup></p>", "MCDONALD, 2D"),
+    ]);
+}
+
+#[test]
+fn an_element_whose_name_is_no_word_is_never_a_remark() {
+    assert_converted(&[("<p>a<br clear>b<p center>c<hr thin>d<td left>e", "a\nb\n\nc\n\nd e")]);
+}
+
+#[test]
+fn xml_keeps_the_style_of_a_case_and_an_opinions_blank_lines() {
+    assert_converted(&[
+        ("<case><style>Roe <i>v.</i> Wade</style><style>@import 'a';</style></case>", "Roe v. Wade"),
+        ("<opinion>One.\n\nTwo.</opinion>", "One.\n\nTwo."),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "hidden text is stored")]
+fn text_that_a_style_sheet_hides_is_left_out_or_refused() {
+    let stored = read("f.html", "<style>.x{display:none}</style><p>A minor<span class='x'> Jane</span>", &[]);
+    assert!(!stored.is_ok_and(|it| it.to_string().contains("Jane")), "hidden text is stored");
+}
+
+#[test]
+fn a_quote_within_a_bare_value_opens_nothing() {
+    assert_converted(&[("<p><a href=x?a='b>link</a> it's here</p>", "link it's here")]);
+}

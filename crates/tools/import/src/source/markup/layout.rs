@@ -3,14 +3,14 @@
 //! Paragraphs are parted by blank lines, a page's beginning is `*209`, and a footnote's number is `[3]`. Phrases pass
 //! over both marks.
 
+use std::mem;
+
 use html5gum::{Error, StartTag, State, Token, Tokenizer};
 
 use super::tags::Role;
 
 /// A longer text is no page's or footnote's label.
 const MAX_LABEL_BYTES: usize = 12;
-/// Raised letters that belong to their word, as in 2d or McDonald.
-const RAISED_ENDINGS: [&str; 6] = ["st", "nd", "rd", "th", "d", "c"];
 
 /// Nothing if a tag never ends, since it would hide the rest of the text.
 pub fn plain_text(html: &str) -> Option<String> {
@@ -26,7 +26,13 @@ pub fn plain_text(html: &str) -> Option<String> {
                     layout.close(&name);
                 } else if role == Role::Hidden {
                     tokens.set_state(State::RawText);
-                    tokens.by_ref().flatten().find(|token| matches!(token, Token::EndTag(_)))?;
+                    let content = raw_text(tokens.by_ref().flatten())?;
+                    // In a court's XML, the style is the name of the case.
+                    if name == "style" && !["{", "@", "/*"].iter().any(|css| content.contains(css)) {
+                        layout.part(Role::Words);
+                        layout.add(&plain_text(&content)?);
+                        layout.part(Role::Words);
+                    }
                 }
             }
             Token::EndTag(tag) => layout.close(&String::from_utf8_lossy(&tag.name)),
@@ -37,6 +43,19 @@ pub fn plain_text(html: &str) -> Option<String> {
     }
     layout.end_mark();
     Some(layout.writer.finish())
+}
+
+/// All up to the next end tag, if there is one.
+fn raw_text(tokens: impl Iterator<Item = Token>) -> Option<String> {
+    let mut text = String::new();
+    for token in tokens {
+        match token {
+            Token::String(part) => text.push_str(&String::from_utf8_lossy(&part)),
+            Token::EndTag(_) => return Some(text),
+            _ => {}
+        }
+    }
+    None
 }
 
 /// CourtListener says in a class what an element is for.
@@ -74,20 +93,16 @@ struct Layout {
     /// The role of the `pre` element that is open.
     preformatted: Option<Role>,
     mark: Option<Mark>,
-    /// The `del` or `ins` that has just ended, with no text since.
-    ended_change: Option<String>,
+    seam: Seam,
 }
 
 impl Layout {
     fn open(&mut self, element: &str, role: Role, is_parallel: bool) {
-        // A redline's old word and its new one are two, though nothing parts them.
-        if is_change(element) && self.ended_change.take().is_some_and(|ended| ended != element) {
-            self.part(Role::Words);
-        }
+        self.seam.opened = self.seam.opened.max(Some(Content::of(element)));
         self.part(role);
         match role {
             _ if element == "pre" => self.preformatted = Some(role),
-            Role::Paragraph => self.open_paragraphs += 1,
+            _ if holds_one_paragraph(element, role) => self.open_paragraphs += 1,
             Role::PageMark | Role::Raised if self.mark.is_none() => {
                 self.mark = Some(Mark { element: element.into(), role, label: String::new(), is_parallel });
             }
@@ -96,16 +111,15 @@ impl Layout {
     }
 
     fn close(&mut self, element: &str) {
-        if is_change(element) {
-            self.ended_change = Some(element.into());
-        }
+        self.seam.closed = self.seam.closed.max(Some(Content::of(element)));
         if self.mark.as_ref().is_some_and(|mark| mark.element == element) {
             return self.end_mark();
         }
         let role =
             self.preformatted.take_if(|_| element == "pre").or(Role::of(element)).unwrap_or(Role::Words);
         self.part(role);
-        self.open_paragraphs = self.open_paragraphs.saturating_sub(usize::from(role == Role::Paragraph));
+        self.open_paragraphs =
+            self.open_paragraphs.saturating_sub(usize::from(holds_one_paragraph(element, role)));
     }
 
     fn part(&mut self, role: Role) {
@@ -121,7 +135,9 @@ impl Layout {
 
     /// Outside any paragraph, line ends are kept, since they may be all that parts the text's paragraphs.
     fn add(&mut self, text: &str) {
-        self.ended_change = None;
+        if mem::take(&mut self.seam).parts_words() {
+            self.writer.widen(Gap::Word);
+        }
         if let Some(mark) = &mut self.mark {
             return mark.label.push_str(text);
         }
@@ -136,7 +152,7 @@ impl Layout {
     }
 
     fn end_mark(&mut self) {
-        let Some(Mark { role, label, is_parallel, .. }) = self.mark.take() else { return };
+        let Some(Mark { element, role, label, is_parallel }) = self.mark.take() else { return };
         let bare = label.trim_matches(|it: char| it.is_whitespace() || "*[]()".contains(it));
         let bare = bare.trim_start_matches("Page ").trim_start_matches("fn");
         let is_label = (1..=MAX_LABEL_BYTES).contains(&bare.len());
@@ -154,7 +170,7 @@ impl Layout {
         } else if is_label && bare.bytes().all(|byte| byte.is_ascii_digit()) {
             self.writer.mark_footnote(bare);
             self.add(&label[label.trim_end().len()..]);
-        } else if label.is_empty() || RAISED_ENDINGS.iter().any(|it| it.eq_ignore_ascii_case(label.trim())) {
+        } else if label.is_empty() || (element == "sup" && self.writer.is_continued_by(label.trim())) {
             self.add(&label);
         } else {
             self.writer.widen(Gap::Word);
@@ -164,8 +180,42 @@ impl Layout {
     }
 }
 
-fn is_change(element: &str) -> bool {
-    ["del", "ins"].contains(&element)
+fn holds_one_paragraph(element: &str, role: Role) -> bool {
+    role == Role::Paragraph && element != "opinion"
+}
+
+/// What an element holds, as far as that can end a word. Of nested elements, the highest counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Content {
+    Text,
+    Struck,
+    Value,
+}
+
+impl Content {
+    fn of(element: &str) -> Self {
+        match element {
+            "del" | "s" | "strike" => Self::Struck,
+            "data" | "label" | "output" | "time" => Self::Value,
+            _ => Self::Text,
+        }
+    }
+}
+
+/// The elements that have ended and begun since the last text.
+#[derive(Default)]
+struct Seam {
+    closed: Option<Content>,
+    opened: Option<Content>,
+}
+
+impl Seam {
+    /// A redline's old word and its new one are two, though nothing parts them. So are a label and its value.
+    fn parts_words(self) -> bool {
+        self.closed
+            .zip(self.opened)
+            .is_some_and(|(closed, opened)| closed != opened || closed == Content::Value)
+    }
 }
 
 /// What parts the text so far from the next character.
@@ -213,6 +263,16 @@ impl Writer {
 
     fn follows(&self, is_meant: fn(char) -> bool) -> bool {
         self.gap <= Gap::Word && self.text.ends_with(is_meant)
+    }
+
+    /// Whether raised letters belong to the last word, as in 2d or McDonald, and so mark no footnote.
+    fn is_continued_by(&self, raised: &str) -> bool {
+        match &*raised.to_ascii_lowercase() {
+            "st" | "nd" | "rd" | "th" => true,
+            "d" => self.text.ends_with(['2', '3']),
+            "c" => self.text.strip_suffix('M').is_some_and(|before| !before.ends_with(char::is_alphabetic)),
+            _ => false,
+        }
     }
 
     fn mark_page(&mut self, mark: &str) {

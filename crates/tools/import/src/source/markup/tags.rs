@@ -8,9 +8,12 @@ use std::collections::HashMap;
 /// How far a tag may go on after a `<` in one of its values. This keeps the cost of a text in step with its length.
 const MAX_BYTES_AFTER_BRACKET: usize = 2 << 10;
 /// The attributes that HTML lets stand without a value, now or once.
-const BARE_ATTRIBUTES: &str = "allowfullscreen alt async autofocus autoplay border checked class compact contenteditable \
-    controls crossorigin default defer disabled download hidden inert ismap itemscope loop multiple muted nohref nomodule \
-    noresize noshade novalidate nowrap open playsinline popover readonly required reversed sandbox scoped selected style";
+const BARE_ATTRIBUTES: &str = "align allowfullscreen alt async autofocus autoplay border center checked class \
+    compact contenteditable controls crossorigin default defer disabled download hidden inert ismap itemscope \
+    loop multiple muted nohref nomodule noresize noshade novalidate nowrap open playsinline popover readonly \
+    required reversed sandbox scoped selected style";
+/// Elements whose names begin no remark of two words, as `table` does in `<table omitted>`.
+const NO_WORDS: &str = "br dd div dl dt h1 h2 h3 h4 h5 h6 hr li ol td th tr ul";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
@@ -111,7 +114,9 @@ impl<'a> Tags<'a> {
         let is_word = |word: &str| {
             !word.starts_with("data-") && !BARE_ATTRIBUTES.split(' ').any(|it| it.eq_ignore_ascii_case(word))
         };
+        let words = inside.trim_end_matches('/').split_whitespace().count();
         let is_prose = !inside.contains('=')
+            && (words > 2 || NO_WORDS.split(' ').all(|it| it != name))
             && inside.trim_end_matches('/').split_whitespace().skip(1).any(is_word)
             && self.closed.get(&name).is_none_or(|&spare_ends| spare_ends < 0);
         let is_known = Role::of(&name).is_some_and(|role| role != Role::Hidden);
@@ -148,7 +153,7 @@ impl<'a> Tags<'a> {
 fn length_of_tag(rest: &[u8]) -> Option<usize> {
     let next_bracket = rest.iter().position(|&byte| byte == b'<').unwrap_or(rest.len());
     let rest = &rest[..rest.len().min(next_bracket + MAX_BYTES_AFTER_BRACKET)];
-    let (mut at, mut begins_value) = (0, false);
+    let (mut at, mut begins_value, mut is_in_bare_value) = (0, false, false);
     loop {
         let byte = *rest.get(at)?;
         match byte {
@@ -158,9 +163,9 @@ fn length_of_tag(rest: &[u8]) -> Option<usize> {
             b'"' | b'\'' if begins_value => {
                 at += rest[at + 1..].iter().position(|&it| it == byte).map_or(0, |it| it + 1)
             }
-            _ => {}
+            _ => is_in_bare_value = (begins_value || is_in_bare_value) && !byte.is_ascii_whitespace(),
         }
-        begins_value = byte == b'=' || (begins_value && byte.is_ascii_whitespace());
+        begins_value = (byte == b'=' && !is_in_bare_value) || (begins_value && byte.is_ascii_whitespace());
         at += 1;
     }
 }
