@@ -44,7 +44,7 @@ impl<'a> Columns<'a> {
         let fields =
             filing.fields.iter().flat_map(|it| serde_json::from_str::<Map<_, _>>(it.json())).flatten();
         for (name, value) in fields {
-            let is_open = self.input.kind(&name).is_none() && !self.input.is_prose(&name);
+            let is_open = !self.input.is_typed(&name) && !self.input.is_prose(&name);
             if is_open && (self.fields.len() < MAX_COLUMNS || self.fields.contains_key(&name)) {
                 self.fields.entry(name).or_default().add(&value, &filing.place);
             }

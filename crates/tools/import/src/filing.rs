@@ -57,7 +57,9 @@ impl Filing {
         let mut columns = Map::new();
         for (name, value) in row {
             let name = column_name(&name);
-            if !input.is_ignored(&name) {
+            let is_picked =
+                input.fields.iter().any(|field| field.name == name) && !input.ignore.contains(&name);
+            if is_picked || !input.is_ignored(&name) {
                 insert(&mut columns, name, value)?;
             }
         }
@@ -199,7 +201,7 @@ fn text(
     let mut whole: Option<String> = None;
     for (place, name) in input.text_column.iter().enumerate() {
         if let Some(Value::String(part)) = columns.get_mut(name) {
-            value::check_line_ends(name, part, input)?;
+            value::check_line_ends(name, part, input.kind(name))?;
             if !converted.contains(&name)
                 && let Some(plain) = source::markup::converted(name, part, input)?
             {
@@ -254,17 +256,19 @@ pub fn members_of_fields(value: Value, input: &Input) -> Result<Map<String, Valu
 /// The members of `fields`, and every column that is nothing else.
 fn fields(mut columns: Map<String, Value>, input: &Input, has_named: &mut [bool]) -> Result<Fields, String> {
     let members = columns.remove("fields").map(|it| members_of_fields(it, input)).transpose()?;
+    let picked =
+        Vec::from_iter(input.fields.iter().map(|it| &it.name).filter(|&it| columns.contains_key(it)));
     for (name, value) in members.unwrap_or_default() {
         let column = column_name(&name);
         has_named.iter_mut().zip(input.named_columns()).for_each(|(has, (option, named))| {
             *has |= named == column && option != "--text-column";
         });
-        if !input.is_ignored(&column) {
+        if !input.is_ignored(&column) && !picked.contains(&&column) {
             insert(&mut columns, name, value)?;
         }
     }
-    for (name, value) in &mut columns {
-        *value = value::field(name, value.take(), input)?;
+    for (name, value) in columns.iter_mut().filter(|(name, _)| !picked.contains(name)) {
+        *value = value::field(name, input.kind(name), value.take(), input)?;
     }
     columns.retain(|_, value| !value.is_null() && !value.as_object().is_some_and(Map::is_empty));
     let is_nested = |value: &Value| match value {

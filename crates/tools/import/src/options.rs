@@ -97,11 +97,15 @@ pub struct PickedField {
 }
 
 impl PickedField {
-    /// Whether the column is this field, or one of those that it is read from.
-    fn is_called(&self, column: &str) -> bool {
-        let is_path = |path: &str| path == column || path.strip_prefix("fields.") == Some(column);
-        self.name == column || self.source == column || self.source.split('|').any(is_path)
+    /// Whether the column is one of those that it is read from.
+    fn is_from(&self, column: &str) -> bool {
+        self.source == column || self.source.split('|').any(|path| is_path_of(path, column))
     }
+}
+
+/// A member of `fields` counts as a column.
+fn is_path_of(path: &str, column: &str) -> bool {
+    path == column || path.strip_prefix("fields.") == Some(column)
 }
 
 impl FromStr for PickedField {
@@ -207,17 +211,36 @@ impl Input {
 
     /// A column's name, and those of the fields that it is picked for. Any of them may say what it holds.
     pub fn names_of<'a>(&'a self, column: &'a str) -> impl Iterator<Item = &'a str> {
-        let fields = self.fields.iter().filter(move |field| field.is_called(&column_name(column)));
+        let fields = self.fields.iter().filter(move |field| field.is_from(&column_name(column)));
         iter::once(column).chain(fields.map(|field| field.name.as_str()))
     }
 
-    /// The type that the user gave a column, or else a picked field that it belongs to, under any of its names.
+    fn given_kind(&self, path: &str) -> Option<&CellKind> {
+        let is_meant =
+            |given: &&ColumnType| is_path_of(path, &given.column) || is_path_of(&given.column, path);
+        self.types.iter().rfind(is_meant).map(|given| &given.kind)
+    }
+
+    /// The type that the user gave a column, or else a field that it is picked for. An id has only its own.
     pub fn kind(&self, column: &str) -> Option<&CellKind> {
-        let own = self.types.iter().rfind(|given| given.column == column_name(column));
-        let is_shared = |given: &&ColumnType| {
-            self.fields.iter().any(|it| it.is_called(&given.column) && it.is_called(&column_name(column)))
+        let column = column_name(column);
+        let mut fields = self.fields.iter().filter(|field| field.is_from(&column) && !self.is_id(&column));
+        self.given_kind(&column).or_else(|| fields.find_map(|field| self.given_kind(&field.name)))
+    }
+
+    /// The type in which a field reads one of its paths. Of several, each may have its own.
+    pub fn kind_at(&self, field: &PickedField, path: &str) -> Option<&CellKind> {
+        let (of_field, of_path) = (self.given_kind(&field.name), self.given_kind(path));
+        if path == field.source { of_field.or(of_path) } else { of_path.or(of_field) }
+    }
+
+    /// Whether every value of a stored field was read in a type that the user gave.
+    pub fn is_typed(&self, name: &str) -> bool {
+        let Some(field) = self.fields.iter().find(|field| field.name == name) else {
+            return self.kind(name).is_some();
         };
-        own.or_else(|| self.types.iter().rfind(is_shared)).map(|given| &given.kind)
+        let has_kind = |path| self.kind_at(field, path).is_some();
+        has_kind(&field.source) || field.source.split('|').all(has_kind)
     }
 
     /// The columns that the input must have somewhere, each with the option that names it.
@@ -243,7 +266,6 @@ impl Input {
             self.has_role(column)
                 || column == "fields"
                 || self.is_picked(column)
-                || self.fields.iter().any(|field| field.name == column)
                 || self.text_column.iter().any(|source| picking::reads(source, column))
         };
         self.ignore.iter().any(|name| name == column) || !(self.fields.is_empty() || is_wanted())

@@ -57,19 +57,27 @@ pub fn has_path(row: &Row, path: &str) -> bool {
     !find_in(row, path).is_empty()
 }
 
-/// Takes a value, and says whether it held anything.
-type Take<'t, 'a> = &'t mut dyn FnMut(&'a Value) -> Result<bool, String>;
+/// Takes a path and a value at it, and says whether that held anything.
+type Take<'t, 'a> = &'t mut dyn FnMut(&str, &'a Value) -> Result<bool, String>;
+
+/// A path on its way into a row.
+struct Path<'a> {
+    whole: &'a str,
+    rest: &'a str,
+}
 
 /// Offers the values of each path in turn, until one has held anything. Says whether one did.
 fn first_filled<'a>(
     entries: &[(String, &'a Value)],
-    paths: &[&str],
+    paths: &[Path],
     take: Take<'_, 'a>,
 ) -> Result<bool, String> {
     for first in 0..paths.len() {
         let mut is_filled = false;
         for (name, value) in entries {
-            let rests = Vec::from_iter(paths[first..].iter().map_while(|path| below(path, name)));
+            let rests = Vec::from_iter(
+                paths[first..].iter().map_while(|path| Some(Path { rest: below(path.rest, name)?, ..*path })),
+            );
             is_filled |= first_filled_within(value, &rests, take)?;
         }
         if is_filled {
@@ -79,8 +87,8 @@ fn first_filled<'a>(
     Ok(false)
 }
 
-fn first_filled_within<'a>(value: &'a Value, paths: &[&str], take: Take<'_, 'a>) -> Result<bool, String> {
-    let deeper = paths.split(|path| path.is_empty()).next().unwrap_or_default();
+fn first_filled_within<'a>(value: &'a Value, paths: &[Path], take: Take<'_, 'a>) -> Result<bool, String> {
+    let deeper = paths.split(|path| path.rest.is_empty()).next().unwrap_or_default();
     let is_filled = match value {
         _ if deeper.is_empty() => false,
         Value::Object(members) => first_filled(
@@ -95,20 +103,20 @@ fn first_filled_within<'a>(value: &'a Value, paths: &[&str], take: Take<'_, 'a>)
         }
         _ => false,
     };
-    Ok(is_filled || (deeper.len() < paths.len() && take(value)?))
+    Ok(is_filled || (deeper.len() < paths.len() && take(paths[deeper.len()].whole, value)?))
 }
 
 fn offer<'a>(row: &'a Row, source: &str, input: &Input, take: Take<'_, 'a>) -> Result<bool, String> {
     let columns = row.iter().map(|(name, value)| (column_name(name), value));
     let columns = Vec::from_iter(columns.filter(|(name, _)| !input.ignore.contains(name)));
     let paths = if has_column(row, source) { vec![source] } else { source.split('|').collect() };
-    first_filled(&columns, &paths, take)
+    first_filled(&columns, &Vec::from_iter(paths.into_iter().map(|whole| Path { whole, rest: whole })), take)
 }
 
 /// A source's texts as plain paragraphs. Each is converted alone, since one may be markup and the next not.
 fn text(row: &Row, source: &str, input: &Input) -> Result<String, String> {
     let mut parts = Vec::new();
-    offer(row, source, input, &mut |value| {
+    offer(row, source, input, &mut |_, value| {
         let before = parts.len();
         for part in elements(vec![value]).filter(|part| !part.is_null()) {
             let written = part.as_str().ok_or_else(|| {
@@ -122,23 +130,32 @@ fn text(row: &Row, source: &str, input: &Input) -> Result<String, String> {
     Ok(parts.join("\n\n"))
 }
 
-/// Makes a column of each member of `fields` that `--fields` reads.
+/// Makes a column of each member of `fields` that `--fields` reads, and lets paths go into a cell's JSON.
 pub fn lift_members(row: &mut Row, input: &Input) -> Result<(), String> {
-    let is_read = !input.fields.is_empty() && !input.is_ignored("fields");
+    let has_text = input.text_column.iter().flat_map(|it| it.split('|')).any(|it| it.starts_with("fields."));
+    let is_read = (has_text || !input.fields.is_empty()) && !input.is_ignored("fields");
     let Some(at) =
         row.iter().position(|(name, it)| is_read && column_name(name) == "fields" && !it.is_null())
     else {
         return Ok(());
     };
+    let may_be_object =
+        row[at].1.as_str().is_some_and(|it| it.trim_start().starts_with('{') && it.contains(':'));
+    let is_picked_whole = input.names_of("fields").count() > 1 || input.is_text("fields");
     let members = match members_of_fields(row[at].1.clone(), input) {
-        // It is an ordinary column, which is picked under another name.
-        Err(_) if input.names_of("fields").count() > 1 => return Ok(()),
+        // It is an ordinary column.
+        Err(_) if is_picked_whole || !may_be_object => return Ok(()),
         members => members?,
     };
+    if !is_picked_whole {
+        row[at].1 = members.clone().into();
+    }
     for (name, value) in members.iter().filter(|(_, value)| !value.is_null()) {
         let column = column_name(name);
         if input.is_picked(&column) && !input.has_role(&column) {
-            row.retain(|(name, other)| column_name(name) != column || !(other.is_null() || other == value));
+            row.retain(|(name, other)| {
+                column_name(name) != column || !(other.is_null() || other == "" || other == value)
+            });
             if has_column(row, &column) {
                 return Err(format!("{} appears twice", excerpt(name)));
             }
@@ -153,7 +170,7 @@ fn elements(values: Vec<&Value>) -> impl Iterator<Item = &Value> {
 }
 
 /// Gives the row a column for each source of its text and each of `--fields`, in place of those that they read.
-/// Also returns the sources of text that it has read, and so converted.
+/// The fields have the values that are to be stored. Also returns the sources of text that it has read, and so converted.
 pub fn pick(mut row: Row, input: &Input) -> Result<(Row, Vec<&String>), String> {
     let mut picked = Row::new();
     let mut sources = Vec::new();
@@ -165,24 +182,29 @@ pub fn pick(mut row: Row, input: &Input) -> Result<(Row, Vec<&String>), String> 
     }
     for field in &input.fields {
         let mut values = Vec::new();
-        offer(&row, &field.source, input, &mut |written| {
-            let read = value::field(&field.name, written.clone(), input)?;
+        offer(&row, &field.source, input, &mut |path, written| {
+            let read = value::field(&field.name, input.kind_at(field, path), written.clone(), input)?;
             let is_filled = elements(vec![&read])
                 .any(|it| !it.is_null() && it != "" && !it.as_object().is_some_and(Map::is_empty));
-            values.extend(is_filled.then_some(written));
+            values.extend(is_filled.then_some(read));
             Ok(is_filled)
         })?;
-        let value = match values {
-            values if values.len() > 1 => elements(values).cloned().collect(),
-            values => values.first().map_or(Value::Null, |&value| value.clone()),
+        let value = match values.len() {
+            0 | 1 => values.pop().unwrap_or_default(),
+            _ => elements(values.iter().collect()).cloned().collect(),
         };
         picked.push((field.name.clone(), value));
     }
     if !picked.is_empty() {
         let is_field =
             |column: &str| input.fields.is_empty() && !sources.iter().any(|source| reads(source, column));
-        row.retain(|(name, _)| {
+        row.retain_mut(|(name, value)| {
             let column = column_name(name);
+            if let ("fields", Value::Object(members), []) = (&*column, value, &*input.fields) {
+                let is_text = |path: String| sources.iter().any(|source| reads(source, &path));
+                members.retain(|name, _| !is_text(format!("fields.{}", column_name(name))));
+                return true;
+            }
             is_field(&column) || input.has_role(&column)
         });
         row.append(&mut picked);

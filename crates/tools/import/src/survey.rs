@@ -1,6 +1,9 @@
 //! The first pass: checks every filing, so that a fault near the end is not found after hours of writing.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::PathBuf,
+};
 
 use tidemark_client::api::{ApiError, MadeBy, Status};
 use tidemark_core::{DocKey, Index, PerIndex, limits::MAX_DOCUMENT_TOKENS};
@@ -45,6 +48,8 @@ impl Input {
         let (mut content, mut hasher) = (PerIndex::<u64>::default(), blake3::Hasher::new());
         let (mut puts, mut faults) = (Puts::default(), Vec::new());
         let (mut columns, mut file_ids) = (Columns::new(self), FileIds::default());
+        let mut unused =
+            BTreeSet::from_iter(self.files.iter().map(PathBuf::as_path).filter(|it| !it.is_dir()));
         for filing in self.filings() {
             let checked = filing.and_then(|filing| {
                 check_vectors(&filing, cluster).and_then(|()| file_ids.add(&filing)).map(|()| filing)
@@ -57,6 +62,7 @@ impl Input {
                 }
             };
             columns.add(&filing);
+            unused.remove(&*filing.place.file);
             filings += 1;
             bytes += filing.bytes() as u64;
             filing.hash_into(&mut hasher);
@@ -82,6 +88,7 @@ impl Input {
         } else if filings == 0 {
             return Err(Error::Empty);
         }
+        let unused = unused.into_iter().map(|file| Place::file(file).bad("it holds no filings.").to_string());
         Ok(Survey {
             filings,
             bytes,
@@ -91,7 +98,7 @@ impl Input {
             empty,
             other_files,
             whole_files: file_ids.0.len() as u64,
-            warnings: columns.warnings(),
+            warnings: unused.chain(columns.warnings()).collect(),
             hash: hasher.finalize(),
         })
     }

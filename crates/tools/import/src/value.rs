@@ -186,7 +186,7 @@ fn scientific(text: &str) -> Option<bool> {
 
 /// Refuses Excel's escape for a line end, such as `_x000D_`, which some readers of its files leave in a cell.
 /// One that stands as a word within a line is only spoken of.
-pub fn check_line_ends(column: &str, text: &str, input: &Input) -> Result<(), String> {
+pub fn check_line_ends(column: &str, text: &str, kind: Option<&CellKind>) -> Result<(), String> {
     let escape = text.match_indices("_x000").find_map(|(at, _)| {
         let [.., b'A'..=b'D' | b'a'..=b'd', b'_'] = text.as_bytes().get(at..at + 7)? else { return None };
         let (before, after) = (&text[..at], &text[at + 7..]);
@@ -194,7 +194,7 @@ pub fn check_line_ends(column: &str, text: &str, input: &Input) -> Result<(), St
             && after.starts_with([' ', '"', '\'', '`', ')', '”', ',', '.', ';']);
         (!is_word).then_some(&text[at..at + 7])
     });
-    match escape.filter(|_| !matches!(input.kind(column), Some(CellKind::Text))) {
+    match escape.filter(|_| !matches!(kind, Some(CellKind::Text))) {
         Some(escape) => Err(format!(
             "`{column}` has {escape}, which is Excel's escape for a line end; remove it, or keep it with --type \
              {column}=text"
@@ -206,7 +206,7 @@ pub fn check_line_ends(column: &str, text: &str, input: &Input) -> Result<(), St
 /// Refuses an id that other rows may have been given too, so that one filing would replace another.
 pub fn check_id(column: &str, id: &str, input: &Input) -> Result<(), String> {
     let id = id.trim();
-    check_line_ends(column, id, input)?;
+    check_line_ends(column, id, input.kind(column))?;
     if matches!(input.kind(column), Some(CellKind::Text)) {
         Ok(())
     } else if is_placeholder(id) {
@@ -235,8 +235,7 @@ pub fn exact_number(text: &str) -> Option<Number> {
 }
 
 /// A field as it is stored. Null is no value.
-pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String> {
-    let kind = input.kind(column);
+pub fn field(column: &str, kind: Option<&CellKind>, value: Value, input: &Input) -> Result<Value, String> {
     let local_date = |text: &str| {
         let advice = match spelling::has_other_time(text) {
             true => format!(
@@ -248,14 +247,16 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
     };
     let mut texts =
         value.as_array().map_or(slice::from_ref(&value), Vec::as_slice).iter().filter_map(Value::as_str);
-    texts.try_for_each(|text| check_line_ends(column, text, input))?;
+    texts.try_for_each(|text| check_line_ends(column, text, kind))?;
     let item = |item: &str| match item.trim() {
         item if input.is_null(item) => Ok(Value::Null),
         item if spelling::is_other_date(item) => local_date(item),
         item => Ok(item.into()),
     };
     // A text column that is kept as a field has been converted already.
-    let plain = |text: &str| match input.is_text(column) {
+    let is_kept = input.text_column.iter().any(|it| it == column)
+        || (input.markup.is_none() && matches!(kind, Some(CellKind::Text)));
+    let plain = |text: &str| match is_kept {
         true => Ok(text.trim().to_owned()),
         false => {
             markup::converted(column, text, input).map(|plain| plain.unwrap_or_else(|| text.trim().into()))
@@ -269,7 +270,7 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
                 Some(CellKind::List(_)) => {
                     element.as_str().map_or_else(|| Ok(element.clone()), |it| item(&plain(it)?))
                 }
-                _ => field(column, element.clone(), input),
+                _ => field(column, kind, element.clone(), input),
             };
             let elements: Vec<_> = elements.iter().map(element).collect::<Result<_, _>>()?;
             return Ok(elements.into_iter().filter(|element| !element.is_null()).collect());

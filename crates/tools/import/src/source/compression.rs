@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, BufReader, Read},
+    os::unix::fs::FileExt,
 };
 
 use bzip2::read::MultiBzDecoder;
@@ -46,12 +47,25 @@ const ALL: [Compression; 4] = [
         // `pzstd` begins with a frame that is to be skipped.
         begins: |bytes| matches!(bytes, [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..]),
         open: |file| {
+            check_last_frame(&file)?;
             let mut decoder = zstd::Decoder::new(file)?;
             decoder.window_log_max(ZSTD_WINDOW_LOG)?;
             Ok(Box::new(decoder))
         },
     },
 ];
+
+/// `pzstd` announces each frame in one of 12 bytes, which a decoder skips even if nothing follows.
+fn check_last_frame(file: &File) -> io::Result<()> {
+    let (Some(start), mut header) = (file.metadata()?.len().checked_sub(12), [0; 8]) else { return Ok(()) };
+    file.read_exact_at(&mut header, start)?;
+    match &header {
+        b"\x50\x2a\x4d\x18\x04\0\0\0" => {
+            Err(io::Error::other("the file is cut short: its last frame is missing"))
+        }
+        _ => Ok(()),
+    }
+}
 
 /// The name that a file would have if it were not compressed.
 pub fn plain_name(name: &str) -> &str {

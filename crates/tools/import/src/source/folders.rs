@@ -1,14 +1,14 @@
 //! The columns that a partitioned table keeps only in its folders' names, as in `court=ca1/part-0.parquet`.
 //!
 //! Other folders have an `=` too, such as a share's `smb-share:server=nas`. So only those count that stand directly above
-//! a file as such tables have it, and that have no bare colon or comma before the `=`.
+//! a file of rows, and that have no bare colon or comma before the `=`.
 
-use std::path::{self, Component, Path};
+use std::path::{self, Path};
 
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
-use super::{lower_case_name, parse_fields};
+use super::parse_fields;
 use crate::{BadInput, Format, Input, Place, filing::Row, options::column_name, value};
 
 /// The folder of the rows that have no value.
@@ -21,17 +21,23 @@ pub struct FolderColumns(Vec<(String, String)>);
 
 impl FolderColumns {
     pub fn of(file: &Path, format: Option<Format>) -> Result<Self, BadInput> {
-        if !is_part(file, format) {
+        if format.is_none_or(|format| format == Format::Text) {
             return Ok(Self(Vec::new()));
         }
         let unreadable = |error| Place::file(file).bad(error);
-        let mut folder = path::absolute(file).map_err(unreadable)?;
-        folder.pop();
-        // Otherwise links are not followed, since a link may be what has the name.
-        if folder.components().any(|it| it == Component::ParentDir) {
-            folder = folder.canonicalize().map_err(unreadable)?;
+        let written = path::absolute(file).map_err(unreadable)?;
+        // A link may be what has the name, or may lead to it.
+        let real_folder = written.with_file_name("").canonicalize().map_err(unreadable)?;
+        let real_file = written.canonicalize().map_err(unreadable)?;
+        let mut columns = Vec::<(String, String)>::new();
+        for folder in [written.parent(), Some(&real_folder), real_file.parent()].into_iter().flatten() {
+            for (name, cell) in folder.iter().rev().map_while(|name| column(name.to_str()?)) {
+                if columns.iter().all(|(known, _)| *known != name) {
+                    columns.push((name, cell));
+                }
+            }
         }
-        Ok(Self(folder.iter().rev().map_while(|name| column(name.to_str()?)).collect()))
+        Ok(Self(columns))
     }
 
     /// Adds the columns that the row lacks.
@@ -54,15 +60,6 @@ impl FolderColumns {
             row.push((name.clone(), value));
         }
         Ok(())
-    }
-}
-
-/// Whether it is Parquet, or has a digit in its name. A table's writer numbers its files, or names them at random.
-fn is_part(file: &Path, format: Option<Format>) -> bool {
-    match format {
-        Some(Format::Parquet) => true,
-        Some(Format::Csv | Format::Jsonl) => lower_case_name(file).contains(char::is_numeric),
-        Some(Format::Text) | None => false,
     }
 }
 

@@ -9,11 +9,7 @@ mod tags;
 use html5gum::{Token, Tokenizer};
 
 use self::tags::Tags;
-use crate::{
-    Input,
-    error::excerpt,
-    options::{CellKind, Markup},
-};
+use crate::{Input, error::excerpt, options::Markup};
 
 /// The name of the longest entity has 31 letters.
 const MAX_ENTITY_BYTES: usize = 33;
@@ -21,8 +17,7 @@ const MAX_ENTITY_BYTES: usize = 33;
 /// The plain text that a value stands for, or nothing if it is to be kept as it is.
 pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<String>, String> {
     let is_text = input.is_text(column);
-    let is_kept = || !is_text && input.markup.is_none() && matches!(input.kind(column), Some(CellKind::Text));
-    if !(written.contains('<') || written.contains('&')) || input.markup == Some(Markup::None) || is_kept() {
+    if !(written.contains('<') || written.contains('&')) || input.markup == Some(Markup::None) {
         return Ok(None);
     }
     let written = written.trim_start_matches(|it: char| it.is_whitespace() || it == '\u{feff}');

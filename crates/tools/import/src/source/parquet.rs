@@ -161,6 +161,20 @@ fn innermost(column: &Type) -> &Type {
     last.map_or(column, |member| innermost(member))
 }
 
+/// The type of a list's elements or a map's values.
+fn element_of(column: &Type) -> &Type {
+    let last = |it: &'_ Type| it.is_group().then(|| it.get_fields().len() - 1);
+    let Some(repeated) = last(column).map(|_| &*column.get_fields()[0]) else { return column };
+    // Old writers repeat the element itself, with no group around it.
+    let is_bare = repeated.name() == "array" || repeated.name().ends_with("_tuple");
+    match (column.get_basic_info().converted_type(), last(repeated)) {
+        (ConvertedType::LIST, Some(0)) if !is_bare => &repeated.get_fields()[0],
+        (ConvertedType::LIST, _) => repeated,
+        (ConvertedType::MAP | ConvertedType::MAP_KEY_VALUE, Some(value)) => &repeated.get_fields()[value],
+        _ => column,
+    }
+}
+
 fn value(field: &Field, name: &str, column: &Type, times: &Times, input: &Input) -> Option<Value> {
     // Data frames write NaN where they have no value.
     let float = |value: f64| {
@@ -170,6 +184,11 @@ fn value(field: &Field, name: &str, column: &Type, times: &Times, input: &Input)
     let time_of_day =
         |since: SignedDuration| Some(civil::Time::midnight().checked_add(since).ok()?.to_string().into());
     let logical = || innermost(column).get_basic_info().logical_type_ref();
+    // A value that is picked gets its field's type by its whole path.
+    let name_of = |key: &str| {
+        let path = column_name(&format!("{name}.{key}"));
+        if input.is_picked(&path) { path } else { key.into() }
+    };
     match field {
         Field::Null => Some(Value::Null),
         Field::Bool(value) => Some((*value).into()),
@@ -229,21 +248,19 @@ fn value(field: &Field, name: &str, column: &Type, times: &Times, input: &Input)
             let members: &[Arc<Type>] = column.is_group().then(|| column.get_fields())?;
             let member = |(key, field): (&String, _)| {
                 let member = members.iter().find(|member| member.name() == key)?;
-                // A value that is picked gets its field's type by its whole path.
-                let path = column_name(&format!("{name}.{key}"));
-                let name = if input.is_picked(&path) { &path } else { key };
-                Some((key.clone(), value(field, name, member, times.member(key), input)?))
+                Some((key.clone(), value(field, &name_of(key), member, times.member(key), input)?))
             };
             row.get_column_iter().map(member).collect::<Option<Map<_, _>>>().map(Value::Object)
         }
         Field::ListInternal(list) => {
+            let column = Some(element_of(column)).filter(|it| it.is_group()).unwrap_or(column);
             list.elements().iter().map(|element| value(element, name, column, times, input)).collect()
         }
         Field::MapInternal(map) => (map.entries().iter())
             .map(|(key, field)| {
                 let key = value(key, name, column, times, input)?.as_str()?.to_owned();
                 // A map's values are fields, and so are no vector's numbers.
-                let field = value(field, &key, innermost(column), times, input)?;
+                let field = value(field, &name_of(&key), element_of(column), times, input)?;
                 Some((key, field))
             })
             .collect(),

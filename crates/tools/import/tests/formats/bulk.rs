@@ -4,7 +4,7 @@ use std::io::Write;
 
 use serde_json::json;
 
-use crate::{CSV, JSONL, clean, each, gzip, read};
+use crate::{CSV, Command, JSONL, Parser, assert_refused, clean, each, fs, gzip, read};
 
 fn compressed(ending: &str, bytes: &[u8]) -> Vec<u8> {
     match ending {
@@ -153,7 +153,7 @@ fn zstd_may_have_its_longest_window() {
 fn a_column_that_is_empty_once_it_is_read_is_not_picked() {
     for (text, judges) in [("NULL", "NULL"), ("<div> </div>", "[]"), ("<p>&nbsp;</p>", "NULL;")] {
         let table = format!("id,html,plain,a,b\n1,{text},Void.,{judges},Lynch; Stahl\n");
-        let options = "--null NULL --text-column html|plain --fields judges=a|b --type b=list";
+        let options = "--null NULL --text-column html|plain --fields judges=a|b --type judges=list";
         let filing = &each("", "a.csv", table, options)[0];
         assert_eq!(
             [&filing["text"], &filing["fields"]["judges"]],
@@ -183,4 +183,83 @@ fn a_picked_docket_is_read_as_a_column_of_that_name_is() {
     }
     let table = "id,text,a,b,fields\n1,x,,7.00,\n2,x,,,\"{\"\"a\"\": 7.10}\"\n";
     assert_eq!(each("/fields/docket", "a.csv", table, "--fields docket=a|b"), json!(["7.00", "7.10"]));
+}
+
+#[test]
+fn each_of_a_fields_columns_has_its_own_type() {
+    let dates = "id,text,us,uk\n1,x,4/2/2019,\n2,x,,4/2/2019\n";
+    for first in ["us", "filed"] {
+        let options = format!("--fields filed=us|uk --type {first}=%m/%d/%Y --type uk=%d/%m/%Y");
+        assert_eq!(each("/fields/filed", "a.csv", dates, &options), json!(["2019-04-02", "2019-02-04"]));
+    }
+    assert_refused("a.csv", dates, "--fields filed=us|uk --type us=%m/%d/%Y", "line 3");
+    let (lists, options) =
+        ("id,text,a,b\n1,x,p; q,\n2,x,,r; s\n", "--fields f=a|b --type a=list --type b=text");
+    assert_eq!(each("/fields/f", "a.csv", lists, options), json!([["p", "q"], "r; s"]));
+    for id in ["1.2E+15", "12.0"] {
+        let table = format!("id,text,no\n{id},x,7\n");
+        assert_refused("a.csv", table, "--fields docket=no|id --type docket=text", "--type id=text");
+    }
+}
+
+#[test]
+fn a_column_named_fields_that_holds_no_object_is_not_picked_from() {
+    let row = |fields| json!({"id": 1, "text": "x", "court": "ca1", "fields": fields}).to_string();
+    for other in [json!("torts"), json!(["torts"]), json!(""), json!("{tax,torts}"), json!("[tax]"), json!(3)]
+    {
+        assert_eq!(each("/fields", "a.jsonl", row(other), "--fields court"), json!([{"court": "ca1"}]));
+    }
+    assert_refused("a.jsonl", row(json!("{'court': 'ca2'}")), "--fields court", "`fields`");
+}
+
+#[test]
+fn a_text_from_within_fields_leaves_the_others() {
+    let members = json!({"Body": "<p>Void.</p>", "docket": "24-1"});
+    for fields in [json!(members.to_string()), members] {
+        let row = json!({"id": 1, "fields": fields}).to_string();
+        let filing = &each("", "a.jsonl", row, "--text-column fields.body")[0];
+        assert_eq!([&filing["text"], &filing["fields"]], [&json!("Void."), &json!({"docket": "24-1"})]);
+    }
+}
+
+#[test]
+fn a_file_of_pzstd_that_ends_with_a_frames_announcement_is_refused() {
+    for before in [Vec::new(), zstd::encode_all(CSV.as_bytes(), 1).unwrap()] {
+        let cut = [&before[..], b"\x50\x2a\x4d\x18\x04\0\0\0\x40\0\0\0"].concat();
+        assert_refused("a.csv.zst", cut, "", "cut short");
+    }
+}
+
+#[test]
+fn a_table_with_no_rows_is_named_in_a_warning() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = [("a.csv", ""), ("b.csv", CSV), ("c.jsonl", "\n")].map(|(name, content)| {
+        fs::write(folder.path().join(name), content).unwrap();
+        folder.path().join(name)
+    });
+    let input = Command::parse_from(["import".into()].into_iter().chain(files)).input;
+    let warnings = input.survey(None, || {}).unwrap().warnings.concat();
+    assert_eq!(["a.csv", "b.csv", "c.jsonl"].map(|name| warnings.contains(name)), [true, false, true]);
+}
+
+#[test]
+fn an_empty_column_yields_to_the_member_of_its_name() {
+    let row = json!({"id": 1, "text": "x", "court": "", "fields": {"court": "ca1"}}).to_string();
+    assert_eq!(each("/fields/court", "a.jsonl", row, "--fields court"), json!(["ca1"]));
+}
+
+#[test]
+fn a_field_that_is_picked_from_a_texts_columns_is_converted() {
+    let options = "--text-column title|short,body --fields title=title|short --markup html";
+    assert_eq!(
+        each("/fields/title", "a.csv", "id,title,short,body\n1,A &amp; B,,x\n", options),
+        json!(["A & B"])
+    );
+}
+
+#[test]
+#[should_panic(expected = "stored as a number")]
+fn a_count_of_days_that_is_picked_under_a_neutral_name_is_refused() {
+    let stored = read("a.csv", "id,text,date_filed\n1,x,43557\n", &["--fields", "day=date_filed"]);
+    assert!(!stored.is_ok_and(|it| it[0]["fields"]["day"] == 43557), "stored as a number");
 }

@@ -135,3 +135,13 @@ fn a_data_frames_index_is_never_dropped_in_silence() {
     assert_refused("f.parquet", unnamed, "", "has no name");
     assert_eq!(each("/id", "f.parquet", unnamed, "--id-column __index_level_0__"), json!(["24-1138"]));
 }
+
+/// Pyarrow wrote it. `ops` is a list of structs, `by` a map of them, and each `no` a decimal.
+#[test]
+fn keys_are_picked_from_the_structs_of_a_list_or_a_map() {
+    let options = "--text-column ops.text --fields docket=ops.no,filed=ops.at,lead_docket=by.lead.no";
+    let filing = &each("", "f.parquet", include_bytes!("../nested.parquet"), options)[0];
+    let fields =
+        json!({"docket": ["1.10", "2.20"], "filed": "2019-12-31T21:30:00-05:00", "lead_docket": "3.30"});
+    assert_eq!([&filing["text"], &filing["fields"]], [&json!("We hold.\n\nI dissent."), &fields]);
+}

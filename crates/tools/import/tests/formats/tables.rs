@@ -5,9 +5,9 @@ use super::*;
 #[test]
 fn the_folders_above_a_file_change_nothing() {
     let root = tempfile::tempdir().unwrap();
-    for folder in ["smb-share:server=nas,share=legal", "Smith v. Jones, No=12", "dt=2024"] {
+    for folder in ["smb-share:server=nas,share=legal", "Smith v. Jones, No=12", "dt=2024/exports"] {
         let folder = root.path().join(folder);
-        fs::create_dir(&folder).unwrap();
+        fs::create_dir_all(&folder).unwrap();
         for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
             fs::write(folder.join(name), content).unwrap();
             assert_eq!(read_path(&folder.join(name), &[]), Ok(clean()));
@@ -116,5 +116,17 @@ fn the_files_of_a_table_with_a_log_are_refused() {
         }
         save("export/metadata/notes.json");
         assert_eq!(read_path(&save("table/../export/data/part-0.csv"), &[]), Ok(clean()));
+    }
+}
+
+#[test]
+fn a_file_of_any_name_or_behind_a_link_gets_its_folders_columns() {
+    let root = tempfile::tempdir().unwrap();
+    let (file, link) = (root.path().join("docket=24-1138/data.csv"), root.path().join("link.csv"));
+    fs::create_dir(file.parent().unwrap()).unwrap();
+    fs::write(&file, "id,text\na,x\n").unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    for path in [file, link] {
+        assert_eq!(read_path(&path, &[]).unwrap()[0]["fields"], json!({"docket": "24-1138"}));
     }
 }
