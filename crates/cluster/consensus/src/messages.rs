@@ -18,7 +18,7 @@ use crate::{
     claims::{Claim, Known},
     parts::Part,
     raft::{Ballot, LogId, SnapshotMeta, Types, Vote},
-    recovery::{Holding, farewell::Farewell},
+    recovery::{Holding, farewell::Farewells},
 };
 
 /// Names one history. Log ids mean nothing across two lineages.
@@ -99,7 +99,7 @@ messages! {
     110: RollCall => Holding,
     111: Admit => (Lineage, LogId),
     112: Confirm => (),
-    113: Farewell => (),
+    113: Farewells => (),
     120: Found => Lineage,
     121: ChangeVoters => (),
     122: Force => (),

@@ -21,7 +21,7 @@ use crate::{
         Message, Rejection, Response, RollCall, SnapshotPart, Vouch,
     },
     raft::{self, LogId, Snapshot, Types},
-    recovery::{Holding, farewell::Farewell},
+    recovery::{Holding, farewell::Farewells},
 };
 
 pub(crate) fn routes(voter: &Voter, router: &Router) {
@@ -175,22 +175,14 @@ impl Request {
         if let Some(asker) = &self.from {
             let mut state = self.replica.state.lock();
             state.since_roll_call = None;
-            let is_honoured = |(leaver, farewell): &&(Claim, Farewell)| {
-                self.replica.host.claims.is_next(asker, *leaver, self.senders_claim)
-                    && farewell.keepers.get(&self.replica.me) == Some(&holding.incarnation)
-                    && farewell.roster == holding.newest_roster
-            };
-            holding.farewell = state.farewells.get(asker).filter(is_honoured).map(|(_, it)| it.clone());
+            let (keeper, asker) = ((&self.replica.me, &holding), (asker, self.senders_claim));
+            holding.farewell = state.farewells.honoured(keeper, asker, self.replica.claims());
         }
         Ok(holding)
     }
 
-    async fn keep_farewell(self, farewell: Farewell) -> Result<(), Refusal> {
-        self.replica
-            .state
-            .lock()
-            .farewells
-            .extend(self.from.map(|from| (from, (self.senders_claim, farewell))));
+    async fn keep_farewell(self, farewells: Farewells) -> Result<(), Refusal> {
+        self.replica.with_farewells(|kept| kept.add(farewells, self.replica.claims()));
         Ok(())
     }
 

@@ -35,7 +35,7 @@ use crate::{
     messages::Lineage,
     parts::Arriving,
     raft::{LogId, Raft},
-    recovery::{self, Holding, Wait, farewell::Farewell},
+    recovery::{self, Holding, Wait, farewell::Farewells},
     roster::Roster,
     round_trips::RoundTrips,
     storage::Storage,
@@ -106,8 +106,7 @@ struct State {
     has_taken_part: bool,
     /// The incarnation whose disk an operator has vouched for, until Raft runs.
     vouched_for: Option<u64>,
-    /// The last farewell of each other voter, with the claim of the process that left it.
-    farewells: BTreeMap<Address, (Claim, Farewell)>,
+    farewells: Farewells,
     /// The files of this incarnation and lineage have nothing from before this commit.
     forgotten: Option<((u64, Option<Lineage>), Commit)>,
 }
@@ -133,7 +132,7 @@ impl Replica {
             since_roll_call: None,
             has_taken_part: false,
             vouched_for: None,
-            farewells: BTreeMap::new(),
+            farewells: Farewells::default(),
             forgotten: None,
         };
         let replica = Arc::new(Self {
@@ -173,6 +172,10 @@ impl Replica {
 
     pub fn has_taken_part(&self) -> bool {
         self.state.lock().has_taken_part
+    }
+
+    pub fn with_farewells<T>(&self, work: impl FnOnce(&mut Farewells) -> T) -> T {
+        work(&mut self.state.lock().farewells)
     }
 
     fn running(&self) -> Option<Running> {

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use super::Replica;
 use crate::{
-    claims::{Claim, Known},
+    claims::{Claim, Claims, Known},
     messages::{Envelope, Greet, Message},
 };
 
@@ -29,8 +29,12 @@ impl From<Unheard> for Refusal {
 
 impl Replica {
     /// The claim under which this replica last began to recover.
-    pub(super) fn claim(&self) -> Claim {
+    pub fn claim(&self) -> Claim {
         self.state.lock().claim
+    }
+
+    pub fn claims(&self) -> &Claims {
+        &self.host.claims
     }
 
     pub(super) fn claims_for(&self, other: Option<&Address>) -> Known {

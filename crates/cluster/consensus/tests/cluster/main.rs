@@ -2,6 +2,7 @@
 
 mod barrier;
 mod clones;
+mod farewells;
 mod harness;
 mod membership;
 mod random_faults;

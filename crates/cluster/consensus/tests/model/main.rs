@@ -90,12 +90,19 @@ fn with_farewells(protocol: Protocol) -> Protocol {
 #[test]
 fn farewells_are_safe() {
     assert_holds(Protocol { restartable: THREE, ..with_farewells(group(THREE)) });
+    assert_holds(Protocol {
+        restarts: 3,
+        restartable: 0b110,
+        barriers: false,
+        ..with_farewells(group(THREE))
+    });
     assert_holds(Protocol { elections: 0, ..with_farewells(replacement(0..=4)) });
 }
 
 #[test]
 fn a_weaker_farewell_loses_a_write() {
     assert_breaks(with_farewells(group(THREE)), Flaw::FarewellUsedLate, NOTHING_LOST);
+    assert_breaks(with_farewells(group(THREE)), Flaw::FarewellOfSomeKeepers, NOTHING_LOST);
     let five = Protocol { elections: 0, writes: 2, ..with_farewells(group(FIVE)) };
     assert_breaks(five, Flaw::FarewellToAMinority, BARRIERS_COVER);
 }

@@ -24,6 +24,8 @@ pub enum Flaw {
     FarewellToAMinority,
     /// Keepers honour a farewell though a later process at its address has taken part.
     FarewellUsedLate,
+    /// A farewell is taken from any keepers that make a quorum with its node.
+    FarewellOfSomeKeepers,
 }
 
 #[derive(Clone, Debug)]
@@ -65,7 +67,10 @@ pub enum Action {
         node: usize,
         keepers: Nodes,
     },
-    TakeFarewell,
+    TakeFarewell {
+        node: usize,
+        present: Nodes,
+    },
     /// Comes back with this many entries, and no later vote.
     LoseDisk {
         node: usize,
@@ -119,7 +124,9 @@ impl Protocol {
 
     fn restart(&self, state: &mut State, node: usize) {
         state.restarts += 1;
-        state.farewell.take_if(|farewell| has(farewell.keepers, node));
+        for farewell in &mut state.farewells {
+            farewell.take_if(|farewell| has(farewell.keepers, node));
+        }
         let gate =
             if self.flaw == Some(Flaw::TrustTheDisk) { Gate::Ready } else { Gate::Closed(state.restarts) };
         (state.nodes[node].role, state.nodes[node].gate) = (Role::Follower, gate);
@@ -135,8 +142,10 @@ impl Protocol {
 
     /// The `hearers` learn that a new process at the node's address takes part.
     fn hear_claim(&self, state: &mut State, node: usize, hearers: Nodes) {
-        if self.flaw != Some(Flaw::FarewellUsedLate) {
-            state.farewell.take_if(|farewell| farewell.node == node && farewell.keepers & hearers != 0);
+        if self.flaw == Some(Flaw::FarewellOfSomeKeepers) {
+            state.farewells[node].iter_mut().for_each(|farewell| farewell.keepers &= !hearers);
+        } else if self.flaw != Some(Flaw::FarewellUsedLate) {
+            state.farewells[node].take_if(|farewell| farewell.keepers & hearers != 0);
         }
     }
 
@@ -244,11 +253,21 @@ impl Protocol {
                 require(
                     roster.is_quorum(keepers | 1 << node) || self.flaw == Some(Flaw::FarewellToAMinority),
                 )?;
+                for (leaver, kept) in state.farewells.iter_mut().enumerate() {
+                    if let Some(kept) =
+                        kept.as_mut().filter(|it| has(it.keepers, node) && it.roster == log.roster())
+                    {
+                        kept.keepers = (kept.keepers | keepers) & !(1 << node | 1 << leaver);
+                    }
+                }
                 self.recover(state, Action::Restart(node))?;
-                state.farewell = Some(Farewell { node, keepers, ballot, floor, roster: log.roster() });
+                state.farewells[node] = Some(Farewell { keepers, ballot, floor, roster: log.roster() });
             }
-            Action::TakeFarewell => {
-                let Farewell { node, keepers, ballot, floor, roster } = state.farewell?;
+            Action::TakeFarewell { node, present } => {
+                let Farewell { mut keepers, ballot, floor, roster } = state.farewells[node]?;
+                keepers &= present;
+                let are_enough = self.rosters[roster as usize].is_quorum(keepers | 1 << node);
+                require(are_enough || self.flaw == Some(Flaw::FarewellToAMinority))?;
                 let honouring = nodes_where(|keeper| state.nodes[keeper].log.roster() == roster);
                 require(state.nodes[node].is_closed() && keepers & !honouring == 0)?;
                 self.open(&mut state.nodes[node], ballot, floor);
@@ -355,7 +374,7 @@ impl Model for Protocol {
             writes: 0,
             restarts: 0,
             lost: 0,
-            farewell: None,
+            farewells: [None; MAX_NODES],
             committed: log,
             confirmed,
             diverged: false,
@@ -363,11 +382,15 @@ impl Model for Protocol {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend(state.farewell.map(|_| Action::TakeFarewell));
         for node in self.each_node() {
             let Node { role, gate, log, .. } = state.nodes[node];
             let others = self.each_node().filter(|&other| other != node);
             actions.push(Action::Apply(node));
+            if state.farewells[node].is_some() {
+                let fewest = if self.flaw == Some(Flaw::FarewellOfSomeKeepers) { 1 } else { self.everyone() };
+                actions
+                    .extend((fewest..=self.everyone()).map(|present| Action::TakeFarewell { node, present }));
+            }
             match role {
                 Role::Follower => {}
                 Role::Candidate { .. } => {
@@ -404,7 +427,7 @@ impl Model for Protocol {
             Action::Campaign(_) | Action::Vote { .. } | Action::Win(_) => self.elect(&mut state, action)?,
             Action::Restart(_)
             | Action::Stop { .. }
-            | Action::TakeFarewell
+            | Action::TakeFarewell { .. }
             | Action::LoseDisk { .. }
             | Action::Admit { .. }
             | Action::RollCall { .. } => {

@@ -162,7 +162,6 @@ impl Node {
 /// What a node that was stopped in good order has left with its keepers, while all of them honour it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Farewell {
-    pub node: usize,
     pub keepers: Nodes,
     pub ballot: Ballot,
     pub floor: LogId,
@@ -177,7 +176,7 @@ pub struct State {
     pub restarts: u8,
     /// Nodes that have not been ready since they forgot something.
     pub lost: Nodes,
-    pub farewell: Option<Farewell>,
+    pub farewells: [Option<Farewell>; MAX_NODES],
     pub committed: Log,
     /// The most that each node has ever applied while ready, and so may have confirmed.
     pub confirmed: [u8; MAX_NODES],
