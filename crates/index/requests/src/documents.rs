@@ -55,6 +55,8 @@ pub struct GetStandings {
 pub struct Standing {
     /// The highest revision that any index has deleted, or 0.
     pub sealed: Revision,
+    /// The same for each index by itself.
+    pub deleted: PerIndex<Revision>,
     pub held: PerIndex<Option<Revision>>,
     /// The commit of each put that is held, or 0.
     pub born: Commits,

@@ -4,6 +4,7 @@
 //! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that. A stamp
 //!   that a lost history took above the log's numbers is first brought under a [`Ceiling`].
 //! - A put is left out if it has been sealed since, by id or by filter. One that a filter covers leaves a veil.
+//! - So is a put that a veil hides, if an erasure has gone by since.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,6 +18,7 @@ use tidemark_rpc::{CallError, LinkError};
 use tidemark_seals::{Row, Source};
 use tidemark_wire::{
     Refusal,
+    erasure::Phase,
     shard::{self as calls, Addressed, GetStandings, Guarded, ReadError, Standing},
 };
 use tokio::time::Instant;
@@ -57,6 +59,15 @@ impl Obstacle {
 pub(super) fn is_needed(index: Index, version: PutVersion, now: &Standing) -> bool {
     let held = now.held[index].map(|revision| PutVersion { revision, stamp: now.stamps[index] });
     version.revision > now.sealed && Some(version) > held
+}
+
+/// Whether a veil would hide a put that the partition lacks. A public text uses the vectors of a veiled one.
+fn is_veiled(index: Index, put: &Put, now: &Standing) -> bool {
+    let has_public_text = now.held.keyword > Some(now.sealed) && !now.is_veiled;
+    now.veils.iter().any(|veil| match index {
+        Index::Keyword => veil.covers(put.version(), || fields(put)),
+        Index::Dense | Index::Token => !has_public_text && put.revision <= veil.version.revision,
+    })
 }
 
 /// Keeps a replica's stamps below those of the writes that were sent after the recovery which it missed.
@@ -141,16 +152,18 @@ impl<'a> Courier<'a> {
     /// since a wait may have let an erasure by.
     async fn send_puts(
         &self,
-        &Parcel { index, last_keyword_commit, .. }: &Parcel,
+        &Parcel { index, last_keyword_commit, last_commit, .. }: &Parcel,
         puts: &[Put],
         covered: &mut BTreeSet<DocKey>,
     ) -> Result<usize, Obstacle> {
         let standings = self.look_up(puts.iter().map(|put| put.key).collect()).await?;
+        let has_missed_erasure = self.last_cut(index).await? > last_commit;
         let mut submission = Submission::default();
         let mut done = 0;
         for (put, now) in puts.iter().zip(&standings) {
             done += 1;
-            if !is_needed(index, put.version(), now) || covered.contains(&put.key) {
+            let is_erased = has_missed_erasure && is_veiled(index, put, now);
+            if !is_needed(index, put.version(), now) || is_erased || covered.contains(&put.key) {
                 continue;
             }
             if index == Index::Keyword {
@@ -170,6 +183,16 @@ impl<'a> Courier<'a> {
             tracing::warn!(%index, puts, "gave the log the puts that only this replica had");
         }
         Ok(done)
+    }
+
+    /// The commit by which the latest erasure that has come so far had removed the veiled rows, or 0.
+    async fn last_cut(&self, index: Index) -> Result<Commit, Obstacle> {
+        let erasures = self.log.erasures(Instant::now() + CALL_TIME).await?;
+        let cut = match erasures.latest.map(|erasure| erasure.phase) {
+            Some(Phase::Expiring { cut }) => Some(cut),
+            phase => phase.and_then(|phase| phase.goal()).or(erasures.required).map(|goal| goal.cut),
+        };
+        Ok(cut.unwrap_or_default()[index])
     }
 
     /// Takes out the puts that a seal by filter would have found if they had not been lost, and returns their keys.

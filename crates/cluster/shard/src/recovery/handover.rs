@@ -200,10 +200,7 @@ impl<'a> Handover<'a> {
         let at_peer = self.courier.look_up(keys.clone()).await?;
         let mut lacked = Lacked::default();
         for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(&at_peer) {
-            let is_lacked = |delete: &Delete| {
-                peers.sealed < delete.revision
-                    || peers.held[index].is_some_and(|held| held <= delete.revision)
-            };
+            let is_lacked = |delete: &Delete| peers.deleted[index] < delete.revision;
             lacked.deletes.extend(stocked.delete().filter(is_lacked));
             let is_new = |veil: &&Veil| {
                 veil.version.revision > peers.sealed && !peers.veils.iter().any(|it| it.includes(veil))

@@ -221,6 +221,48 @@ async fn a_replica_that_was_ahead_and_down_throughout_a_recovery_loses_nothing()
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_index_gets_back_its_own_delete_though_another_index_has_the_same() {
+    let delete = || Op::delete(filings::id(100), Revision(1));
+    let story = Story::of_kept_and_lost(
+        async |client| _ = write(client, Index::Keyword, delete()).await.unwrap(),
+        async |client| _ = write(client, Index::Dense, delete()).await.unwrap(),
+    )
+    .await;
+    story.recover().await;
+    let request = ReadRequest { ids: vec![filings::id(100)], ..ReadRequest::default() };
+    let documents = story.client.read(Index::Dense, request).await.unwrap().documents;
+    assert_eq!(documents[0].deleted_revision, Some(Revision(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile() {
+    let (kept, lost) = (Secret(5), Secret(1001));
+    let story =
+        Story::after_recovery(Shape { partitions: 1, replicas: 3, ..Shape::default() }, async |client| {
+            for index in [Index::Dense, Index::Token] {
+                write(client, index, lost.put(index)).await.unwrap();
+            }
+        })
+        .await;
+    let client = &story.client;
+    let rule = serde_json::from_value(json!({"filter": {"docket": "sealed"}, "imported": true})).unwrap();
+    client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
+    for secret in [kept, lost] {
+        put_text(client, secret.0, "a draft", "sealed").await;
+    }
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let has_finished = async || {
+        client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().finished.ok_or("not yet")
+    };
+    within(seconds(200), has_finished).await.unwrap();
+    story.cluster.boot(&story.witness);
+    story.until_healthy().await;
+    for secret in [kept, lost] {
+        secret.ensure_gone(&story.cluster).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_put_undoes_no_later_correction_and_escapes_no_later_seal_by_filter() {
     let story = Story::of_lost(async |client| {
         for (number, docket) in [(100, "public"), (101, "ruled"), (102, "lifted"), (103, "public")] {

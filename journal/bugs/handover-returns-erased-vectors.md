@@ -1,0 +1,13 @@
+# A handover brought back the vectors of an erased filing
+
+**Found by** a tester (a model), with `handover_returns_erased_vectors`.
+
+**How it showed.** A shard missed the erasure of a veiled filing, and a recovery. When it returned, nodes that were `erased` got the filing's id and vectors again.
+
+**Cause.** A handover asked only whether a delete covered a put. A row that an erasure had removed looked like one that the peer had lost.
+
+**Fix.** A replica that has missed an erasure's cut leaves out the puts that a veil hides. If it hands them over while an erasure is still in `deleting`, they may stay until the next.
+
+**Test.** `last_copies::a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile`.
+
+**Cost.** One more call for each batch of a handover.
