@@ -66,12 +66,14 @@ fn awaited_shards(map: &ClusterMap) -> impl Iterator<Item = &Member> {
 }
 
 impl Gateway {
-    /// The holds that an erasure would end if it began now.
+    /// The holds that an erasure would end if it began now. It waits for no index that lags.
     pub async fn holds_to_erase(&self) -> Result<HoldsToErase, ApiError> {
         let Services { log, views, .. } = self.services()?;
         let (numbering, seals) = (views.known_numbering().await?, views.acknowledged().await?);
-        let (holds, doubted) =
-            log.holds_keeping_sealed(seals, None, Instant::now() + TIMEOUT).await.map_err(|refusal| {
+        let (holds, doubted) = log
+            .holds_keeping_sealed(seals, Default::default(), None, Instant::now() + TIMEOUT)
+            .await
+            .map_err(|refusal| {
                 unavailable(format!(
                     "the holds could not be examined ({refusal}); try again, and see /v1/status"
                 ))

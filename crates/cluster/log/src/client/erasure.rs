@@ -77,20 +77,22 @@ impl LogClient {
 
     /// The holds whose scores rest on a revision that `seals` cover, with any that a failed call left in only some
     /// indexes. Those that have reached an erasure's `cut` are left out. Then come the other holds on an old codebook.
+    /// The replicas that judge this have `applied` these commits, and those of the holds.
     pub async fn holds_keeping_sealed(
         &self,
         seals: Commits,
+        mut applied: Commits,
         cut: Option<Commits>,
         deadline: Instant,
     ) -> Result<(Vec<Hold>, Vec<Hold>), Refusal> {
         let list = |index| async move {
             self.ask_leader(index, &GetHolds { index, owner: None }, deadline).await.reply
         };
-        let (mut holds, mut applied) = (Vec::new(), seals);
+        let mut holds = Vec::new();
         for (index, mut own) in Index::ALL.into_iter().zip(try_join_all(Index::ALL.map(list)).await?) {
             own.retain(|hold| cut.is_none_or(|cut| !hold.at.reaches(&cut)));
             // A replica that is behind a hold would take rows that had ended by then to be in it.
-            applied[index] = own.iter().map(|hold| hold.at[index]).fold(seals[index], Commit::max);
+            applied[index] = own.iter().map(|hold| hold.at[index]).fold(applied[index], Commit::max);
             holds.extend(own);
         }
         holds.sort_by(|a, b| a.id.cmp(&b.id));

@@ -312,8 +312,10 @@ impl Leader {
             return Ok(false);
         }
         let cut = if let Phase::Expiring { cut } = erasure.phase { Some(cut) } else { None };
-        let (holds, _) =
-            self.client.holds_keeping_sealed(erasure.seals, cut, Instant::now() + SURVEY_TIME).await?;
+        let (holds, _) = self
+            .client
+            .holds_keeping_sealed(erasure.seals, erasure.seals, cut, Instant::now() + SURVEY_TIME)
+            .await?;
         for holds in holds.chunks(256) {
             let step = Step::ListHolds { number: erasure.number, holds: holds.to_vec() };
             self.client.take_erasure_step(step, soon()).await?;

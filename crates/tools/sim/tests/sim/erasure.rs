@@ -153,6 +153,22 @@ fn no_file_has_a_trace_after_an_erasure_and_nodes_that_were_away_clean_themselve
 }
 
 #[test]
+fn the_holds_that_an_erasure_would_end_are_listed_while_an_index_lags() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        file(&client, SECRET).await;
+        let (hold, _) = held(&client, &filings::query(0)).await;
+        for shard in replicas(&cluster, 0).await {
+            cluster.delay_applying(&shard, Index::Token, seconds(30));
+        }
+        sleep(seconds(40)).await;
+        client.write(Index::Token, vec![Op::delete(SECRET.id(), Revision(1))].into()).await.unwrap();
+        let listed = client.call(|gateway| async move { gateway.holds_to_erase().await }).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.holds.into_iter().map(|it| it.id)), [hold.id]);
+    });
+}
+
+#[test]
 fn a_shard_that_misses_only_the_rewriting_keeps_its_files_and_cleans_them_before_it_serves() {
     block_on(async {
         let (cluster, client) = loaded(Shape { replicas: 4, ..small() }).await;
