@@ -44,7 +44,19 @@ impl Renumberer {
             );
             return Err(ApiError::new(ErrorCode::ViewExpired, message));
         }
-        Ok(self.inner(index, at))
+        let inner = self.inner(index, at);
+        if self.outer(index, inner) == at { Ok(inner) } else { Err(self.no_such_commit(index, at)) }
+    }
+
+    /// For a number that stands for none of the log's.
+    fn no_such_commit(&self, index: Index, outer: Commit) -> ApiError {
+        if self.is_stepped_over(index, outer) {
+            return lost_view(index, outer);
+        }
+        let message = format!(
+            "{index} commit {outer} has expired. Ask again without `at` or `cursor`, or open the answer's receipt"
+        );
+        ApiError::new(ErrorCode::ViewExpired, message)
     }
 
     fn inner_at(&self, at: Option<Commits>) -> Result<Option<Commits>, ApiError> {
@@ -58,7 +70,7 @@ impl Renumberer {
         };
         let is_ancestors = outer.keyword.0 <= self.offsets.keyword;
         match Index::ALL.into_iter().find(|&index| self.inner(index, outer[index]) != inner[index]) {
-            Some(index) if !is_ancestors => Err(lost_view(index, outer[index])),
+            Some(index) if !is_ancestors => Err(self.no_such_commit(index, outer[index])),
             _ => Ok(cursor),
         }
     }
@@ -260,5 +272,25 @@ impl Outgoing for ApiError {
             stages.renumber(numbering);
         }
         self.renumber_message(numbering);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn at_names_the_commit_that_had_that_number_or_has_expired() {
+        let (mut numbering, mut shown) = (Numbering::default(), Vec::new());
+        for step in 1..=50 {
+            let commit = Commit(10 * step - 5);
+            shown.push((commit, numbering.outer(Index::Dense, commit)));
+            numbering.steps.dense.take(Commit(10 * step), 1000, |commits| commits.contains(&Commit(25)));
+        }
+        for (commit, outer) in shown {
+            let is_kept = commit.0 == 25 || commit.0 > 190;
+            let named = Renumberer(numbering.clone()).inner_view(Index::Dense, outer);
+            assert_eq!(named.map_err(|it| it.code), is_kept.then_some(commit).ok_or(ErrorCode::ViewExpired));
+        }
     }
 }
