@@ -14,6 +14,8 @@ pub struct Status {
     #[schema(value_type = ByIndex<IndexStatus>)]
     pub indexes: PerIndex<IndexStatus>,
     pub nodes: Vec<NodeStatus>,
+    /// The running nodes that follow a forced recovery only after `tidemark admin adopt`.
+    pub awaiting_adoption: Vec<String>,
     /// The partitions, and the voters, that are ready in fewer zones than they should be.
     pub zone_shortfalls: Vec<ZoneShortfall>,
     pub partitions: u16,

@@ -240,6 +240,27 @@ pub struct Allegiance {
     /// The voters of a forced log that the node takes for old disks, since it has seen later ones. If their leader answers
     /// all the same, an operator has adopted the node.
     pub doubted: Vec<Address>,
+    /// The last commits that this process has seen of that log.
+    pub commits: Commits,
+}
+
+/// To any log node: what the heartbeats that it gets have shown.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetCallers;
+
+impl Call for GetCallers {
+    const METHOD: u16 = 219;
+    type Reply = Callers;
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Callers {
+    /// The nodes that follow it, if it leads the map.
+    pub following: BTreeSet<Address>,
+    /// Those that it turns away until they are adopted.
+    pub awaiting_adoption: BTreeSet<Address>,
+    /// The furthest commits that any caller has seen.
+    pub commits: Commits,
 }
 
 /// To the map's leader: an operator's word that the nodes which it has just turned away for their allegiance may follow

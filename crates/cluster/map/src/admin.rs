@@ -10,14 +10,18 @@ use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
     map::{
-        Administer, Adopt, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings,
-        WatchMap,
+        Administer, Adopt, ClusterMap, GetCallers, InitCluster, InitOutcome, NodeAction, Role, SetVoterCount,
+        Settings, WatchMap, WhichStart,
     },
     splits::{BeginSplit, CancelSplit},
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{keeper::strangers::CALLS_WITHIN, leader_finder::LeaderFinder, receipt_keys};
+use crate::{
+    keeper::strangers::{CALLS_WITHIN, VOTERS_PATIENCE},
+    leader_finder::LeaderFinder,
+    receipt_keys,
+};
 
 /// Long enough for one commit on slow disks.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -185,6 +189,8 @@ pub async fn force_recovery(
     survivors: &[Address],
     deadline: Instant,
 ) -> Result<(), AdminError> {
+    // By then every running node has missed its voters, and has called the survivors.
+    let all_have_called = (Instant::now() + VOTERS_PATIENCE + CALLS_WITHIN).min(deadline - ATTEMPT_TIMEOUT);
     let voters = survivors.iter().cloned().collect();
     let recovery = ForcedRecovery::begin(rpc, &voters, deadline).await?;
     if let Some(loss) = recovery.loss {
@@ -197,7 +203,27 @@ pub async fn force_recovery(
     // No barrier passes until every index has resumed.
     let passed = Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await;
     passed.map_err(|error| AdminError::NotResumed(error.index))?;
-    adopt(rpc, survivors, deadline).await.map(drop)
+    loop {
+        let is_last = is_followed_by_all(rpc, survivors, deadline).await?;
+        adopt(rpc, survivors, deadline).await?;
+        if is_last || Instant::now() >= all_have_called {
+            return Ok(());
+        }
+        sleep(ADOPTION_PAUSE).await;
+    }
+}
+
+/// Whether the leader among `voters` hears from every shard on its map that answers, and from every gateway. Those can't
+/// be called.
+async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], deadline: Instant) -> Result<bool, AdminError> {
+    let map = current_map(rpc, voters, deadline).await?;
+    let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
+    let replies = join_all(voters.iter().map(|voter| rpc.call(voter, &GetCallers, soon))).await;
+    let following = BTreeSet::from_iter(replies.into_iter().flatten().flat_map(|callers| callers.following));
+    let absent = |role| map.with_role(role).filter(|node| !following.contains(&node.address));
+    let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
+    let shards = join_all(absent(Role::Shard).map(|shard| rpc.call(&shard.address, &WhichStart, soon))).await;
+    Ok(shards.iter().all(Result::is_err) && absent(Role::Gateway).next().is_none())
 }
 
 /// Lets the nodes that are looking for a leader follow the forced log of `log_nodes`, though they had other voters.

@@ -131,6 +131,11 @@ impl Barrier {
         self.furthest.lock()[index].as_ref().map(|(known, settled)| (known.mandate(), *settled))
     }
 
+    /// The furthest commits that the barriers so far have settled on.
+    pub fn commits(&self) -> tidemark_core::Commits {
+        self.furthest.lock().map(|it| it.as_ref().map(|(known, _)| known.stamp.commit).unwrap_or_default())
+    }
+
     /// Brings [`Self::mandate`] up to date. The other indexes need not work.
     pub async fn renew_mandate(&self, index: Index, deadline: Instant) -> Result<(), BarrierError> {
         let (_, settled) = self.gather(index, None, deadline, |answers| self.settle(answers, index)).await?;

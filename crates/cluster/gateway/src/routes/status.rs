@@ -52,11 +52,11 @@ pub(super) async fn look(
     let Services { cluster, settings, rpc, keeper, map, log, shards, views, .. } = services;
     let (map, deadline) = (map.borrow().clone(), Instant::now() + PATIENCE);
     let sequencers = for_each_index(|index| async move { log.status(index, deadline).await.ok() });
-    let ((sequencers, copies), drained, logs, vitals, ()) = join5(
+    let ((sequencers, copies), drained, logs, (vitals, strangers), ()) = join5(
         join(sequencers, for_each_index(|index| log.copies(index, deadline))),
         drained(log, rpc, &map, deadline),
         log_states(rpc, &map, deadline),
-        keeper.all_vitals(deadline),
+        join(keeper.all_vitals(deadline), keeper.awaiting_adoption(deadline)),
         shards.refresh(deadline),
     )
     .await;
@@ -87,6 +87,7 @@ pub(super) async fn look(
                 )
             })
             .collect(),
+        awaiting_adoption: strangers.iter().map(Address::to_string).collect(),
         zone_shortfalls: tidemark_map::zone_shortfalls(&map)
             .into_iter()
             .map(|it| ZoneShortfall { partition: it.partition, zones: it.zones, wanted: it.wanted })

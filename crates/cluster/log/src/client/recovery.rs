@@ -14,7 +14,7 @@ use tidemark_wire::{
     Address, Refusal,
     batch::Slice,
     log::{Action, FetchBatches, RestoreTerms, StandIn},
-    map::{NodeState, Role},
+    map::{GetCallers, NodeState, Role},
     recovery::{Basis, GetMissingBatches, GetRecoveries, Lack, Recoveries},
     shard::GetProgress,
 };
@@ -233,5 +233,12 @@ impl LogClient {
         let calls = map.with_role(Role::Shard).map(|shard| self.call(&shard.address, &GetProgress, deadline));
         let reports = join_all(calls).await.into_iter().flatten();
         reports.map(|progress| progress.applied[index].commit).max().unwrap_or_default()
+    }
+
+    /// The last commit that any node which has called these log nodes has seen. Gateways can't be asked.
+    pub(crate) async fn furthest_caller(&self, index: Index, log_nodes: &BTreeSet<Address>) -> Commit {
+        let deadline = Instant::now() + PATIENCE / 2;
+        let replies = join_all(log_nodes.iter().map(|node| self.call(node, &GetCallers, deadline))).await;
+        replies.into_iter().flatten().map(|callers| callers.commits[index]).max().unwrap_or_default()
     }
 }

@@ -33,7 +33,8 @@ pub async fn order(log: &LogClient, group: &Group<State>, index: Index, now: Tim
     }
     let writes_through = group.read(|state| state.writes_whole_through(&lost_batches));
     let by_clock = last.commit.0 + (now.millis_since(last.time) / MS_PER_COMMIT).min(MOST_SKIP);
-    let furthest = log.furthest_shard(index).await.max(group.read(State::furthest_stray));
+    let (shard, caller) = tokio::join!(log.furthest_shard(index), log.furthest_caller(index, &survivors));
+    let furthest = shard.max(caller).max(group.read(State::furthest_stray));
     let commit = Commit(by_clock.max(furthest.0) + LEAST_SKIP);
     tracing::warn!(
         %index, last_kept = %last.commit, next = %commit, lost_batches = lost_batches.len(),

@@ -11,16 +11,17 @@ use tidemark_wire::{
 use tokio::time::{Instant, timeout};
 
 use super::{JoinError, Shared};
-use crate::{HEARTBEAT_INTERVAL, keeper::strangers::SEARCH_TIME, leader_finder::LeaderFinder};
+use crate::{
+    HEARTBEAT_INTERVAL,
+    keeper::strangers::{SEARCH_TIME, VOTERS_PATIENCE},
+    leader_finder::LeaderFinder,
+};
 
 /// Short, so that a node gets past a silent leader before the next one takes the node for down.
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How often a node that can't reach a leader says so in its log.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
-
-/// Several elections. After that a node asks the spares too, since a forced recovery may have made them the voters.
-const VOTERS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Returns only if the node is turned away before it has joined.
 pub(super) async fn run(shared: &Shared) -> JoinError {
@@ -43,6 +44,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                 era: *shared.era.lock(),
                 voters: shared.saved_voters(),
                 doubted: shared.witness.doubted.lock().clone(),
+                commits: shared.witness.commits(),
             },
             report,
             vitals,

@@ -16,7 +16,10 @@ use tidemark_env::{Env, state_file::StateFileError};
 use tidemark_rpc::{LinkError, Router, Rpc};
 use tidemark_wire::{
     Address,
-    map::{Claim, ClusterMap, GetVitals, Identity, NodeAction, Report, Role, TrimPoint, Vitals, WhichStart},
+    map::{
+        Claim, ClusterMap, GetCallers, GetVitals, Identity, NodeAction, Report, Role, TrimPoint, Vitals,
+        WhichStart,
+    },
 };
 use tokio::{
     sync::{Notify, watch},
@@ -173,6 +176,12 @@ impl MapClient {
     pub async fn all_vitals(&self, deadline: Instant) -> BTreeMap<Address, Vitals> {
         let Some(leader) = self.0.leader.lock().clone() else { return BTreeMap::new() };
         self.0.rpc.call(&leader, &GetVitals, deadline).await.unwrap_or_default()
+    }
+
+    /// The nodes that the map's leader turns away until an operator adopts them, or none if it does not answer.
+    pub async fn awaiting_adoption(&self, deadline: Instant) -> BTreeSet<Address> {
+        let Some(leader) = self.0.leader.lock().clone() else { return BTreeSet::new() };
+        self.0.rpc.call(&leader, &GetCallers, deadline).await.unwrap_or_default().awaiting_adoption
     }
 
     /// What the node says of itself now. The map can be behind this, and stays behind while it has no leader.

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_consensus::{Barrier, SeenRosters};
+use tidemark_core::Commits;
 use tidemark_env::{Env, Lane, state_file};
 use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
@@ -45,6 +46,10 @@ impl Witness {
         let mut others = self.others.lock();
         barrier.recall(&self.barrier.seen_rosters());
         others.push(barrier);
+    }
+
+    pub fn commits(&self) -> Commits {
+        self.others.lock().iter().map(Barrier::commits).fold(self.barrier.commits(), Commits::merge)
     }
 
     pub fn forget(&self) {

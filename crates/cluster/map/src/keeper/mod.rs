@@ -14,13 +14,14 @@ use std::{
 
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, GroupId, OpenError, Voter, find_earlier_log};
+use tidemark_core::Commits;
 use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Address, Refusal,
     map::{
-        Administer, Adopt, FindEarlierLog, GetVitals, Heartbeat, HeartbeatReply, InitCluster, InitOutcome,
-        MapUpdate, Role, SetVoterCount, Vitals, WatchMap, WhichStart,
+        Administer, Adopt, Callers, FindEarlierLog, GetCallers, GetVitals, Heartbeat, HeartbeatReply,
+        InitCluster, InitOutcome, MapUpdate, Role, SetVoterCount, Vitals, WatchMap, WhichStart,
     },
     receipts::{CompleteRing, ReceiptKey},
     splits::{BeginSplit, CancelSplit},
@@ -43,6 +44,8 @@ pub struct Keeper {
     callbacks: Callbacks,
     seekers: Seekers,
     strangers: Strangers,
+    /// See [`Callers::commits`].
+    commits: Mutex<Commits>,
     /// Present while this node leads.
     term: Mutex<Option<Term>>,
 }
@@ -56,11 +59,20 @@ impl Keeper {
         let group = voter.host(GroupId::Map, MapState::default()).await?;
         let callbacks = Callbacks::new(env.clone(), client.clone());
         let strangers = Strangers::new(client.voters_before_a_move());
-        let keeper =
-            Arc::new(Self { voter, group, client, callbacks, seekers, strangers, term: Mutex::default() });
+        let keeper = Arc::new(Self {
+            voter,
+            group,
+            client,
+            callbacks,
+            seekers,
+            strangers,
+            commits: Mutex::default(),
+            term: Mutex::default(),
+        });
         keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
         keeper.route(router, |keeper, _: GetVitals, _| async move { keeper.vitals() });
         keeper.route(router, |keeper, _: Adopt, _| async move { keeper.adopt() });
+        keeper.route(router, |keeper, _: GetCallers, _| async move { Ok(keeper.callers()) });
         keeper.route(router, Self::find_earlier_log);
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
@@ -138,8 +150,9 @@ impl Keeper {
 
     fn hear(&self, mut heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         self.seekers.note(&heartbeat);
-        self.check_leading()
-            .inspect_err(|_| self.strangers.note_seeker(&heartbeat, &self.client.identity().address))?;
+        self.note_commits(heartbeat.allegiance.commits);
+        self.strangers.note_seeker(&heartbeat, &self.client.identity().address);
+        self.check_leading()?;
         let era = self.group.era();
         self.strangers.check(
             &heartbeat,
@@ -167,6 +180,21 @@ impl Keeper {
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
         term.seen.hear(heartbeat, started_by);
         Ok(HeartbeatReply { version, era, trim_point: term.trim_point })
+    }
+
+    fn note_commits(&self, seen: Commits) {
+        let mut commits = self.commits.lock();
+        *commits = commits.merge(seen);
+    }
+
+    fn callers(&self) -> Callers {
+        let term = self.term.lock();
+        let heard = term.iter().flat_map(|term| term.seen.recent());
+        Callers {
+            following: heard.map(|heartbeat| heartbeat.identity.address.clone()).collect(),
+            awaiting_adoption: self.strangers.awaiting_adoption(),
+            commits: *self.commits.lock(),
+        }
     }
 
     fn adopt(&self) -> Result<BTreeSet<Address>, Refusal> {

@@ -17,6 +17,9 @@ use parking_lot::Mutex;
 use tidemark_wire::{Address, Refusal, map::Heartbeat};
 use tokio::time::Instant;
 
+/// Several elections. After that a node asks the spares too, since a forced recovery may have made them the voters.
+pub(crate) const VOTERS_PATIENCE: Duration = Duration::from_secs(5);
+
 /// A node that has no leader calls each log node at least this often. An adoption lapses after twice as long, so that
 /// a node which has found its own voters again does not come over at their next absence.
 pub(crate) const CALLS_WITHIN: Duration = Duration::from_secs(6);
@@ -29,12 +32,19 @@ pub(super) struct Strangers {
     /// The voters' addresses before they moved, if this node has started at a new one.
     former_addresses: Vec<Address>,
     refused: Mutex<BTreeMap<Address, Instant>>,
+    /// The callers that may yet turn out to be strangers.
+    seeking: Mutex<BTreeMap<Address, Instant>>,
     adopted: Mutex<BTreeMap<Address, Instant>>,
 }
 
 impl Strangers {
     pub fn new(former_addresses: Vec<Address>) -> Self {
-        Self { former_addresses, refused: Mutex::default(), adopted: Mutex::default() }
+        Self {
+            former_addresses,
+            refused: Mutex::default(),
+            seeking: Mutex::default(),
+            adopted: Mutex::default(),
+        }
     }
 
     /// Refuses the sender if it is a stranger to the log of this era and these voters, which `me` leads, and has not been adopted.
@@ -66,19 +76,28 @@ impl Strangers {
         Err(Refusal::NotReady(REASON.into()))
     }
 
-    /// Notes a call to this node while it does not lead. A caller that has it for no voter has lost its own, and will be a
-    /// stranger if a recovery is forced here.
+    /// A caller that has this node for no voter has lost its own. If a recovery is forced here, it is a stranger at once, or
+    /// may be once it has had time to doubt this log.
     pub fn note_seeker(&self, heartbeat: &Heartbeat, me: &Address) {
         let Heartbeat { identity, allegiance, .. } = heartbeat;
         if identity.address != *me && !allegiance.voters.is_empty() && !allegiance.voters.contains(me) {
-            self.refused.lock().insert(identity.address.clone(), Instant::now());
+            self.seeking.lock().insert(identity.address.clone(), Instant::now());
         }
+    }
+
+    pub fn awaiting_adoption(&self) -> BTreeSet<Address> {
+        let refused = self.refused.lock();
+        refused
+            .iter()
+            .filter(|(_, when)| when.elapsed() < CALLS_WITHIN)
+            .map(|(node, _)| node.clone())
+            .collect()
     }
 
     /// Adopts the strangers that are calling, and returns them.
     pub fn adopt(&self) -> BTreeSet<Address> {
-        let refused = std::mem::take(&mut *self.refused.lock());
-        let calling = refused.into_iter().filter(|(_, when)| when.elapsed() < CALLS_WITHIN);
+        let callers = [&self.refused, &self.seeking].map(|callers| std::mem::take(&mut *callers.lock()));
+        let calling = callers.into_iter().flatten().filter(|(_, when)| when.elapsed() < CALLS_WITHIN);
         let calling = BTreeSet::from_iter(calling.map(|(node, _)| node));
         for node in &calling {
             tracing::warn!(target: "audit", %node, "an operator lets a node follow this forced log");

@@ -83,6 +83,9 @@ fn describe(status: &Status) -> String {
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
+    parts.extend(status.awaiting_adoption.iter().map(|node| {
+        format!("{node} last followed other voters. If those are lost for good, run `tidemark admin adopt`.")
+    }));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_lost_batches(index, of)));
     parts.extend(describe_archive(status));

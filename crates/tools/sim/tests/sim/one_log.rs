@@ -200,6 +200,20 @@ async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() 
     cluster.until_healthy(seconds(30)).await.unwrap();
 }
 
+/// A known issue. A node with an empty folder is no stranger to any log.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rival log took a seal")]
+async fn a_new_gateway_does_not_follow_a_rival_log_while_the_voters_are_out_of_its_sight() {
+    let (cluster, client, former, voters) = with_a_rival_log().await;
+    sleep(seconds(20)).await;
+    for node in [&former, &client.address] {
+        voters.iter().for_each(|voter| cluster.bed.network.cut(node, voter));
+    }
+    return_with(&cluster, &client.address, &DiskImage::default());
+    sleep(seconds(30)).await;
+    assert!(delete(&client, 0).await.is_err(), "the rival log took a seal");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_gateway_that_is_new_or_was_long_away_does_not_follow_a_rival_log_while_the_voters_work() {
     for (is_new, gateway_sees_voters) in [(true, true), (true, false), (false, true), (false, false)] {

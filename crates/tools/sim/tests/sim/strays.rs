@@ -233,9 +233,7 @@ async fn running_nodes_follow_a_second_recovery_whichever_voter_it_is_forced_on(
     }
 }
 
-/// A known issue. Only the logs say so.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the status does not name the cause")]
 async fn the_status_says_that_a_shard_waits_to_be_adopted() {
     let story = Story::begin(1).await;
     for survivor in [0, 2] {
@@ -248,12 +246,11 @@ async fn the_status_says_that_a_shard_waits_to_be_adopted() {
     sleep(seconds(20)).await;
     let status = story.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
     assert_eq!(story.adopt(1).await, story.shards);
-    assert!(format!("{status:?}").to_lowercase().contains("adopt"), "the status does not name the cause");
+    assert_eq!(status.awaiting_adoption, [story.shards[0].to_string()]);
 }
 
-/// A known issue. The nodes take some seconds to doubt the new log, and by then the command has stopped adopting.
+/// The nodes take some seconds to find the new log, and more to doubt it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the recovery left out running nodes")]
 async fn a_second_recovery_that_is_forced_at_once_adopts_the_running_nodes() {
     let story = Story::begin(1).await;
     story.leave_only(1);
@@ -269,9 +266,8 @@ async fn a_second_recovery_that_is_forced_at_once_adopts_the_running_nodes() {
     assert!(left_out.is_empty(), "the recovery left out running nodes: {left_out:?}");
 }
 
-/// A known issue. No shard tells the third recovery how far the first two took the commit numbers that the gateway saw.
+/// No shard tells the third recovery how far the first two took the commit numbers that the gateway saw.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the gateway needed a restart")]
 async fn a_running_gateway_follows_a_third_recovery_that_no_shard_attends() {
     let story = Story::begin(1).await;
     for survivor in [0, 1] {
