@@ -36,6 +36,7 @@ pub use reload::reload_forever;
 pub use runtimes::Runtimes;
 pub use scheduler::{
     batch::{Batch, Unserved},
+    memory::note_allocated,
     queue::Kind,
     threads::release_memory_by,
 };

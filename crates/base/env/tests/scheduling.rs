@@ -178,3 +178,32 @@ async fn parked_threads_give_up_their_free_memory_only_when_they_are_many() {
         assert_eq!(*reports.lock(), vec![is_expected; jobs]);
     }
 }
+
+#[tokio::test]
+async fn parked_jobs_share_a_gibibyte_which_shuts_out_neither_the_oldest_nor_a_small_one() {
+    for (sizes_mib, expected) in [([400, 400, 400, 1], [2]), ([4000, 3, 1, 1], [1])] {
+        let (env, jobs, mut refused) = (with_cores(1), Batch::default(), Vec::new());
+        for (number, mib) in (0..).zip(sizes_mib) {
+            let has_lasted = Arc::new(AtomicUsize::new(0));
+            let noted = has_lasted.clone();
+            let job = move |stop: Stop<'_>| {
+                tidemark_env::note_allocated(mib << 20);
+                noted.store(1, SeqCst);
+                // Its turn is over by then.
+                std::thread::sleep(Duration::from_millis(25));
+                while !stop() {
+                    noted.store(2, SeqCst);
+                }
+            };
+            env.schedule_all(&jobs, Kind::Search, far_off(), [(number, job.clone())]);
+            while has_lasted.load(SeqCst) < 2 && !refused.contains(&number) {
+                sleep(Duration::from_millis(1)).await;
+                for (number, outcome) in jobs.take() {
+                    assert_eq!((outcome, has_lasted.load(SeqCst)), (Err(Unserved::Overloaded), 1));
+                    refused.push(number);
+                }
+            }
+        }
+        assert_eq!(refused, expected);
+    }
+}

@@ -4,8 +4,9 @@
 //! jobs join one queue and run in turns. Most end within their first. One that does not is *parked* inside its
 //! `stop` callback, keeping its thread and its work so far, while its core goes to a job that has had less.
 //!
-//! [`queue`] decides who is next, [`threads`] hands the cores over, and [`batch`] is the caller's side.
+//! [`queue`] decides who is next, [`threads`] hands the cores over, [`memory`] bounds what parked jobs keep, and [`batch`] is the caller's side.
 
 pub(crate) mod batch;
+pub(crate) mod memory;
 pub(crate) mod queue;
 pub(crate) mod threads;

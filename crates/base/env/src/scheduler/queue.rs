@@ -44,7 +44,7 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Turn {
     /// Counts up in the order in which jobs start.
-    job: u64,
+    pub job: u64,
     kind: Kind,
     arrived: Instant,
     pub served: Duration,

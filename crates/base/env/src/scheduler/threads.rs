@@ -15,7 +15,10 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::queue::{Kind, Next, Queue, Turn};
+use super::{
+    memory::{self, Holdings},
+    queue::{Kind, Next, Queue, Turn},
+};
 use crate::{
     cores::{Cores, Place, Thread},
     lanes::{Lane, LaneLoad, lower_priority},
@@ -67,6 +70,7 @@ struct State {
     idle: Vec<Sleeper>,
     /// When a turn last began after more than [`CROWDED_WAIT`].
     crowded_at: Option<Instant>,
+    holdings: Holdings,
 }
 
 /// Adds jobs to the queue under one lock.
@@ -89,7 +93,12 @@ impl Entry<'_> {
 
 impl Scheduler {
     pub fn new(cores: usize) -> Arc<Self> {
-        let state = Mutex::new(State { queue: Queue::new(cores), idle: Vec::new(), crowded_at: None });
+        let state = Mutex::new(State {
+            queue: Queue::new(cores),
+            idle: Vec::new(),
+            crowded_at: None,
+            holdings: Holdings::default(),
+        });
         Arc::new(Self { cores: Cores::new(), state })
     }
 
@@ -169,9 +178,11 @@ impl Worker {
                 let place = Cell::new(Some(place.enter()));
                 let cpu_before = Cell::new(thread_cpu_time());
                 let core = Core { worker: &self, length, turn: Cell::new(turn), cpu_before, place };
+                memory::begin_job();
                 job.expect("an idle thread is given a job")(&core);
                 drop(core.place);
                 let mut state = self.scheduler.state.lock();
+                state.holdings.release(turn.job);
                 state.queue.end(core.turn.get(), None, Instant::now());
                 state.idle.push(self.as_sleeper());
                 self.hand_over(state);
@@ -215,11 +226,11 @@ impl Core<'_> {
         self.turn.get().is_over(self.length, now, || thread_cpu_time() - self.cpu_before.get())
     }
 
-    /// Parks the job until its next turn, or until it `is_unwanted`. False, if no more jobs can be parked.
+    /// Parks the job until its next turn, or until it `is_unwanted`. False, if there is no room for it or its memory.
     pub fn park(&self, is_unwanted: impl Fn(Instant) -> bool) -> bool {
         let (Worker { scheduler, grants, .. }, last) = (self.worker, self.turn.get());
         let mut state = scheduler.state.lock();
-        if last.served.is_zero() && state.queue.parked() >= MAX_PARKED {
+        if last.served.is_zero() && state.queue.parked() >= MAX_PARKED || !state.holdings.may_keep(last.job) {
             return false;
         }
         self.place.set(None);

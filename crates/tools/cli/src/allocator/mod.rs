@@ -16,6 +16,7 @@ use std::{
 };
 
 use mimalloc::MiMalloc;
+use tidemark_env::note_allocated;
 
 /// Small blocks are aligned to this, and their sizes are its multiples.
 const GRAIN: usize = 16;
@@ -116,6 +117,7 @@ impl Drop for Stacks {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        note_allocated(layout.size() as isize);
         if large::is_large(layout) {
             return large::allocate(layout.size());
         }
@@ -127,6 +129,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        note_allocated(-(layout.size() as isize));
         if large::is_large(layout) {
             // SAFETY: the block is a mapping of this size.
             return unsafe { large::free(block, layout.size()) };
@@ -140,12 +143,13 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if large::is_large(layout) {
-            return large::allocate(layout.size());
-        }
-        // SAFETY: the layout is not empty, and a block that was made has its size.
+        // SAFETY: the layout is not empty, a block that was made has its size, and a large one is made of zeros.
         unsafe {
+            if large::is_large(layout) {
+                return self.alloc(layout);
+            }
             if Class::of(layout).is_none() && rounded(layout) == layout {
+                note_allocated(layout.size() as isize);
                 return MiMalloc.alloc_zeroed(layout);
             }
             let block = self.alloc(layout);
@@ -161,7 +165,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller vouches for the block and for the new size. Two blocks in use never overlap.
         unsafe {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
-            match (Class::of(layout), Class::of(wanted)) {
+            let resized = match (Class::of(layout), Class::of(wanted)) {
                 #[cfg(target_os = "linux")]
                 _ if large::is_large(layout) && large::is_large(wanted) => {
                     large::resize(block, layout.size(), size)
@@ -177,9 +181,11 @@ unsafe impl GlobalAlloc for Allocator {
                         moved.copy_from_nonoverlapping(block, size.min(layout.size()));
                         self.dealloc(block, layout);
                     }
-                    moved
+                    return moved;
                 }
-            }
+            };
+            note_allocated(size as isize - layout.size() as isize);
+            resized
         }
     }
 }
