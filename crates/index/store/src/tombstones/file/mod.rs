@@ -6,14 +6,18 @@
 //! | Part | Contents | Read |
 //! | --- | --- | --- |
 //! | Block | 128 documents | For each look-up that passes the filter |
-//! | Summary, after each *group* of 128 blocks | Each block's first key and end, and a Bloom filter of the group's keys | Once, when a look-up first needs it |
+//! | Summary, after each *group* of 128 blocks | Each block's first key and end, and a Bloom filter of the group's keys | When a look-up needs it, unless it has been kept |
 //! | Directory, at the end | Each group's first key and place. Its length and a CRC-32 of the whole file follow | On opening |
 
 mod write;
 
 use std::{
+    borrow::Cow,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -37,6 +41,11 @@ const GROUP_BLOCKS: usize = if cfg!(test) { 16 } else { 128 };
 const KEYS_A_WORD: usize = 5;
 /// The directory's length and the file's checksum.
 const FOOTER_BYTES: u64 = 8;
+/// The summaries of 300 million documents. Tombstones last for ever, so any further ones are read for each look-up.
+const MOST_KEPT_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 512 << 20 };
+
+/// The size of the summaries that all the process's files keep.
+static KEPT_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Directory {
@@ -62,12 +71,17 @@ struct Block {
     end: U32,
 }
 
+#[derive(Clone)]
 struct Summary {
     blocks: Box<[Block]>,
     filter: Box<[U64]>,
 }
 
 impl Summary {
+    fn bytes(&self) -> u64 {
+        (size_of_val(&*self.blocks) + size_of_val(&*self.filter)) as u64
+    }
+
     fn may_have(&self, key: DocKey) -> bool {
         let (word, bits) = probe(key, self.filter.len());
         self.filter[word].get() & bits == bits
@@ -98,7 +112,7 @@ pub struct TombstoneFile {
     guard: Arc<Guard>,
     directory: Directory,
     /// One for each group.
-    summaries: Box<[OnceLock<Option<Summary>>]>,
+    summaries: Box<[OnceLock<Summary>]>,
 }
 
 impl TombstoneFile {
@@ -130,15 +144,14 @@ impl TombstoneFile {
 
     /// What its summaries take so far.
     pub fn memory_bytes(&self) -> u64 {
-        let loaded = self.summaries.iter().flat_map(OnceLock::get).flatten();
-        loaded.map(|it| (size_of_val(&*it.blocks) + size_of_val(&*it.filter)) as u64).sum()
+        self.summaries.iter().flat_map(OnceLock::get).map(Summary::bytes).sum()
     }
 
     pub fn find(&self, key: DocKey) -> Option<Deleted> {
         let group = self.directory.groups.partition_point(|group| group.first <= key).checked_sub(1)?;
         let summary = self.summary(group).filter(|summary| summary.may_have(key))?;
         let place = summary.place_of(key);
-        self.read_blocks(group, summary, place..place + 1).into_iter().find(|deleted| deleted.key == key)
+        self.read_blocks(group, &summary, place..place + 1).into_iter().find(|deleted| deleted.key == key)
     }
 
     /// The documents from a key on.
@@ -147,7 +160,7 @@ impl TombstoneFile {
         let first = groups.partition_point(|group| group.first <= key).saturating_sub(1);
         let of_group = move |group| {
             let summary = self.summary(group)?;
-            Some(self.read_blocks(group, summary, summary.place_of(key)..summary.blocks.len()))
+            Some(self.read_blocks(group, &summary, summary.place_of(key)..summary.blocks.len()))
         };
         Box::new((first..groups.len()).map_while(of_group).flatten().skip_while(move |it| it.key < key))
     }
@@ -156,7 +169,7 @@ impl TombstoneFile {
         self.starting_at(DocKey::default())
     }
 
-    fn summary(&self, group: usize) -> Option<&Summary> {
+    fn summary(&self, group: usize) -> Option<Cow<'_, Summary>> {
         let Group { block_count, summary, .. } = &self.directory.groups[group];
         let read = || {
             let bytes = self.read(summary.clone())?;
@@ -166,7 +179,20 @@ impl TombstoneFile {
             (!blocks.is_empty() && !filter.is_empty())
                 .then(|| Summary { blocks: blocks.into(), filter: filter.into() })
         };
-        self.summaries[group].get_or_init(|| self.or_condemn(read())).as_ref()
+        match self.summaries[group].get() {
+            Some(kept) => Some(Cow::Borrowed(kept)),
+            None => Some(self.keep_if_room(group, self.or_condemn(read())?)),
+        }
+    }
+
+    fn keep_if_room(&self, group: usize, summary: Summary) -> Cow<'_, Summary> {
+        if KEPT_BYTES.load(Relaxed) + summary.bytes() > MOST_KEPT_BYTES {
+            return Cow::Owned(summary);
+        }
+        Cow::Borrowed(self.summaries[group].get_or_init(|| {
+            KEPT_BYTES.fetch_add(summary.bytes(), Relaxed);
+            summary
+        }))
     }
 
     fn read_blocks(&self, group: usize, summary: &Summary, places: Range<usize>) -> Vec<Deleted> {
@@ -202,6 +228,12 @@ impl TombstoneFile {
             self.guard.condemn(&cold::file_path(self.number));
         }
         read
+    }
+}
+
+impl Drop for TombstoneFile {
+    fn drop(&mut self) {
+        KEPT_BYTES.fetch_sub(self.memory_bytes(), Relaxed);
     }
 }
 
@@ -263,6 +295,15 @@ mod tests {
             assert!((count..count + 500).all(|number| file.find(key(number)).is_none()));
             assert_eq!((Vec::from_iter(file.all()), guard.damaged()), (all, None));
         }
+    }
+
+    #[test]
+    fn memory_stops_growing_and_every_document_is_still_found() {
+        let all = random_documents(20_000, hashed);
+        let (disk, guard) = written(&all);
+        let file = TombstoneFile::open(&disk, &guard, 1).unwrap();
+        assert!(all.iter().all(|deleted| file.find(deleted.key).as_ref() == Some(deleted)));
+        assert!(file.memory_bytes() <= MOST_KEPT_BYTES, "{}", file.memory_bytes());
     }
 
     #[test]

@@ -68,14 +68,18 @@ impl FileWriter {
         self.file.append(&self.buffer)?;
         self.file.sync()?;
         self.file.forget_cached()?;
-        Ok(TombstoneFile {
+        let file = TombstoneFile {
             number: self.number,
             bytes: self.written + self.buffer.len() as u64,
             file: self.file,
             guard: guard.clone(),
             directory: self.directory,
-            summaries: self.summaries.into_iter().map(|summary| OnceLock::from(Some(summary))).collect(),
-        })
+            summaries: self.summaries.iter().map(|_| OnceLock::new()).collect(),
+        };
+        for (group, summary) in self.summaries.into_iter().enumerate() {
+            file.keep_if_room(group, summary);
+        }
+        Ok(file)
     }
 
     fn end_part(&mut self, start: usize) {
