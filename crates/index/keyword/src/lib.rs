@@ -17,6 +17,7 @@ mod segment;
 #[cfg(target_arch = "x86_64")]
 mod shuffles;
 mod tally;
+mod trial_split;
 mod wide;
 mod word_key;
 
@@ -26,6 +27,7 @@ pub use probe::Probe;
 pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::{KeywordSegment, SortKeys};
 pub use tally::{Change, Tally};
+pub use trial_split::{can_split, is_splitting_on_trial};
 
 /// Asked now and then during long work, which ends if it fails.
 pub type Stop<'a> = &'a mut dyn FnMut() -> Result<(), tidemark_segment::Stopped>;

@@ -6,7 +6,14 @@ mod cluster;
 mod demo;
 mod models;
 
-use std::{env, ffi::OsString, num::NonZero, process::ExitCode, thread::available_parallelism};
+use std::{
+    env,
+    ffi::OsString,
+    num::NonZero,
+    panic,
+    process::{self, ExitCode},
+    thread::available_parallelism,
+};
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
@@ -92,7 +99,19 @@ fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
     arguments
 }
 
+/// A broken invariant stops the process, and a restart recovers it. A text that breaks the splitter is refused instead.
+fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !tidemark_keyword::is_splitting_on_trial() {
+            process::abort();
+        }
+    }));
+}
+
 fn main() -> ExitCode {
+    abort_on_panic();
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
     // A shard whose files do not fit in memory gains by locking parts of them.
     for resource in [Resource::Nofile, Resource::Memlock] {

@@ -157,6 +157,7 @@ impl Target {
 
     /// Encodes a batch that has passed [`Target::check`].
     pub fn encode(&self, request: WriteRequest) -> Result<Submission, ApiError> {
+        check_texts(&request.ops, tidemark_keyword::can_split)?;
         let (puts, deletes): (Vec<_>, Vec<_>) = request.ops.into_iter().partition(|op| op.op == OpKind::Put);
         let contents = self.contents(&puts).map_err(invalid_vector)?;
         let text_bytes = match self.index {
@@ -207,6 +208,15 @@ impl Target {
                 .collect(),
         }
     }
+}
+
+fn check_texts(ops: &[Op], can_split: impl Fn(&str) -> bool) -> Result<(), ApiError> {
+    let Some(place) = ops.iter().position(|op| op.text.as_deref().is_some_and(|text| !can_split(text)))
+    else {
+        return Ok(());
+    };
+    let cause = "a bug keeps this `text` from being split into words; report that, with the gateway's log";
+    Err(ApiError::invalid(cause).in_op(place, &ops[place].id))
 }
 
 fn invalid_vector(error: InvalidVector) -> ApiError {

@@ -112,7 +112,14 @@ impl Store {
                     .held(Index::Keyword, applied)
                     .map(|it| it.put_version());
                 let PutVersion { revision, stamp } = held.expect("the newest commit is readable");
-                let content = segment.format.text.content_under(Resplit::RULES, row);
+                let text = &segment.format.text;
+                // A text that breaks the splitter stays as it is, behind all the others that are left.
+                let rules = if tidemark_keyword::can_split(&text.text(row)) {
+                    Resplit::RULES
+                } else {
+                    text.rules(row)
+                };
+                let content = text.content_under(rules, row);
                 bytes += tidemark_keyword::text_bytes(&content);
                 let put = Put {
                     key: segment.catalog.key(row),

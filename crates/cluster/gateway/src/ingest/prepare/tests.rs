@@ -55,6 +55,16 @@ fn a_bad_op_is_named_with_its_cause() {
 }
 
 #[test]
+fn a_text_that_breaks_the_splitter_is_refused_by_name() {
+    let request = parse_write(second_op(json!({"text": "odd"})).as_bytes()).unwrap();
+    let error = check_texts(&request.ops, |text| text != "odd").unwrap_err();
+    assert!(
+        error.code == ErrorCode::InvalidRequest && error.message.starts_with("ops[1] (id \"b\")"),
+        "{error}"
+    );
+}
+
+#[test]
 fn fields_that_no_reader_could_agree_on_are_refused() {
     for fields in [r#"{"a": 1, "\u0061": 2}"#, r#"{"a": "\ud800"}"#, r#"{"a": 1e999}"#] {
         let body = format!(
