@@ -10,4 +10,4 @@
 
 **Test.** `a_row_of_a_backup_without_stamps_is_veiled_by_later_puts_and_not_by_its_drafts`.
 
-**Cost.** As with newer backups, such a row can now beat a put whose `stamp` was taken from the new cluster before the restore began.
+**Cost.** As with newer backups, such a row can now beat a put whose `stamp` was taken from the new cluster before the restore began. [Its writer is told](restore-beats-an-early-stamp.md).

@@ -88,7 +88,7 @@ impl Gateway {
         let arrived = self.moment();
         let (throttle, mut finished) =
             (ingest.throttle(index), self.counters().write_steps(index, arrived.instant));
-        let Prepared { mut submission, stamp, landing, wait, deletes } =
+        let Prepared { mut submission, stamp: named, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
                 None => batch.prepare(&target, throttle)?,
@@ -99,7 +99,7 @@ impl Gateway {
         let upload = Upload { head, ended: arrived, known: landing.session.unwrap_or_default().0[index] };
         let (put_stamp, arrival) = match submission.puts.is_empty() {
             true => (PutStamp::ZERO, None),
-            false => ingest.stamper.stamp(index, stamp, upload, &submission.puts).await?,
+            false => ingest.stamper.stamp(index, named, upload, &submission.puts).await?,
         };
         submission.arrivals.extend(arrival);
         apply_stamp(&mut submission.puts, put_stamp);
@@ -111,7 +111,10 @@ impl Gateway {
             outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit, head).await;
         self.counters().count_saved(index, counts);
-        let superseded = match (wait == Wait::Searchable).then_some(&batch.puts) {
+        // Such a stamp may be from before a restore, whose puts then beat it however old they are.
+        let is_before_restore =
+            named.is_some_and(|named| (1..views.numbering().offsets[index]).contains(&named.0));
+        let superseded = match (wait == Wait::Searchable || is_before_restore).then_some(&batch.puts) {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
             Some(puts) => {
                 Some(superseded(services, index, stamp, puts, put_stamp).await.map_err(|error| {

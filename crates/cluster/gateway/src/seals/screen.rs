@@ -11,7 +11,9 @@ use std::{
 };
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PutVersion, Timestamp, record::Put};
+use tidemark_core::{
+    Commit, CommitStamp, Commits, DocKey, Index, PutStamp, PutVersion, Revision, Timestamp, record::Put,
+};
 use tidemark_log::Submission;
 use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
 use tidemark_wire::{log::Look, shard::Standing};
@@ -90,6 +92,14 @@ fn judge(
     verdicts.collect()
 }
 
+/// No put up to this version can weaken the verdict on `put`. So a writer that keeps sending one holds up no seal.
+fn highest_harmless(put: &Put, held: PutVersion) -> PutVersion {
+    match put.revision > held.revision || put.stamp == PutStamp::ZERO {
+        true => PutVersion::whole(Revision(put.revision.0 - 1)),
+        false => PutVersion { revision: put.revision, stamp: PutStamp(put.stamp.0 - 1) },
+    }
+}
+
 /// What must still hold when these verdicts are saved.
 ///
 /// A put that has lost stays lost, so a verdict that seals nothing needs no check. The exception is a put that only a veil
@@ -104,9 +114,18 @@ fn look_behind(
     let (mut filings, mut unswept) = (BTreeMap::new(), BTreeSet::new());
     for (place, standing) in matches {
         let (put, Verdict { delete, veils, .. }) = (&batch.puts[*place], &verdicts[place]);
-        if delete.is_some() || !veils.is_empty() || standing.veils.iter().any(|veil| veil.spares_earlier) {
+        let beaten = held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed));
+        let seen = if delete.is_some() || !veils.is_empty() {
+            Some(beaten.max(highest_harmless(put, beaten)))
+        } else {
+            Some(beaten)
+                .filter(|&it| it < put.version() && standing.veils.iter().any(|veil| veil.spares_earlier))
+        };
+        if let Some(seen) = seen {
             filings
-                .insert(put.key, held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed)));
+                .entry(put.key)
+                .and_modify(|other: &mut PutVersion| *other = seen.min(*other))
+                .or_insert(seen);
             let matching = orders.matching(row(put).fields);
             unswept.extend(matching.iter().filter(|it| !it.is_swept).map(|it| it.order.id));
         }
@@ -226,9 +245,24 @@ impl Services {
             let matches = Vec::from_iter(places.into_iter().zip(standings));
             let verdicts = judge(&orders, batch, &matches, &lifts, replay);
             let look = look_behind(&verdicts, &orders.standing, batch, &matches, at);
-            Ok((verdicts, look))
+            Ok::<_, ApiError>((verdicts, look))
         };
-        self.run_tests(tests, batch, decide).await
+        let (verdicts, look) = self.run_tests(tests, batch, decide).await?;
+        if at < saved.keyword {
+            self.check_look(&look).await?;
+        }
+        Ok((verdicts, look))
+    }
+
+    /// Has the leader check a look that may be older than an acknowledged put. The audit log names a delete before it is
+    /// saved, and an import of the log repeats one that has no outcome. So it must not name one that is overtaken already.
+    pub(super) async fn check_look(&self, look: &Option<Look>) -> Result<(), Unsaved> {
+        if look.is_some() {
+            self.log
+                .submit(Index::Keyword, Submission { look: look.clone(), ..Submission::default() }, soon())
+                .await?;
+        }
+        Ok(())
     }
 
     /// As of the last barrier, which a look-up has just passed.

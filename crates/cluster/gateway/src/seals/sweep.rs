@@ -66,10 +66,6 @@ fn listing(order: &StandingOrder, least: Commit) -> Listing<'_> {
     Listing { filter: &order.order.filter, past_revisions: true, in_doubt: false, least }
 }
 
-fn version(listed: &Listed) -> PutVersion {
-    PutVersion { revision: listed.revision, stamp: listed.stamp }
-}
-
 impl Gateway {
     /// Sweeps for a while, for every order that needs it.
     pub async fn finish_sweeps(&self) -> Result<SweepProgress, ApiError> {
@@ -241,22 +237,25 @@ impl Services {
         swept: &mut Swept,
     ) -> Result<(), Unsaved> {
         let writers_are_behind = self.writers_are_behind(None);
-        // No later put changes the verdict on a row that has been replaced.
-        let held = found.iter().filter(|listed| !listed.replaced);
-        let filings = BTreeMap::from_iter(held.map(|listed| (listed.key, version(listed))));
-        let look = (!filings.is_empty()).then(|| Look { at, filings, ..Look::default() });
-        let mut seals = Submission { look, ..Submission::default() };
-        let mut audited = DeleteList::default();
+        let deleted = self.deleted_through(order, found).await?;
+        let (mut seals, mut audited, mut filings) =
+            (Submission::default(), DeleteList::default(), BTreeMap::new());
         for listed in found {
-            let veils =
-                listed.matched.iter().map(|matched| Veil::new(listed.key, version(listed), matched.clone()));
+            let version = PutVersion { revision: listed.revision, stamp: listed.stamp };
+            let veils = listed.matched.iter().map(|matched| Veil::new(listed.key, version, matched.clone()));
             let mut verdicts =
                 Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, writers_are_behind)));
             verdicts.dedup();
             for verdict in verdicts {
+                // A later put can only turn a delete into a veil.
+                if verdict.delete.is_some() && !deleted.contains(&listed.key) {
+                    filings.insert(listed.key, version);
+                }
                 self.add_verdict(&listed.id, verdict, &mut seals, &mut audited);
             }
         }
+        seals.look = (!filings.is_empty()).then(|| Look { at, filings, ..Look::default() });
+        self.check_look(&seals.look).await?;
         let Some(commit) = self.save_under(order, &seals, &audited).await? else {
             swept.last = None;
             return Ok(());
@@ -275,6 +274,24 @@ impl Services {
                 join(drop_vectors(Index::Dense), drop_vectors(Index::Token)).await;
         }
         Ok(())
+    }
+
+    /// The filings that are listed for a revision above the order's, and are deleted through that already.
+    async fn deleted_through(
+        &self,
+        order: &StandingOrder,
+        found: &[Listed],
+    ) -> Result<BTreeSet<DocKey>, ApiError> {
+        let through = order.order.extent.through();
+        let keys = Vec::from_iter(found.iter().filter(|it| it.revision > through).map(|it| it.key));
+        let standings =
+            if keys.is_empty() { Vec::new() } else { self.standings_from(Commit::ZERO, &keys).await? };
+        Ok(keys
+            .into_iter()
+            .zip(standings)
+            .filter(|(_, it)| it.sealed >= through)
+            .map(|(key, _)| key)
+            .collect())
     }
 
     /// Saves a page's seals only while their order stands. Returns `None` if another gateway has finished the order. They

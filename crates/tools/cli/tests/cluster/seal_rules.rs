@@ -1,6 +1,7 @@
 //! How far a rule seals, and that it seals nothing once it is lifted.
 
 mod doubts;
+mod lagging;
 
 use std::{fs, process::Stdio};
 

@@ -157,6 +157,49 @@ fn a_writer_that_keeps_sending_an_old_revision_does_not_keep_a_filing_public() {
     });
 }
 
+/// Runs `sealing` at a lag of 3 s, while a writer puts filing 0 every 200 ms. It must end long before the writer does.
+fn seal_beside_a_busy_writer(put: fn(u64) -> Op, sealing: impl AsyncFnOnce(&Client)) {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        lag(&cluster, Index::Keyword, seconds(3));
+        let writing = async {
+            for round in 0..150 {
+                write(&client, Index::Keyword, put(round)).await.unwrap();
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = async { sleep(seconds(5)).await; sealing(&client).await } => {}
+            () = writing => panic!("the writer starved the seal"),
+        }
+    });
+}
+
+#[test]
+fn a_sweep_ends_while_its_filings_get_revisions_above_its_own() {
+    seal_beside_a_busy_writer(
+        |round| filed(0, 2 + round, "sealed"),
+        async |client| {
+            let order = from_value(json!({"filter": {"docket": "sealed"}, "through": 1})).unwrap();
+            let sweep = seal(client, order).await.unwrap();
+            within(seconds(25), async || seal(client, sweep.clone()).await).await.unwrap();
+        },
+    );
+}
+
+#[test]
+fn a_rule_seals_a_new_revision_while_the_held_one_keeps_being_sent() {
+    seal_beside_a_busy_writer(
+        |_| filed(0, 1, "open"),
+        async |client| {
+            seal(client, place_rule(client, "sealed").await).await.unwrap();
+            write(client, Index::Keyword, filed(0, 2, "sealed")).await.unwrap();
+            assert_eq!(count_held(client, 0..1, Session::default()).await, 0);
+        },
+    );
+}
+
 /// One filing's race. A sweep, a put in the sealed docket and, for most filings, a public correction each have a gateway.
 /// Returns whether the correction won.
 async fn race(clients: &[Client], number: u64, delays: [Duration; 3]) -> bool {
