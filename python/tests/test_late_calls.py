@@ -1,13 +1,13 @@
 """A real cluster, behind a proxy that keeps an admin's call and passes it on later."""
 
 import threading
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
 import pytest
 
-from tidemark import Client
+from tidemark import Client, TidemarkError
 
 CALLS = {
     "erase": lambda client: client.erase(),
@@ -50,3 +50,39 @@ def test_a_copy_that_arrives_after_the_call_has_returned_is_refused(url, call):
     late = kept[0]()
     assert late.status_code == 503
     assert "`land_within`" in late.text
+
+
+@pytest.mark.parametrize("call", ["end_hold", "lift_seal_rule", "remove_writer"])
+def test_a_call_whose_answer_is_lost_is_not_reported_as_refused(url, monkeypatch, call):
+    send, lost = httpx.Client.send, []
+
+    def lose_an_answer(http, request):
+        answer = send(http, request)
+        if request.method == "DELETE" and not lost:
+            lost.append(answer)
+            raise httpx.ReadError("reset")
+        return answer
+
+    with Client([url] * 2) as client:
+        client.writer("dense", "old").write(complete_through=datetime.now(UTC))
+        client.seal({"docket": call}, through="forever")
+        hold, rule = client.hold("exhibit", timedelta(minutes=5)), client.seal_rules()[-1]
+        arguments = {"end_hold": [hold.id], "lift_seal_rule": [rule["id"]], "remove_writer": ["dense", "old"]}
+        monkeypatch.setattr(httpx.Client, "send", lose_an_answer)
+        is_refused = False
+        try:
+            getattr(client, call)(*arguments[call])
+        except TidemarkError as error:
+            is_refused = not error.transient
+    assert (lost[0].is_success, is_refused) == (True, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="POST /v1/fields takes no `land_within`")
+def test_a_late_copy_undoes_no_change_of_roles(url, monkeypatch):
+    send, sent = httpx.Client.send, []
+    monkeypatch.setattr(httpx.Client, "send", lambda http, it: sent.append(it) or send(http, it))
+    with Client(url) as client, httpx.Client(trust_env=False) as proxy:
+        for title in ("first", "second"):
+            client.change_field_roles(title=title)
+        send(proxy, next(request for request in sent if b"first" in request.content))
+        assert client.field_roles()["title"] == "second"

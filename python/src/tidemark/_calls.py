@@ -94,7 +94,9 @@ class Calls:
             return self._ask(url, method, path, body, limit)
 
         seconds_if_others = READ_SECONDS if reads or method == "GET" else seconds
-        return self._fail_over(attempt, seconds, seconds_if_others, repeatable=repeatable)
+        return self._fail_over(
+            attempt, seconds, seconds_if_others, repeatable=repeatable, is_write=method == "DELETE"
+        )
 
     def _change(self, index: Index, method: str, path: str, body: Json | None = None) -> Call[Json]:
         """For a call whose late copy could undo or cover what the caller does next. `index` saves it."""
@@ -108,7 +110,7 @@ class Calls:
             return self._in_order(url, index, send, seconds)
 
         try:
-            return (yield from self._fail_over(attempt, ANSWER_SECONDS, SAVE_SECONDS))
+            return (yield from self._fail_over(attempt, ANSWER_SECONDS, SAVE_SECONDS, is_write=True))
         except TidemarkError as failure:
             # The caller may go on with another client, which knows nothing of these attempts.
             if self._landings[index].is_in_doubt():
