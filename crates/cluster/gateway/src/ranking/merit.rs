@@ -16,6 +16,8 @@ pub const VOTERS: usize = 12;
 
 /// Added to the idf of a name's word, since even the commonest tells something in a title.
 const LEAST_NAME_IDF: f64 = 1.5;
+/// `Ry.` is rare, but tells no more than the `R.` and `Railway` that it also finds.
+const MOST_GENERIC_IDF: f64 = 1.0;
 /// A text of this many words is an opinion and no order, and more of them tell nothing.
 const OPINION_WORDS: u32 = 2000;
 
@@ -57,7 +59,9 @@ pub fn weighed(name: &CaseName, query: &Query, statistics: &Statistics) -> Optio
     let mut name = name.clone();
     name.words.retain_mut(|word| {
         let term = query.terms().iter().position(|it| it.text == word.text && it.repeats > 0 && !it.root);
-        word.weight = term.map_or(0, |term| (64.0 * (idf(statistics, term) + LEAST_NAME_IDF)) as u32);
+        let most = if word.spellings().count() > 1 { MOST_GENERIC_IDF } else { f64::MAX };
+        word.weight =
+            term.map_or(0, |term| (64.0 * (idf(statistics, term).min(most) + LEAST_NAME_IDF)) as u32);
         term.is_some()
     });
     (!name.words.is_empty()).then_some(name)
@@ -157,6 +161,7 @@ pub fn weigh_passages(hits: &mut [Ranked], facts: &[Facts], passages: &[Passages
 mod tests {
     use tidemark_api::Scores;
     use tidemark_core::DocKey;
+    use tidemark_text::{Release, Syntax};
 
     use super::*;
 
@@ -179,6 +184,18 @@ mod tests {
             let first = hits.iter().max_by(|a, b| a.score.total_cmp(&b.score)).unwrap();
             assert_eq!(first.key, DocKey::of("withers"), "among {others}");
         }
+    }
+
+    #[test]
+    fn a_rare_abbreviation_weighs_less_than_a_party_except_under_a_hold_of_0_4_0() {
+        let text = "Erie Ry. v. Sealy";
+        let query = Query::parse(text, Syntax::Legal).unwrap();
+        let statistics = Statistics { documents: 1000, frequencies: vec![5; 4], ..Statistics::default() };
+        let is_lighter = [None, Some(Release::Fourth)].map(|release| {
+            let words = weighed(&CaseName::find(text, release).unwrap(), &query, &statistics).unwrap().words;
+            2 * words[1].weight < words[2].weight
+        });
+        assert_eq!(is_lighter, [true, false]);
     }
 
     /// Holds repeat these bits. A better formula is another `Formula`.
