@@ -10,45 +10,24 @@ use std::{
 
 use tidemark_core::{
     Between, Condition, Filter, Scalar, likeness,
-    spelling::{self, DAY_BYTES},
+    spelling::DAY_BYTES,
 };
 
 use tidemark_segment::Stopped;
 use tidemark_text::{Query, Syntax};
 
-use crate::{FieldWords, compound::Compound, segment::Field, term};
+use crate::{
+    FieldWords,
+    compound::Compound,
+    segment::Field,
+    shapes::{SPACING, Shape, Shapes},
+    term,
+};
 
-/// The terms for each of [`Shapes::starts`].
-const SPACING: usize = 8;
 /// Testing terms of this size in all takes well under a millisecond.
 const BYTES_BETWEEN_CHECKS: usize = 8 << 10;
 /// Seeking a value, or passing a run of terms, takes about as long as testing this much.
 const STEP_BYTES: usize = 16;
-
-#[derive(Clone, Copy, PartialEq)]
-enum Shape {
-    /// An ISO day, with or without a time.
-    Day,
-    /// Any other text that begins as a number does.
-    Figure,
-    Word,
-    /// Text with space around it.
-    Padded,
-}
-
-/// What a field's terms look like. It is made when a filter first names the field.
-#[derive(Default)]
-pub(crate) struct Shapes {
-    /// Flags come first, then numbers, and then texts.
-    numbers_from: usize,
-    texts: Range<usize>,
-    /// The [start](term::start) of every few terms, which leaves a search few of the terms themselves to wait for.
-    starts: Vec<u128>,
-    /// The places of neighbouring text terms that have one shape.
-    runs: Vec<(Shape, Range<usize>)>,
-    /// The places of the padded terms, in the order of their trimmed text.
-    padded: Vec<u32>,
-}
 
 /// A filter with its values spelled as terms, which is done once for all segments.
 ///
@@ -163,7 +142,7 @@ impl SoughtTerms<'_> {
         whole.check()?;
         let mut search = Search {
             field,
-            shapes: field.shapes(),
+            shapes: field.shapes(&|| whole.check())?,
             found: Vec::new(),
             whole,
             unchecked_bytes: 0,
@@ -180,35 +159,6 @@ impl SoughtTerms<'_> {
             touches
         });
         Ok(found)
-    }
-}
-
-impl Shapes {
-    pub fn of(field: &Field<'_>) -> Self {
-        let all = 0..field.term_count();
-        let first_of = |kind: u8| field.seek(all.clone(), |term| term < &[kind][..]);
-        let mut shapes = Self {
-            numbers_from: first_of(term::NUMBER),
-            texts: first_of(term::TEXT)..all.end,
-            starts: all.clone().step_by(SPACING).map(|place| term::start(field.term(place), 0)).collect(),
-            ..Self::default()
-        };
-        for place in shapes.texts.clone() {
-            let text = term::text(field.term(place));
-            let shape = match text {
-                _ if text.trim().len() < text.len() => Shape::Padded,
-                _ if spelling::day(text).is_some() => Shape::Day,
-                _ if text.starts_with(|c: char| c.is_ascii_digit() || c == '-' || c == '+') => Shape::Figure,
-                _ => Shape::Word,
-            };
-            match shapes.runs.last_mut() {
-                Some((last, run)) if *last == shape => run.end += 1,
-                _ => shapes.runs.push((shape, place..place + 1)),
-            }
-            shapes.padded.extend((shape == Shape::Padded).then_some(place as u32));
-        }
-        shapes.padded.sort_by_key(|&place| term::text(field.term(place as usize)).trim());
-        shapes
     }
 }
 
@@ -244,7 +194,8 @@ impl Search<'_> {
             }
             SoughtTerms::Range(range) => self.range(range),
             SoughtTerms::Words(query) => {
-                match FieldWords::of(*self.field).matching(query, &|| self.whole.check()) {
+                let stop = &|| self.whole.check();
+                match FieldWords::of(*self.field, stop).and_then(|words| words.matching(query, stop)) {
                     Ok(places) => {
                         self.found.extend(places.into_iter().map(|it| it as usize..it as usize + 1))
                     }

@@ -14,6 +14,7 @@ mod json;
 mod matcher;
 mod order;
 mod segment;
+mod shapes;
 mod sweep;
 mod tagging;
 mod term;

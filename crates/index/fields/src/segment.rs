@@ -1,5 +1,7 @@
 //! The stored form of a segment's fields, read in place.
 
+mod gradual;
+
 use std::{
     ops::Range,
     sync::{
@@ -10,7 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use tidemark_segment::{Damaged, Paged, Sections};
+use gradual::Gradual;
+use tidemark_segment::{Damaged, Paged, Sections, Stopped};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
     little_endian::{U16, U32, U64},
@@ -18,11 +21,11 @@ use zerocopy::{
 
 use crate::{
     column_index::{ColumnIndex, shared, sorted},
-    dictionary::Shapes,
     extents::Extents,
+    shapes::{Shapes, ShapesDraft},
     sweep::{Codes, Column},
     term,
-    words::WordIndex,
+    words::{WordIndex, WordIndexDraft},
 };
 
 pub(crate) const ROWS: &str = "f.rows";
@@ -69,12 +72,12 @@ pub struct FieldsSegment {
 /// What is made of a field when a filter first needs it.
 #[derive(Default)]
 struct Made {
-    shapes: OnceLock<Box<Shapes>>,
+    shapes: Gradual<Shapes, ShapesDraft>,
     index: OnceLock<Box<ColumnIndex>>,
     extents: OnceLock<Option<Box<Extents>>>,
     /// How many filters have had a condition on it that sorting would speed up.
     broad_searches: AtomicU64,
-    words: OnceLock<Box<WordIndex>>,
+    words: Gradual<WordIndex, WordIndexDraft>,
 }
 
 /// A column holds each row's place in the dictionary, or its largest value where the row lacks the field.
@@ -131,7 +134,7 @@ impl FieldsSegment {
         };
         for field in self.fields().filter(|field| !matches!(field.layout, Layout::Lists(_))) {
             if others.iter().any(|other| is_used(other, field.name)) {
-                field.shapes();
+                let _ = field.shapes(&|| Ok(()));
                 sorted(&field);
             }
             let name = str::from_utf8(field.name).ok();
@@ -144,9 +147,9 @@ impl FieldsSegment {
             }
         }
         for other in others {
-            let searched = (0..other.made.len()).filter(|&place| other.made[place].words.get().is_some());
+            let searched = (0..other.made.len()).filter(|&place| other.made[place].words.is_made());
             for name in searched.filter_map(|place| str::from_utf8(other.name(place)).ok()) {
-                self.unnoted_field(name).map(|field| field.words());
+                self.unnoted_field(name).map(|field| field.words(&|| Ok(())));
             }
         }
     }
@@ -289,12 +292,12 @@ impl<'a> Field<'a> {
         &self.segment.made[self.place].broad_searches
     }
 
-    pub fn shapes(&self) -> &'a Shapes {
-        shared::<Box<_>>(&self.segment.made[self.place].shapes, || Box::new(Shapes::of(self)))
+    pub fn shapes(&self, stop: &dyn Fn() -> Result<(), Stopped>) -> Result<&'a Shapes, Stopped> {
+        self.segment.made[self.place].shapes.get(|draft| draft.step(self), stop)
     }
 
-    pub fn words(&self) -> &'a WordIndex {
-        shared::<Box<_>>(&self.segment.made[self.place].words, || Box::new(WordIndex::new(self)))
+    pub fn words(&self, stop: &dyn Fn() -> Result<(), Stopped>) -> Result<&'a WordIndex, Stopped> {
+        self.segment.made[self.place].words.get(|draft| draft.step(self), stop)
     }
 
     pub fn term_count(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::{borrow::Cow, cmp::Ordering};
 
 use fixedbitset::FixedBitSet;
+use itertools::Itertools;
 use tidemark_core::spelling;
 use tidemark_segment::Stopped;
 
@@ -17,8 +18,9 @@ const NUMBER_OR_DATE: u8 = 0;
 const TEXT: u8 = 1;
 const ABSENT: u8 = 2;
 
-/// Well under a millisecond of work.
-const TERMS_BETWEEN_CHECKS: usize = 1 << 10;
+/// Ordering terms of this size in all takes under a millisecond. Each counts as so much longer than it is.
+const BYTES_BETWEEN_CHECKS: usize = 128 << 10;
+const TERM_BYTES: usize = 32;
 
 type Stop<'a> = &'a dyn Fn() -> Result<(), Stopped>;
 
@@ -111,19 +113,28 @@ impl<'a> Field<'a> {
         rows: &FixedBitSet,
         key: impl Fn(&'a [u8]) -> K,
         stop: Stop<'_>,
-    ) -> Result<Vec<(K, usize, u32)>, Stopped> {
+    ) -> Result<impl Iterator<Item = Result<(K, usize, u32), Stopped>>, Stopped> {
         let mut counts = vec![0_u32; self.term_count()];
         self.each_value(rows, |_, term| counts[term] += 1);
-        let mut terms = Vec::new();
+        let mut unchecked_bytes = 0;
+        let mut is_check_due = move |place| {
+            unchecked_bytes = unchecked_bytes % BYTES_BETWEEN_CHECKS + TERM_BYTES + self.term(place).len();
+            unchecked_bytes >= BYTES_BETWEEN_CHECKS
+        };
+        let (mut runs, mut run) = (Vec::new(), Vec::new());
+        stop()?;
         for (place, count) in counts.into_iter().enumerate().filter(|&(_, count)| count > 0) {
-            if terms.len() % TERMS_BETWEEN_CHECKS == 0 {
+            run.push((key(self.term(place)), place, count));
+            if is_check_due(place) {
+                runs.push(run.drain(..).sorted());
                 stop()?;
             }
-            terms.push((key(self.term(place)), place, count));
         }
-        // They are mostly in long runs already, which this sort makes use of.
-        terms.sort();
-        Ok(terms)
+        runs.push(run.into_iter().sorted());
+        Ok(runs
+            .into_iter()
+            .kmerge()
+            .map(move |term| if is_check_due(term.1) { stop().map(|()| term) } else { Ok(term) }))
     }
 }
 
@@ -144,7 +155,7 @@ impl FieldsSegment {
         stop: Stop<'_>,
     ) -> Result<Vec<(Cow<'_, str>, u64)>, Stopped> {
         let Some(field) = self.field(name) else { return Ok(Vec::new()) };
-        let mut terms = field.terms_by(rows, term::spelled, stop)?;
+        let mut terms: Vec<_> = field.terms_by(rows, term::spelled, stop)?.collect::<Result<_, _>>()?;
         let values = terms.chunk_by_mut(|a, b| a.0 == b.0).map(|alike| {
             let mut count = alike.iter().map(|&(_, _, count)| u64::from(count)).sum();
             // A list may have one value twice, with and without space around it.
@@ -181,7 +192,8 @@ impl FieldsSegment {
         let Some(field) = self.field(name) else { return Ok((Vec::new(), vec![0; self.rows()])) };
         let mut keys = Vec::new();
         let mut of_term = vec![0; field.term_count()];
-        for (key, place, _) in field.terms_by(rows, key, stop)? {
+        for term in field.terms_by(rows, key, stop)? {
+            let (key, place, _) = term?;
             if keys.last() != Some(&key) {
                 keys.push(key);
             }

@@ -3,8 +3,9 @@
 //! The index lists each word's values by their places in the field's dictionary. It is made in memory when a search
 //! first needs it. So a field that nobody searches costs nothing, and any field can be searched at any commit.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeMap, iter, mem};
 
+use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Pattern, Query, Rules, Term, TermId, Words};
@@ -19,7 +20,10 @@ use crate::{
 pub const FIELD_RULES: Rules = Rules::Sixth;
 const VALUES_BETWEEN_CHECKS: usize = 1 << 10;
 const BYTES_BETWEEN_CHECKS: usize = 16 << 10;
+const BYTES_A_STEP: usize = 32 << 10;
+const WORDS_A_STEP: usize = 4 << 10;
 
+#[derive(Default)]
 pub(crate) struct WordIndex {
     /// Every word in order, with nothing between them.
     spellings: String,
@@ -28,11 +32,41 @@ pub(crate) struct WordIndex {
     places: Vec<u32>,
 }
 
-impl WordIndex {
-    pub fn new(field: &Field<'_>) -> Self {
-        let mut lists = HashMap::<Box<str>, Vec<u32>>::default();
-        for place in 0..field.term_count() as u32 {
-            let value = term::spelled(field.term(place as usize));
+#[derive(Default)]
+pub(crate) struct WordIndexDraft {
+    /// How many values have been read.
+    read: usize,
+    /// Those that have yet to go into the index.
+    lists: BTreeMap<Box<str>, Vec<u32>>,
+    index: WordIndex,
+}
+
+impl WordIndexDraft {
+    pub fn step(&mut self, field: &Field<'_>) -> Option<WordIndex> {
+        self.read_values(field);
+        if self.read < field.term_count() {
+            return None;
+        }
+        let WordIndex { spellings, ends, places } = &mut self.index;
+        for (word, list) in iter::from_fn(|| self.lists.pop_first()).take(WORDS_A_STEP) {
+            *spellings += &word;
+            places.extend(list);
+            ends.push((spellings.len(), places.len()));
+        }
+        if !self.lists.is_empty() {
+            return None;
+        }
+        spellings.shrink_to_fit();
+        ends.shrink_to_fit();
+        places.shrink_to_fit();
+        Some(mem::take(&mut self.index))
+    }
+
+    fn read_values(&mut self, field: &Field<'_>) {
+        let (mut lists, mut bytes) = (HashMap::<Box<str>, Vec<u32>>::default(), 0);
+        while self.read < field.term_count() && bytes < BYTES_A_STEP {
+            let (place, term) = (self.read as u32, field.term(self.read));
+            let value = term::spelled(term);
             let mut words = Words::under(FIELD_RULES, &value);
             while let Some(word) = words.next_word() {
                 match lists.get_mut(word.text) {
@@ -40,22 +74,13 @@ impl WordIndex {
                     None => _ = lists.insert(word.text.into(), vec![place]),
                 }
             }
+            (self.read, bytes) = (self.read + 1, bytes + term.len());
         }
-        let mut lists = Vec::from_iter(lists);
-        lists.sort_unstable();
-        let mut index = Self {
-            spellings: String::with_capacity(lists.iter().map(|(word, _)| word.len()).sum()),
-            ends: Vec::with_capacity(lists.len()),
-            places: Vec::with_capacity(lists.iter().map(|(_, list)| list.len()).sum()),
-        };
-        for (word, list) in lists {
-            index.spellings += &word;
-            index.places.extend(list);
-            index.ends.push((index.spellings.len(), index.places.len()));
-        }
-        index
+        lists.into_iter().for_each(|(word, list)| self.lists.entry(word).or_default().extend(list));
     }
+}
 
+impl WordIndex {
     fn word(&self, number: usize) -> (&str, &[u32]) {
         let start = self.ends[..number].last().copied().unwrap_or_default();
         let end = self.ends[number];
@@ -147,14 +172,18 @@ pub struct FieldWords<'a> {
 
 impl FieldsSegment {
     /// Nothing, if no row has the field.
-    pub fn words(&self, field: &str) -> Option<FieldWords<'_>> {
-        self.unnoted_field(field).map(FieldWords::of)
+    pub fn words(
+        &self,
+        field: &str,
+        stop: &dyn Fn() -> Result<(), Stopped>,
+    ) -> Result<Option<FieldWords<'_>>, Stopped> {
+        self.unnoted_field(field).map(|field| FieldWords::of(field, stop)).transpose()
     }
 }
 
 impl<'a> FieldWords<'a> {
-    pub(crate) fn of(field: Field<'a>) -> Self {
-        Self { field, index: field.words() }
+    pub(crate) fn of(field: Field<'a>, stop: &dyn Fn() -> Result<(), Stopped>) -> Result<Self, Stopped> {
+        Ok(Self { field, index: field.words(stop)? })
     }
 
     /// The values that have a word, ascending.
@@ -172,6 +201,25 @@ impl<'a> FieldWords<'a> {
         self.field.rows_with(place as usize)
     }
 
+    fn covered(
+        &self,
+        cover: Cover<'_>,
+        stop: &dyn Fn() -> Result<(), Stopped>,
+    ) -> Result<FixedBitSet, Stopped> {
+        let mut places = FixedBitSet::with_capacity(self.field.term_count());
+        places.set_range(.., cover.is_none());
+        let mut unchecked_bytes = 0;
+        for list in cover.into_iter().flatten() {
+            places.extend(list.iter().map(|&place| place as usize));
+            unchecked_bytes += size_of_val(list);
+            if unchecked_bytes >= BYTES_BETWEEN_CHECKS {
+                stop()?;
+                unchecked_bytes = 0;
+            }
+        }
+        Ok(places)
+    }
+
     /// The values that match, ascending.
     pub fn matching(
         &self,
@@ -184,16 +232,13 @@ impl<'a> FieldWords<'a> {
             Some(condition) => narrowing.cover(condition),
             None => Some(narrowing.lists.concat()),
         };
-        let mut places =
-            cover.map_or_else(|| (0..self.field.term_count() as u32).collect(), |it| it.concat());
-        places.sort();
-        places.dedup();
+        let places = self.covered(cover, stop)?;
         // A root may have a list for each value, and looking into one takes about as long as reading a byte.
         let list_count: usize = narrowing.lists.iter().map(Vec::len).sum();
         let mut tester = None;
         let mut found = Vec::new();
         let mut unchecked_bytes = 0;
-        for (count, place) in places.into_iter().enumerate() {
+        for (count, place) in places.ones().map(|place| place as u32).enumerate() {
             if count % VALUES_BETWEEN_CHECKS == 0 || unchecked_bytes >= BYTES_BETWEEN_CHECKS {
                 stop()?;
                 unchecked_bytes = 0;

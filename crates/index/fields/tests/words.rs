@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeSet, ops::Bound};
 use proptest::prelude::*;
 use tidemark_core::{Condition, Filter, Scalar};
 use tidemark_fields::FieldsSegment;
-use tidemark_segment::{SectionWriter, Sections};
+use tidemark_segment::{SectionWriter, Sections, Stopped};
 use tidemark_text::{Query, Syntax};
 
 const WORDS: &[&str] = &["Roe", "Rowe", "v.", "Wade", "Co.", "Company", "410", "U.S.", "113", "&", "and"];
@@ -37,7 +37,7 @@ proptest! {
         for text in QUERIES {
             let query = Query::parse(text, Syntax::Legal).unwrap();
             let found = segment.matcher(&Filter(vec![("title".into(), Condition::Words((*text).into()))]), &|| false).unwrap().rows();
-            let listed = segment.words("title").map(|words| {
+            let listed = segment.words("title", &|| Ok(())).unwrap().map(|words| {
                 let values = words.matching(&query, &|| Ok(())).unwrap();
                 BTreeSet::from_iter(values.into_iter().flat_map(|value| words.rows(value)).map(|row| row as usize))
             });
@@ -64,6 +64,41 @@ fn each_kind_of_condition_that_goes_through_values_can_be_stopped_part_way() {
         assert!(segment.matcher(&filter, &stop).is_err(), "{filter:?}");
         assert_eq!(asked.get(), 11, "{filter:?}");
     }
+}
+
+#[test]
+fn searches_that_each_stop_at_once_make_a_fields_indexes_between_them() {
+    let json = Vec::from_iter((0..50_000).map(|row| format!(r#"{{"title": " Roe v. Wade {row}"}}"#)));
+    let segment = built(&json);
+    let tries = (0..10_000).take_while(|_| segment.words("title", &|| Err(Stopped)).is_err()).count();
+    assert!((10..1000).contains(&tries), "{tries} for its words");
+    let words = segment.words("title", &|| Err(Stopped)).unwrap().unwrap();
+    assert!(words.list("wade").iter().copied().eq(0..50_000));
+    assert_eq!(words.value(words.list("49999")[0]), "Roe v. Wade 49999");
+
+    let filter =
+        Filter(vec![("title".into(), Condition::AnyOf(vec![Scalar::Text("Roe v. Wade 777".into())]))]);
+    let attempt = || {
+        let is_late = Cell::new(false);
+        segment.matcher(&filter, &|| is_late.replace(true)).map(|it| Vec::from_iter(it.rows().ones()))
+    };
+    let tries = (0..10_000).take_while(|_| attempt().is_err()).count();
+    assert!((10..1000).contains(&tries), "{tries} for its shapes");
+    assert_eq!(attempt(), Ok(vec![777]));
+}
+
+#[test]
+fn a_sort_of_few_long_values_can_be_stopped_throughout() {
+    let value = |row: usize| format!("{}{:03}", "x".repeat(60_000), row * 7 % 200);
+    let segment = built(&Vec::from_iter((0..200).map(|row| format!(r#"{{"f": "{}"}}"#, value(row)))));
+    let (rows, asked) = (FromIterator::from_iter(0..200), Cell::new(0));
+    let stop = || {
+        asked.set(asked.get() + 1);
+        Ok(())
+    };
+    let ranks = segment.ranks("f", false, &rows, &stop).unwrap();
+    assert!(ranks.of_row.into_iter().eq((0..200).map(|row| row * 7 % 200)));
+    assert!(asked.get() > 100, "it asked {} times", asked.get());
 }
 
 fn built(json: &[String]) -> FieldsSegment {

@@ -1,6 +1,7 @@
 //! Looks up the cases that a query cites or names, in the words of their own fields.
 
 use fixedbitset::FixedBitSet;
+use itertools::Itertools;
 use tidemark_core::PerIndex;
 use tidemark_fields::{FIELD_RULES, Matcher, Sought, values_of};
 use tidemark_requests::{Case, LookUp, LookedUp, ReadError, year_of};
@@ -16,6 +17,8 @@ use crate::{
 
 /// A filing's fields may take 64 KiB, and a reply lists up to 2,000 filings.
 const MOST_CITATION_BYTES: usize = 512;
+/// Sorting so many takes under a millisecond.
+const SORTED_AT_ONCE: usize = 1 << 12;
 
 /// A row that the keyword index holds and that passes the filter. Its case lacks what takes longer to read.
 struct Found<'a> {
@@ -75,16 +78,20 @@ impl<'a> Search<'a> {
         let LookUp { roles, name, .. } = self.request;
         let mut rows = Vec::new();
         for (place, segment) in self.segments.iter().enumerate() {
-            let Some(words) = segment.format.fields.words(&roles.citation) else { continue };
+            let Some(words) = segment.format.fields.words(&roles.citation, &|| check(self.stop))? else {
+                continue;
+            };
             for value in words.matching(citations, &|| check(self.stop))? {
                 rows.extend(words.rows(value).map(|row| (place, row)));
             }
         }
         let mut found = Vec::new();
         for (place, row) in rows {
+            check(self.stop)?;
             found.extend(self.find(place, row)?);
         }
         for (found, name) in found.iter_mut().zip(name.iter().cycle()) {
+            check(self.stop)?;
             let [titles] = values_of(found.segment.format.text.fields(found.row), [&roles.title]);
             let each = titles.iter().map(|title| name.likeness(title, FIELD_RULES));
             found.case.likeness = each.max_by(|a, b| a.anywhere.total_cmp(&b.anywhere)).unwrap_or_default();
@@ -93,18 +100,21 @@ impl<'a> Search<'a> {
     }
 
     fn by_name(&mut self, name: &CaseName) -> Result<(), Halt> {
-        let fields = self.segments.iter().map(|it| it.format.fields.words(&self.request.roles.title));
-        let fields = Vec::from_iter(fields);
+        let fields = self
+            .segments
+            .iter()
+            .map(|it| it.format.fields.words(&self.request.roles.title, &|| check(self.stop)));
+        let fields = fields.collect::<Result<Vec<_>, _>>()?;
         let mut titles = Titles::new(name, &fields);
         while self.reply.cases.len() < self.request.most as usize
             && let Some(alike) = titles.next_alike(self.stop)?
         {
             let mut found = Vec::new();
             for (place, value) in alike {
-                check(self.stop)?;
                 let words = fields[place].as_ref().expect("it has the title");
                 let mut likeness = None;
                 for row in words.rows(value) {
+                    check(self.stop)?;
                     let Some(mut one) = self.find(place, row)? else { continue };
                     one.case.likeness =
                         *likeness.get_or_insert_with(|| name.likeness(&words.value(value), FIELD_RULES));
@@ -134,10 +144,18 @@ impl<'a> Search<'a> {
     }
 
     /// Adds the best of them to the reply. They all come after those that it has.
-    fn list(&mut self, mut all: Vec<Found<'_>>) -> Result<(), Halt> {
+    fn list(&mut self, all: Vec<Found<'_>>) -> Result<(), Halt> {
         let LookUp { roles, most, .. } = self.request;
-        all.sort_unstable_by(|a, b| a.case.likeliest_first(&b.case));
-        for Found { segment, row, mut case, lacking } in all {
+        let order = |a: &Found<'_>, b: &Found<'_>| a.case.likeliest_first(&b.case);
+        let mut runs = Vec::new();
+        for some in &all.into_iter().chunks(SORTED_AT_ONCE) {
+            check(self.stop)?;
+            runs.push(some.sorted_unstable_by(order));
+        }
+        for Found { segment, row, mut case, lacking } in
+            runs.into_iter().kmerge_by(|a, b| order(a, b).is_lt())
+        {
+            check(self.stop)?;
             let LookedUp { cases, left_out } = &self.reply;
             let is_eligible = !lacking.values().any(|&lacks| lacks);
             if cases.len() == *most as usize {

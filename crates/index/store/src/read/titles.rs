@@ -12,6 +12,9 @@ use tidemark_text::{CaseName, NameWord};
 
 use crate::view::check;
 
+/// About a millisecond of work.
+const TITLES_BETWEEN_CHECKS: usize = 1 << 11;
+
 /// A segment's place, and that of a value in its field.
 type Title = (usize, u32);
 
@@ -63,6 +66,9 @@ impl<'a> Titles<'a> {
             if unread < best.unwrap_or(self.least_weight) {
                 let mut alike = Vec::new();
                 while self.waiting.peek().is_some_and(|&(weight, _)| Some(weight) == best) {
+                    if alike.len() % TITLES_BETWEEN_CHECKS == 0 {
+                        check(stop)?;
+                    }
                     alike.extend(self.waiting.pop().map(|(_, title)| title));
                 }
                 return Ok(best.map(|_| alike));
@@ -74,8 +80,10 @@ impl<'a> Titles<'a> {
     fn read_next_list(&mut self, stop: &dyn Fn() -> bool) -> Result<(), Stopped> {
         let (earlier, later) = self.words.split_at(self.read);
         for (segment, spellings) in later[0].1.iter().enumerate() {
-            check(stop)?;
-            for value in values(spellings) {
+            for (count, value) in values(spellings).enumerate() {
+                if count % TITLES_BETWEEN_CHECKS == 0 {
+                    check(stop)?;
+                }
                 let has = |(_, lists): &&(u32, Vec<Spellings<'_>>)| has(&lists[segment], value);
                 let weight =
                     later[0].0 + later[1..].iter().filter(has).map(|(weight, _)| weight).sum::<u32>();
