@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidemark_core::stored::or_default;
 use tidemark_seals::{
-    Edition, EndedOrder, Orders, RuleId, StandingOrder,
+    Edition, End, EndedOrder, Extent, Orders, RuleId, StandingOrder,
     earlier::{PastSeal, Rule},
 };
 
@@ -73,12 +73,17 @@ impl SavedOrders {
             let ends = own_ends.entry(theirs.id.rule).or_default();
             // A lift that is repeated after a recovery does not move the end, since filings were public from the first.
             if ends.iter().all(|end| end.id != theirs.id) {
-                made_again.insert((theirs.id.rule, theirs.through));
+                // Another order's sweep does a lost sweep's work. But an end under another id need not be a rule's lift.
+                if theirs.through != Extent::Forever.through() && matches!(theirs.end, End::Swept(_)) {
+                    made_again.insert((theirs.id.rule, theirs.through));
+                }
                 ends.push(theirs.clone());
             }
         }
         self.standing.retain(|StandingOrder { order, .. }| {
-            !made_again.contains(&(order.rule(), order.extent.through()))
+            let ends_it = |end: &EndedOrder| end.ends(order) && cluster.ended.get(end.id).is_some();
+            let has_ended = own_ends.get(&order.rule()).is_some_and(|ends| ends.iter().any(ends_it));
+            !has_ended && !made_again.contains(&(order.rule(), order.extent.through()))
         });
         let lost = self.rules();
         self.standing.extend(standing);
@@ -143,7 +148,7 @@ mod tests {
             ("a rule is lifted", orders(&[1], &[]), orders(&[], &[1]), false, orders(&[], &[1]), 0),
             ("it is lost", orders(&[1], &[]), orders(&[], &[]), false, orders(&[1], &[]), 1),
             ("it is lost and made again", orders(&[1], &[]), orders(&[2], &[]), false, orders(&[2], &[]), 0),
-            ("that one is lifted", orders(&[1], &[]), orders(&[], &[2]), false, orders(&[], &[2]), 0),
+            ("another order ends", orders(&[1], &[]), orders(&[], &[2]), false, orders(&[1], &[2]), 1),
             ("a second making is lost", orders(&[2], &[1]), orders(&[], &[1]), false, orders(&[2], &[1]), 1),
             ("a lift is lost", orders(&[], &[1]), orders(&[1], &[]), true, orders(&[], &[1]), 0),
             ("so is a second making", orders(&[2], &[1]), orders(&[1], &[]), true, orders(&[2], &[1]), 1),

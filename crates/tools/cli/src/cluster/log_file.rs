@@ -9,7 +9,7 @@ use std::{
     io::{self, Write},
     mem::ManuallyDrop,
     os::{
-        fd::{FromRawFd, OwnedFd},
+        fd::{AsFd, FromRawFd, OwnedFd},
         unix::fs::MetadataExt,
     },
     path::{Path, PathBuf},
@@ -17,8 +17,16 @@ use std::{
     time::SystemTime,
 };
 
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
+
 /// About two minutes of deletes, if one gateway takes all of a busy cluster's.
 pub const FULL_BYTES: u64 = 64 << 20;
+
+/// Room past the file's end, in which about 500,000 deletes go on after another program has filled the disk.
+const RESERVE_BYTES: u64 = 8 << 20;
 
 pub struct LogFile {
     path: PathBuf,
@@ -37,6 +45,14 @@ pub fn replace_stderr(file: &File) -> io::Result<()> {
     // SAFETY: standard error is open for as long as the process runs, and this never closes it.
     let mut stderr = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(2) });
     Ok(rustix::io::dup2(file, &mut stderr)?)
+}
+
+/// Fails only for lack of room. The reserve moves in whole steps, so most calls allocate nothing.
+pub fn reserve(log: impl AsFd, size: u64) -> io::Result<()> {
+    match fallocate(log, FallocateFlags::KEEP_SIZE, size / RESERVE_BYTES * RESERVE_BYTES, 2 * RESERVE_BYTES) {
+        Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
+        _ => Ok(()),
+    }
 }
 
 /// Returns the file, whose name is durable, with its path behind any links.
@@ -104,8 +120,12 @@ impl LogFile {
         if full.exists() || self.path.with_file_name(name + ".zst").exists() {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
+        // The old file's reserve serves until a new file can have its own.
+        let next = self.path.with_file_name(format!(".{}.next", stem(&self.path)));
+        reserve(File::create(&next)?, 0).inspect_err(|_| drop(fs::remove_file(&next)))?;
         fs::rename(&self.path, &full)?;
-        self.reopen().inspect_err(|_| drop(fs::rename(&full, &self.path)))?;
+        let replaced = fs::rename(&next, &self.path).and_then(|()| self.reopen());
+        replaced.inspect_err(|_| drop(fs::rename(&full, &self.path)))?;
         self.start_compressing();
         Ok(())
     }

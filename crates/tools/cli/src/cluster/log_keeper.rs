@@ -5,14 +5,11 @@
 use std::{collections::VecDeque, io, os::fd::AsFd, sync::Arc, thread, time::Instant};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{FallocateFlags, FileType, fallocate, fdatasync, fstat};
+use rustix::fs::{FileType, fdatasync, fstat};
 use tidemark_gateway::audit::{KEEPING_TIME, Keeper};
 use tokio::sync::oneshot;
 
-use super::log_queue::LogQueue;
-
-/// Room past the file's end, in which about 500,000 deletes go on after another program has filled the disk.
-const RESERVE_BYTES: u64 = 8 << 20;
+use super::{log_file::reserve, log_queue::LogQueue};
 
 #[derive(Clone)]
 pub struct LogKeeper {
@@ -33,9 +30,7 @@ pub fn sync(log: impl AsFd) -> io::Result<()> {
     if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
         return Ok(());
     }
-    // It moves in whole steps, so most syncs allocate nothing. A disk may be full, or have no such call.
-    let start = status.st_size as u64 / RESERVE_BYTES * RESERVE_BYTES;
-    _ = fallocate(&log, FallocateFlags::KEEP_SIZE, start, 2 * RESERVE_BYTES);
+    _ = reserve(&log, status.st_size as u64);
     Ok(fdatasync(log)?)
 }
 
