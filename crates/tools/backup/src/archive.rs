@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Also covers the encoding of the puts' contents.
-const FORMAT_VERSION: u32 = 6;
+const FORMAT_VERSION: u32 = 7;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

@@ -5,7 +5,9 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{Closure, Commit, CommitStamp, Commits, Index, Partitioning, PerIndex, SlotRange, View};
+use tidemark_core::{
+    Closure, Commit, CommitStamp, Commits, FieldRoles, Index, Partitioning, PerIndex, SlotRange, View,
+};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_rpc::{CallError, LinkError, Rpc};
@@ -161,6 +163,10 @@ impl Cluster {
     pub(crate) async fn passed(&self) -> Result<Arc<Passed>> {
         let pass = async |deadline| self.barrier.pass_now(deadline).await.map_err(Failure::passing);
         self.retry("reach the log's voters", pass).await
+    }
+
+    pub(crate) async fn roles(&self) -> Result<FieldRoles> {
+        Ok(self.passed().await?.terms.ranking.newest_roles().as_ref().clone())
     }
 
     pub(crate) async fn seal_orders(&self) -> Result<Orders> {

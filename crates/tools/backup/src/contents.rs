@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, Numbering, PerIndex, PutStamp, Timestamp, Veil,
+    Commit, CommitStamp, Commits, FieldRoles, Index, Numbering, PerIndex, PutStamp, Timestamp, Veil,
     record::{Delete, Put, UnstampedPut},
     stored::or_default,
 };
@@ -100,6 +100,9 @@ pub struct Seals {
     /// The cluster's rules awaited an admin's word when they were last read.
     #[serde(deserialize_with = "or_default")]
     pub(crate) were_rules_in_doubt: bool,
+    /// The roles of the cluster's fields when it was last read. Format 6 ends before this field.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) roles: Option<FieldRoles>,
 }
 
 #[derive(Deserialize)]

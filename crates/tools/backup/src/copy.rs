@@ -65,6 +65,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
             veils,
             outer_through: outer_at,
             receipt_keys,
+            roles: Some(cluster.roles().await?),
             writers: Some(age.awaited),
             complete_through: Some(age.complete_through),
             asked: Some(asked),

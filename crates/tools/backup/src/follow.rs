@@ -147,6 +147,7 @@ impl<'a> Follower<'a> {
         self.backup.await_later_writers(self.cluster).await?;
         let numbering = &self.cluster.passed().await?.terms.numbering;
         self.backup.seals.outer_through = Some(outer(numbering, &self.backup.seals.through));
+        self.backup.seals.roles = Some(self.cluster.roles().await?);
         self.backup.seals.asked = Some(asked);
         self.backup.seals.is_of_closed_cluster = was_closed || self.cluster.may_lack_seals().await?;
         self.backup.save_seals().await?;

@@ -8,7 +8,7 @@
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, Model, PerIndex, TokenBits, record::Put};
+use tidemark_core::{Commit, Index, Model, PerIndex, RankingHistory, RoleChange, TokenBits, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
     erasure::Removals,
@@ -95,6 +95,7 @@ impl<'a> Restore<'a> {
             let await_writers = async |deadline| Ok(self.cluster.log.await_writers(deadline).await?);
             self.cluster.retry("close the cluster", await_writers).await?;
         }
+        self.inherit_roles(&followed.seals).await?;
         self.inherit_receipt_keys(&followed.seals, are_seals_missing).await?;
         sealing.await_sweeps().await?;
         self.cluster.current_progress().await?;
@@ -129,6 +130,23 @@ impl<'a> Restore<'a> {
             sealing.unite(&followed, &ProgressBar::hidden()).await?;
         }
         Ok(followed)
+    }
+
+    /// A role that an admin has already given to another field in this cluster stays there.
+    async fn inherit_roles(&self, seals: &Seals) -> Result<()> {
+        let Some(saved) = seals.roles.clone() else { return Ok(()) };
+        let (own, usual) = (self.cluster.roles().await?, RankingHistory::default().newest_roles().clone());
+        let change = RoleChange {
+            searchable: (own.searchable == usual.searchable).then_some(saved.searchable),
+            title: (own.title == usual.title).then_some(saved.title),
+            citation: (own.citation == usual.citation).then_some(saved.citation),
+            date: (own.date == usual.date).then_some(saved.date),
+        };
+        if change.applied_to(&own) == own {
+            return Ok(());
+        }
+        let give = async |deadline| Ok(self.cluster.log.change_roles(change.clone(), deadline).await?);
+        self.cluster.retry("give the fields their roles", give).await.map(drop)
     }
 
     /// From here on the old cluster's receipts open, so its seals must be in place.

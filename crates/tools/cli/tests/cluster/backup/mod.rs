@@ -14,6 +14,7 @@ mod past_seals;
 mod receipts;
 mod refusals;
 mod replays;
+mod roles;
 mod s3;
 mod seals;
 mod splits;
