@@ -163,7 +163,7 @@ class Judge:
         """A chain must leave no gap, so what is due counts from the commits that the last link searched."""
         since, at = numbers(record["request"]["since"]), commits(record["answer"])
         searched = since if record["follows"] is None else commits(self.numbered[record["follows"]]["answer"])
-        sure = [surely_new(self.model, i, searched[i], at[i], states[i]) for i in INDEXES]
+        sure = [surely_new(self.model, i, searched[i], states[i]) for i in INDEXES]
         possible = [possibly_new(self.model, i, since[i], at[i], states[i]) for i in INDEXES]
         return np.logical_or.reduce(sure), np.logical_or.reduce(possible)
 

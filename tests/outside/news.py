@@ -5,11 +5,10 @@ from corpus import Flags
 from model import Batch, Model, State, joined, versions
 
 
-def surely_new(model: Model, index: str, since: int, commit: int, state: State) -> Flags:
-    """Those whose version the index can't have had at `since`, or that a later stamp has put again."""
+def surely_new(model: Model, index: str, since: int, state: State) -> Flags:
+    """Those whose version the index can't have had at `since`."""
     had = model.saved[index].through(since).plus(joined(model.unsure(index, since)))
-    again = [b for b in model.batches[index] if b.request.get("stamp", 0) > since and b.commit <= commit]
-    return np.asarray((state.versions > had.versions) | put_by(again, state))
+    return np.asarray(state.versions > had.versions)
 
 
 def possibly_new(model: Model, index: str, since: int, commit: int, state: State) -> Flags:

@@ -38,6 +38,11 @@ pub trait IndexFormat: Format {
 
     /// The content of a put that would make this row again.
     fn encode(&self, row: u32) -> Bytes;
+
+    /// Whether a client would read the same of two puts' contents.
+    fn is_same(one: &[u8], other: &[u8]) -> bool {
+        one == other
+    }
 }
 
 /// Postings and field columns, in one row order.
@@ -173,6 +178,10 @@ impl IndexFormat for DenseSegment {
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vector(row))
+    }
+
+    fn is_same(one: &[u8], other: &[u8]) -> bool {
+        tidemark_vector::is_same_dense(one, other)
     }
 
     fn encode(&self, row: u32) -> Bytes {

@@ -15,6 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use tidemark_core::{
     Commit, Index, PutStamp,
     record::{Delete, Put, Record},
@@ -45,6 +46,8 @@ struct Winner {
     ordinal: Ordinal,
     version: Version,
     written: Commit,
+    /// The birth of the row that it replaces, if a writer has put that row's revision again.
+    repeats: Option<Commit>,
     /// Its place among its commit's puts.
     put: usize,
 }
@@ -72,16 +75,56 @@ impl Outcome {
         (commit.0 - self.span.first.0) as usize
     }
 
-    /// Nothing, if the commits change nothing.
-    pub fn build<F: IndexFormat>(&self, steps: &[Step<'_>]) -> Option<Arc<Segment<F>>> {
+    /// Whether a revision is put again whose row is in an earlier run, after the `published` commit.
+    pub fn repeats_a_row_after(&self, published: Commit) -> bool {
+        self.winners.iter().filter_map(|it| it.repeats).any(|born| published < born && born < self.span.first)
+    }
+
+    fn put_of<'a>(&self, winner: &Winner, steps: &[Step<'a>]) -> &'a Put {
+        &steps[self.place_of(winner.version.born())].puts[winner.put]
+    }
+
+    /// For each winner, the commit since which the index has held its revision with its content.
+    fn written<F: IndexFormat>(&self, steps: &[Step<'_>], published: &[Arc<Segment<F>>]) -> Vec<Commit> {
+        let mut written = Vec::from_iter(self.winners.iter().map(|winner| winner.written));
+        if self.winners.iter().all(|winner| winner.repeats.is_none()) {
+            return written;
+        }
+        let mut latest = HashMap::default();
+        for (place, winner) in self.winners.iter().enumerate() {
+            let in_this_run = latest.insert(winner.ordinal.0, place);
+            let Some(born) = winner.repeats else { continue };
+            let held = match in_this_run {
+                Some(held) => Some((self.put_of(&self.winners[held], steps).content.clone(), written[held])),
+                None => segment::locate_all(published, &[(winner.ordinal, born)])[0].map(|found| {
+                    let segment = &published[found.segment];
+                    (segment.format.encode(found.row), segment.written(found.row))
+                }),
+            };
+            if let Some((content, since)) = held
+                && F::is_same(&content, &self.put_of(winner, steps).content)
+            {
+                written[place] = since;
+            }
+        }
+        written
+    }
+
+    /// Nothing, if the commits change nothing. If `published` lacks a [repeated row](Self::repeats_a_row_after), the
+    /// segment must be built again once it has that row, or replicas would differ.
+    pub fn build<F: IndexFormat>(
+        &self,
+        steps: &[Step<'_>],
+        published: &[Arc<Segment<F>>],
+    ) -> Option<Arc<Segment<F>>> {
         if self.winners.is_empty() && self.seals.is_empty() {
             return None;
         }
-        let rows = self.winners.iter().map(|Winner { ordinal, version, written, put }| NewRow {
-            ordinal: *ordinal,
-            version,
-            written: *written,
-            put: &steps[self.place_of(version.born())].puts[*put],
+        let rows = self.winners.iter().zip(self.written(steps, published)).map(|(winner, written)| NewRow {
+            ordinal: winner.ordinal,
+            version: &winner.version,
+            written,
+            put: self.put_of(winner, steps),
         });
         let segment = segment::build(self.span, &Vec::from_iter(rows), &self.seals);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
@@ -92,7 +135,8 @@ impl<F: IndexFormat> IndexStore<F> {
     /// Takes the next commits through all three stages.
     pub fn apply(&self, steps: &[Step<'_>], assignments: Option<Arc<Assignments>>) {
         let outcome = self.decide(steps);
-        self.publish(steps, &outcome, outcome.build(steps), assignments, |_| ());
+        let segment = outcome.build(steps, &self.snapshot().segments);
+        self.publish(steps, &outcome, segment, assignments, |_| ());
     }
 
     /// There must be at least one commit, and only the first may skip numbers.
@@ -161,7 +205,10 @@ impl<F: IndexFormat> IndexStore<F> {
                 return;
             };
             let written = moved.get(place).copied().unwrap_or(record.stamp.commit);
-            outcome.winners.push(Winner { ordinal, version: born.version, written, put: place });
+            let repeats =
+                born.replaced.as_ref().filter(|old| !contender.is_move && old.revision() == put.revision);
+            let repeats = repeats.map(Version::born);
+            outcome.winners.push(Winner { ordinal, version: born.version, written, repeats, put: place });
             if let Some(replaced) = born.replaced {
                 outcome.end(ordinal, replaced.born(), record.stamp.commit);
             }

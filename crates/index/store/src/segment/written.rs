@@ -1,7 +1,7 @@
 //! The commit in which a writer put each of a segment's rows, which is what a search with `since` goes by.
 //!
 //! For most rows that is their birth. A row that the store moves to a new codebook, or resplits, is born again, and keeps
-//! its writer's commit here. Only a segment that has such a row has the section.
+//! its writer's commit here. So does one that a writer puts again unchanged. Only a segment that has such a row has the section.
 
 use std::io;
 

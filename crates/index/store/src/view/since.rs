@@ -1,41 +1,49 @@
 //! The documents that are new since three earlier commits.
 //!
-//! A document is *new* if some index holds a version of it that a writer put after that index's earlier commit. That needs
+//! A document is *new* if some index holds a revision or content of it that came after that index's earlier commit. That needs
 //! only the rows of the present view, so the earlier commits may be of any age.
 //!
 //! No document can become eligible without being new. Say that it is eligible now, and not new. Each index then had the
-//! same put at the earlier commit, and seals only ever grow, so it was eligible there too, with the same text and fields.
+//! same revision and content at the earlier commit, and seals only ever grow, so it was eligible there too. Only a veil tells
+//! two such puts apart, and only in the keyword index. So the text of a document with a veil is new whenever it is put.
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Commits, Index};
 use tidemark_segment::Stopped;
 
 use super::{Pinned, Reader, check};
-use crate::store::with_index;
+use crate::{store::with_index, table::Ordinal};
 
 impl Reader<'_> {
     /// The ordinals of the new documents, eligible or not.
     pub fn new_since(&self, since: Commits, stop: &dyn Fn() -> bool) -> Result<FixedBitSet, Stopped> {
+        let table = &self.documents.table;
         let mut new = FixedBitSet::new();
         for index in Index::ALL {
-            with_index!(self, index, |pinned| pinned.add_written_after(since[index], &mut new, stop))?;
+            let has_veil = |ordinal| {
+                index == Index::Keyword
+                    && table.unusual.veiled.contains(ordinal)
+                    && table.lock(ordinal).needed_veils(self.view.seals.keyword).next().is_some()
+            };
+            with_index!(self, index, |pinned| pinned.add_new(since[index], has_veil, &mut new, stop))?;
         }
         Ok(new)
     }
 }
 
 impl<F> Pinned<F> {
-    fn add_written_after(
+    fn add_new(
         &self,
         since: Commit,
+        has_veil: impl Fn(Ordinal) -> bool,
         ordinals: &mut FixedBitSet,
         stop: &dyn Fn() -> bool,
     ) -> Result<(), Stopped> {
         // No row was written after its birth, so older segments need no look.
         for segment in self.snapshot.segments.iter().filter(|segment| segment.span().last > since) {
             check(stop)?;
-            for row in segment.visible_rows(self.stamp.commit) {
-                if segment.born(row) > since && segment.written(row) > since {
+            for row in segment.visible_rows(self.stamp.commit).filter(|&row| segment.born(row) > since) {
+                if segment.written(row) > since || has_veil(segment.ordinal(row)) {
                     ordinals.grow_and_insert(segment.ordinal(row).0 as usize);
                 }
             }

@@ -38,6 +38,8 @@ impl Decided {
 pub struct Built {
     decided: Decided,
     segment: Option<Keyword>,
+    /// It was built without a row that one of its puts must be compared with.
+    is_provisional: bool,
     statistics: Statistics,
 }
 
@@ -96,23 +98,30 @@ impl Store {
     pub fn build_keyword(&self, decided: Decided) -> Result<Built, StoreError> {
         self.checked(|| {
             let Decided { commits, outcome } = &decided;
-            let segment: Option<Keyword> = outcome.build(&steps(commits));
+            let (published, is_provisional) = {
+                let snapshot = self.keyword.snapshot();
+                (snapshot.segments.clone(), outcome.repeats_a_row_after(snapshot.applied.commit))
+            };
+            let segment = outcome.build(&steps(commits), &published);
             let mut statistics =
                 Statistics { changes: Vec::new(), uncounted: Vec::from_iter(0..outcome.ended.len()) };
             if let Some(new) = &segment {
                 let commit_of = |row| outcome.place_of(new.born(row));
                 statistics.changes = self.tally.births(&new.format.text, commits.len(), commit_of);
-                let published = self.keyword.snapshot().segments.clone();
                 statistics.count_deaths(outcome, &Vec::from_iter(published.iter().chain([new]).cloned()));
             }
-            Built { decided, segment, statistics }
+            Built { decided, segment, is_provisional, statistics }
         })
     }
 
     /// The last stage, in the order of the first.
     pub fn publish_keyword(&self, built: Built) -> Result<(), StoreError> {
-        let Built { decided: Decided { commits, outcome }, segment, mut statistics } = built;
+        let Built { decided: Decided { commits, outcome }, mut segment, is_provisional, mut statistics } =
+            built;
         self.checked(|| {
+            if is_provisional {
+                segment = outcome.build(&steps(&commits), &self.keyword.snapshot().segments);
+            }
             self.keyword.publish(&steps(&commits), &outcome, segment, None, |segments| {
                 statistics.count_deaths(&outcome, segments);
                 tidemark_segment::verify_reads();

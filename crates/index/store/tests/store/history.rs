@@ -53,7 +53,7 @@ impl Filing {
         format!("{{\"court\":{}{other}}}", self.court)
     }
 
-    fn content(&self, index: Index) -> Bytes {
+    pub fn content(&self, index: Index) -> Bytes {
         match index {
             Index::Keyword => tidemark_keyword::encode(&self.text, &self.fields()),
             Index::Dense => tidemark_vector::encode_dense(&self.vector, DENSE_DIMS, &[]).unwrap().remove(0),

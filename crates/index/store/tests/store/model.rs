@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision,
-    Timestamp, Veil, View,
+    CommitStamp, Commits, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision, Timestamp,
+    Veil, View,
 };
 use tidemark_requests::{
     Content, Fetch, GetStandings, Inventory, List, Missing, MissingDocument, Removal, StageList,
@@ -322,13 +322,23 @@ impl Model {
         (0..self.documents).filter_map(describe).collect()
     }
 
-    /// Whether some index holds a put of the document that it did not hold at `since`.
+    /// Whether some index holds a revision or content of the document that it has not held all the while from `since`.
+    /// Under a veil, any put of its text counts.
     pub fn is_new(&self, view: View, since: Commits, document: u32) -> bool {
+        let seals = self.at(View { at: view.seals, ..view }, Index::Keyword);
+        let deleted = seals.deleted.get(&document).copied().unwrap_or(0);
+        let has_veil =
+            seals.veils.get(&key(document)).into_iter().flatten().any(|it| it.version.revision.0 > deleted);
         Index::ALL.into_iter().any(|index| {
-            let put_at = |at| self.at(View { at, seals: at }, index).held.get(&document).map(Held::version);
-            put_at(view.at).is_some()
-                && (since[index].0..view.at[index].0)
-                    .any(|commit| put_at(Commits::from_fn(|_| Commit(commit))) != put_at(view.at))
+            let held_at = |commit: u64| self.states[index][commit as usize].held.get(&document);
+            let Some(now) = held_at(view.at[index].0) else { return false };
+            let is_same = |then: &Held| {
+                then.version() == now.version()
+                    || (!(has_veil && index == Index::Keyword)
+                        && then.revision == now.revision
+                        && then.filing.content(index) == now.filing.content(index))
+            };
+            !(since[index].0..view.at[index].0).all(|commit| held_at(commit).is_some_and(is_same))
         })
     }
 
