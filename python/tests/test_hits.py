@@ -29,7 +29,7 @@ def load_dockets(url, word):
     """Returns each filing's group. Dockets 1.1 and 1.10 differ, and the spellings of 7 do not."""
     draw = random.Random(1)
     dockets = [("1.1", "1.1"), ("1.10", "1.10"), (7, "7"), (" 7", "7"), (["9", "7"], "7"), ([], None)] * 3
-    dockets += [(f"24-{number}",) * 2 for number in range(12)] + [(None, None)] * 2
+    dockets += [(f"24-{number}",) * 2 for number in range(12)] + [(None, None), ("", None), (" ", None)]
     filings, groups = [], {}
     for number in range(90):
         docket, group = draw.choice(dockets)
@@ -59,12 +59,13 @@ def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
     groups = load_dockets(url, word)
     with Client(url) as client:
         whole = client.search(word, limit=100, **order)
-        query = {"collapse": "docket", "at": whole.at, "total": True, **order}
+        query = {"collapse": "docket", "at": whole.at, "total": True, "folded": True, **order}
         expected = firsts(whole.hits, groups)
         for limit in (1, 4, len(expected)):
             pages = list(client.pages(word, limit=limit, **query))
             assert [hit for page in pages for hit in page.hits] == expected
-            assert all(page.hits and page.total == 90 for page in pages)
+            assert all(page.hits and page.total == 90 and not page.warnings for page in pages)
+            assert {page.folded for page in pages} == {90 - len(expected)}
 
         pages = client.pages(word, limit=2, **query)
         first = next(pages)
@@ -72,9 +73,32 @@ def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
             client.search(word, cursor=first.cursor, **order)
         for hit in expected[:8]:
             seal(url, hit.id)
+        pages = list(pages)
         assert [hit for page in pages for hit in page.hits] == expected[8:]
+        assert [warning.code for page in pages for warning in page.warnings] == ["group_left_out"]
         unsealed = client.search(word, limit=100, at=whole.at, **order).hits
         assert client.search(word, limit=100, **query).hits == firsts(unsealed, groups) != expected[8:]
+
+
+@pytest.mark.parametrize("order", [{}, {"sort": {"n": "asc"}}])
+def test_further_fields_tell_equal_dockets_apart(url, order):
+    pairs = [("1", "ca1"), ("1", "ca9"), ("1", None), ("11", "ca"), ("", "ca1"), (None, "ca1")] * 2
+    fields = [{"docket": docket, "court": court, "n": n} for n, (docket, court) in enumerate(pairs)]
+    fields = [{name: value for name, value in it.items() if value is not None} for it in fields]
+    load(url, [{"id": f"a-{n}", "text": "assize" + " x" * n, "fields": it} for n, it in enumerate(fields)])
+    with Client(url) as client:
+        pages = list(client.pages("assize", collapse=["docket", "court"], folded=True, limit=3, **order))
+        assert [hit.fields["n"] for page in pages for hit in page.hits] == [0, 1, 2, 3, 4, 5, 10, 11]
+        assert {page.folded for page in pages} == {4}
+        for wrong, said in [
+            ({"collapse": "docket", "cursor": pages[0].cursor}, "another query"),
+            ({"collapse": []}, "must name a field"),
+            ({"collapse": list("abcde")}, "`collapse`"),
+            ({"collapse": 7}, "a list of names"),
+            ({"folded": True}, "needs `collapse`"),
+        ]:
+            with pytest.raises(ApiError, match=said):
+                client.search("assize", **order, **wrong)
 
 
 def decoded(cursor):

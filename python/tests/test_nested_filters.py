@@ -45,6 +45,30 @@ def test_a_filter_that_nothing_passes_is_explained(url):
         assert "alternatives" in client.search(filter={"$any": [{"cuort": "ca9"}]}).warnings[0].message
 
 
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({"filter": {"$not": {"Court": "ca9"}}}, [("unknown_field", "Court")]),
+        ({"filter": {"$not": {"court": "CA9"}}}, [("unmatched_value", "court")]),
+        ({"filter": {"$not": {"court": ["ca9", "ca 1", "ca 2"]}}}, [("unmatched_value", "court")]),
+        (
+            {"filter": {"$not": {"$any": [{"court": "ca9"}, {"jugde": "Lynch"}]}}},
+            [("unknown_field", "jugde")],
+        ),
+        ({"filter": {"$any": [{"jugde": {"exists": False}}]}}, [("unknown_field", "jugde")]),
+        ({"filter": {"$not": {"court": ["ca9", "ca1"], "judge": "Lynch"}}}, []),
+        ({"sort": {"decided": "asc"}}, [("unknown_field", "decided")]),
+        ({"collapse": "Docket"}, [("unknown_field", "Docket")]),
+        ({"filter": {"court": "ca9"}, "sort": {"judge": "asc"}, "collapse": "judge"}, []),
+    ],
+)
+def test_what_the_hits_cannot_show_to_be_misspelt_gets_a_warning(url, options, expected):
+    with Client(url) as client:
+        page = client.search("lease", timeout_ms=60_000, **options)
+    assert page.hits
+    assert [(warning.code, warning.field) for warning in page.warnings] == expected
+
+
 @pytest.mark.parametrize("options", ["--except court=ca1 --has court", "--lacks judge --has court"])
 def test_the_command_line_has_options_for_them(url, options):
     answer = subprocess.check_output([PROGRAM, "search", "--json", "--url", url, *options.split()])

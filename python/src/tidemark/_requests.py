@@ -54,7 +54,8 @@ class Query(TypedDict, total=False):
     syntax: Literal["legal", "plain"]
     ranking: Literal["legal", "stages"]
     plurals: bool
-    collapse: str
+    collapse: str | list[str]
+    folded: bool
     passages: int
     keyword_only: bool
     same_revision: bool
@@ -66,6 +67,7 @@ class Query(TypedDict, total=False):
     facets: list[str]
     sort: Mapping[str, Literal["asc", "desc"]]
     since: Commits | str
+    relevant: bool
 
 
 def copied(op: Op) -> Op:

@@ -125,6 +125,8 @@ class Page:
     """The search's text as it was read. Sent again with the same `syntax`, it gives the same answer."""
     warnings: tuple[SearchWarning, ...] = ()
     """Why the search may have found nothing by mistake, such as a misspelt field. Each is also logged."""
+    folded: int | None = None
+    """If the search asked: how many matches `collapse` leaves out."""
 
     @property
     def at(self) -> Commits:
@@ -136,7 +138,9 @@ class Page:
         hits = [Hit.from_json(hit) for hit in page["hits"]]
         oldest = datetime.fromisoformat(page["oldest_commit_time"])
         stages = stages_from(page["stages"])
-        asked = {key: page.get(key) for key in ("receipt", "total", "facets", "facets_cut", "understood")}
+        asked = {
+            key: page.get(key) for key in ("receipt", "total", "folded", "facets", "facets_cut", "understood")
+        }
         warnings = tuple(
             SearchWarning(it["code"], it["message"], it.get("field")) for it in page.get("warnings", ())
         )

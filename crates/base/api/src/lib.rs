@@ -45,8 +45,8 @@ pub use seals::{
     SealRuleRequest, SealRuleResponse, Sweep, SweepProgress, WithholdRequest,
 };
 pub use search::{
-    Direction, Hit, Passage, Ranking, Reason, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages,
-    StarPage, Syntax, Warning, WarningCode,
+    CollapseBy, Direction, Hit, Passage, Ranking, Reason, Scores, SearchRequest, SearchResponse, Snippet,
+    Stage, Stages, StarPage, Syntax, Warning, WarningCode,
 };
 pub use session::Session;
 pub use status::{

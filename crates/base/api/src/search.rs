@@ -51,6 +51,23 @@ pub enum Direction {
     Desc,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "`collapse` takes a field's name, or a list of names")]
+pub enum CollapseBy {
+    Field(String),
+    /// Such as `["docket", "court"]`.
+    Fields(Vec<String>),
+}
+
+impl CollapseBy {
+    pub fn into_fields(self) -> Vec<String> {
+        match self {
+            Self::Field(field) => vec![field],
+            Self::Fields(fields) => fields,
+        }
+    }
+}
+
 /// A search. With no `text` or `vector`, it lists the documents that match `filter`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -100,9 +117,15 @@ pub struct SearchRequest {
     /// Each word of `text` also finds its plural or singular, unless it has a `#` before it.
     #[serde(skip_serializing_if = "Not::not")]
     pub plurals: bool,
-    /// Only the first hit for each value of this field is listed.
+    /// The answer gains the words that `text` seeks, in all their forms.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub forms: bool,
+    /// Only the first hit for each value of this field is listed. Further fields tell equal values apart.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub collapse: Option<String>,
+    pub collapse: Option<CollapseBy>,
+    /// With `collapse`: the answer gains the number of matches that are not the first of their group.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub folded: bool,
     /// Each hit gains up to this many passages; 1 to 10.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub passages: Option<u64>,
@@ -129,10 +152,13 @@ pub struct SearchRequest {
     /// One field. The hits are all those documents, in its order.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<BTreeMap<String, Direction>>,
-    /// The hits are all the matches of `text` and `filter` that became eligible, or that a writer put again, after these
+    /// The hits are all the matches of `text` and `filter` that became eligible, or that a writer changed, after these
     /// commits. The first page's `session` is the next search's `since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since: Option<Session>,
+    /// With `since`: plain words match only a filing that has their case's name, or most of them in one passage.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub relevant: bool,
 }
 
 impl SearchRequest {
@@ -172,12 +198,18 @@ pub struct SearchResponse {
     /// Sent as `text` with the same `syntax`, it gives the same answer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub understood: Option<String>,
+    /// If the search asked: each word that `text` seeks, followed by the other forms that `plurals` finds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forms: Option<Vec<Vec<String>>>,
     /// For `POST /v1/receipts/open`, if the search asked for one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
     /// If the search asked: how many eligible documents match `text` and `filter`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub total: Option<u64>,
+    /// If the search asked: how many of those documents `collapse` leaves out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub folded: Option<u64>,
     /// If the search asked: each field's 1,000 commonest values, and how many of those documents have each.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<BTreeMap<String, BTreeMap<String, u64>>>,
@@ -208,16 +240,20 @@ pub enum WarningCode {
     UnknownField,
     /// Some have the field, but none meets the filter's conditions on it.
     UnmatchedValue,
-    /// The search had no hits, and there was no time to check its filter.
+    /// There was no time to check the filter.
     FilterUnchecked,
     /// An earlier release made the commits in `at`, so `text` was read as it was then, and not as it would be today.
     EarlierReading,
     /// The release that made the commits in `at` had no legal ranking, so the hits are in the order of the stages.
     EarlierRanking,
-    /// `since` is from before a restore, or names commits that were lost, so every match is listed.
+    /// An earlier release made the commits in `at`, and this search by vectors may not repeat its answer there.
+    MayDiffer,
+    /// `since` is from before a restore or a change of the searched field, or names commits that were lost, so every match is listed.
     UnknownSince,
     /// This cluster did not sign `cursor`, so a seal since the first page may have shifted the list.
     UnsignedCursor,
+    /// A group's first hit was sealed after the first page, so the list lacks that group, though it has other hits.
+    GroupLeftOut,
 }
 
 impl SearchResponse {

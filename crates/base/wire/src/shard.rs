@@ -143,6 +143,7 @@ calls! {
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
     432 Search: AnyPasses => bool;
+    433 Bulk: ListGroups => ListedGroups;
 }
 
 // Sent bare.

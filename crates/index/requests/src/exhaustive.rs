@@ -21,10 +21,20 @@ pub struct Selection {
 /// Narrows a selection to what is new.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Since {
-    /// A document is new if a writer has put it in some index after its commit here.
+    /// A document is new if a writer has changed it in some index after its commit here.
     pub commits: Commits,
     /// So is one of any age that matches only by this part of [`Selection::further`], since it may not have matched then.
     pub renewed: Further,
+    /// What a new document needs, beside a word of [`Selection::keyword`], to match by it.
+    pub cover: Option<LeastCover>,
+}
+
+/// One passage must have this `share` of the words.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeastCover {
+    /// As in [`ReadPassages`](crate::ReadPassages).
+    pub words: Vec<(String, f32)>,
+    pub share: f32,
 }
 
 /// What counts as matching a text that it lacks, because the legal ranking finds it. The filter binds it too.
@@ -52,7 +62,7 @@ pub struct FacetWanted {
     pub from: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PageWanted {
     pub field: String,
     pub is_descending: bool,
@@ -64,20 +74,56 @@ pub struct PageWanted {
 /// Narrows a page to the partition's first document of each group, counted from the start of the order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Collapse {
-    pub field: String,
-    /// Only these groups are wanted, and no document that lacks the field.
+    pub grouping: Grouping,
+    /// Only these groups are wanted, and no document that is in none.
     pub only: Option<BTreeSet<Group>>,
 }
 
-/// The documents that have one value in the field that a search collapses by. It is a hash, since a value may be long.
+/// The documents that have the same values in the fields that a search collapses by. It is a hash, since values may be long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Group(DocKey);
 
-impl Group {
-    /// `value` is as filters spell it. For a list, it is the first element by bytes.
-    pub fn of(value: &str) -> Self {
-        Self(DocKey::of(value))
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grouping {
+    /// A document with no value in the first is in no group. In the others, having none is a value like any other.
+    pub fields: Vec<String>,
+    /// Version 0.4.0 took a blank text for a value, and its holds still do.
+    pub groups_blanks: bool,
+}
+
+impl Grouping {
+    pub const MOST_FIELDS: usize = 4;
+
+    /// Whether this value of the first field puts a document in a group.
+    pub fn groups(&self, value: &str) -> bool {
+        self.groups_blanks || !value.is_empty()
     }
+
+    /// Each of `values` is as filters spell it. For a list, it is the first element by bytes.
+    pub fn group_of<'a>(&self, mut values: impl Iterator<Item = Option<&'a str>>) -> Option<Group> {
+        let first = values.next()?.filter(|value| self.groups(value))?;
+        let mut all = String::new();
+        for value in values.map(Option::unwrap_or_default) {
+            all.extend([&value.len().to_string(), ":", value]);
+        }
+        Some(Group(DocKey::of(&(all + first))))
+    }
+}
+
+/// Asks for a run of a selection's groups, in their own order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGroups {
+    pub selection: Selection,
+    pub grouping: Grouping,
+    pub after: Option<Group>,
+    pub most: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedGroups {
+    pub groups: Vec<Group>,
+    /// How many documents are in any group, of this run or another.
+    pub members: u64,
 }
 
 /// Bytes that order a document by its field, whichever the direction, and then its key.

@@ -2,9 +2,13 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use tidemark_api::{ApiError, Direction, SearchRequest};
-use tidemark_core::{Commits, limits::MAX_VALUE_BYTES};
-use tidemark_wire::shard::{FacetPart, SortPlace};
+use tidemark_api::{ApiError, CollapseBy, Direction, SearchRequest};
+use tidemark_core::{
+    Commits,
+    limits::{MAX_FIELDS_BYTES, MAX_VALUE_BYTES},
+};
+use tidemark_text::CaseName;
+use tidemark_wire::shard::{FacetPart, Grouping, SortPlace};
 
 use crate::error::check_at_most;
 
@@ -17,13 +21,31 @@ pub const ORDER_OF_IDS: &str = "\0";
 
 pub struct Exhaustive {
     pub total: bool,
+    pub folded: bool,
     /// Distinct.
     pub facets: Option<Vec<String>>,
     pub sort: Option<(String, Direction)>,
     /// Only what is new since these commits is counted and listed.
     pub since: Option<Commits>,
+    /// What a new filing must have of a text of plain words, if one of them is not enough.
+    pub relevance: Option<Relevance>,
     /// The last hit of the previous sorted page.
     pub after: Option<SortPlace>,
+}
+
+pub enum Relevance {
+    Name(CaseName),
+    Passage,
+}
+
+pub fn fields_to_collapse(collapse: CollapseBy) -> Result<Vec<String>, ApiError> {
+    let fields = collapse.into_fields();
+    if fields.is_empty() {
+        return Err(ApiError::invalid(r#"`collapse` must name a field, as in ["docket", "court"]"#));
+    }
+    check_at_most("`collapse`", fields.len(), Grouping::MOST_FIELDS, "fields")?;
+    check_at_most("`collapse`", fields.iter().map(String::len).sum(), MAX_FIELDS_BYTES, "bytes")?;
+    Ok(fields)
 }
 
 impl Exhaustive {
@@ -34,10 +56,16 @@ impl Exhaustive {
         lists_by_filter: bool,
     ) -> Result<Option<Box<Self>>, ApiError> {
         let since = request.since.map(|since| since.0);
+        if request.relevant && since.is_none() {
+            return Err(ApiError::invalid("`relevant` needs `since`; other searches rank their matches"));
+        }
+        if request.folded && request.collapse.is_none() {
+            return Err(ApiError::invalid("`folded` needs `collapse`"));
+        }
         if lists_by_filter || since.is_some() {
             request.sort.get_or_insert_with(|| [(ORDER_OF_IDS.into(), Direction::Asc)].into());
         }
-        if !request.total && request.facets.is_none() && request.sort.is_none() {
+        if !request.total && !request.folded && request.facets.is_none() && request.sort.is_none() {
             return Ok(None);
         }
         let mut facets = request.facets.take();
@@ -50,7 +78,13 @@ impl Exhaustive {
             return Err(ApiError::invalid(r#"`sort` must name exactly one field, as in {"filed": "desc"}"#));
         }
         let sort = request.sort.take().and_then(|mut fields| fields.pop_first());
-        Ok(Some(Box::new(Self { total: request.total, facets, sort, since, after: None })))
+        let relevance = request.text.as_deref().filter(|_| request.relevant).map(|text| {
+            CaseName::find(text, None)
+                .filter(|name| name.is_marked)
+                .map_or(Relevance::Passage, Relevance::Name)
+        });
+        let SearchRequest { total, folded, .. } = *request;
+        Ok(Some(Box::new(Self { total, folded, facets, sort, since, relevance, after: None })))
     }
 }
 

@@ -7,8 +7,7 @@ use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning, WarningCod
 use tidemark_core::{
     Condition, Filter,
     limits::{
-        MAX_CANDIDATES, MAX_FIELDS_BYTES, MAX_HITS, MAX_PASSAGES, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS,
-        MAX_TOLERATED_MISSING,
+        MAX_CANDIDATES, MAX_HITS, MAX_PASSAGES, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING,
     },
 };
 use tidemark_text::{EarlierQuery, FieldQuery, Fielded, Manner, Query, QueryError, Release};
@@ -17,7 +16,7 @@ use tidemark_wire::map::Settings;
 
 use super::{
     cursor::{Cursors, Place},
-    exhaustive::Exhaustive,
+    exhaustive::{Exhaustive, fields_to_collapse},
     legal::Legal,
     merge::Order,
     wordless,
@@ -30,6 +29,8 @@ const MAX_FILTER_BYTES: usize = 1 << 20;
 pub struct Plan {
     pub wanted: Wanted,
     pub query: Option<Arc<Query>>,
+    /// The text, apart from its fields, matches a filing that has any of its words.
+    pub has_plain_words: bool,
     /// If the search asks for the legal ranking, and has words to rank by.
     pub legal: Option<Box<Legal>>,
     /// The conditions on fields that the text had. `query` is the rest of it.
@@ -46,8 +47,8 @@ pub struct Plan {
     /// What the hits' snippets and passages are made with, if the search wants either.
     pub snippets: Option<Arc<Query>>,
     pub shows_snippets: bool,
-    /// The field for each of whose values only the first hit is kept.
-    pub collapse: Option<String>,
+    /// The fields for each of whose values only the first hit is kept.
+    pub collapse: Option<Vec<String>>,
     pub cursors: Cursors,
     /// Where an earlier page ended.
     pub resume: Option<Place>,
@@ -68,7 +69,7 @@ pub fn check_timeout(request: &SearchRequest) -> Result<Duration, ApiError> {
     check_range("timeout_ms", request.timeout_ms(), MAX_TIMEOUT_MS).map(Duration::from_millis)
 }
 
-pub fn text_syntax(syntax: Option<Syntax>) -> tidemark_text::Syntax {
+fn text_syntax(syntax: Option<Syntax>) -> tidemark_text::Syntax {
     match syntax.unwrap_or_default() {
         Syntax::Legal => tidemark_text::Syntax::Legal,
         Syntax::Plain => tidemark_text::Syntax::Plain,
@@ -260,18 +261,16 @@ impl Plan {
                 "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
             ))
         })?;
-        let SearchRequest { same_revision, exact, plurals, .. } = request;
+        let SearchRequest { same_revision, exact, plurals, relevant, .. } = request;
         let passages =
             request.passages.map(|count| check_range("passages", count, MAX_PASSAGES.into())).transpose()?;
         let shows_snippets = request.snippets || request.elsewhere;
-        let collapse = request.collapse.take();
-        if let Some(field) = &collapse {
-            check_at_most("`collapse`", field.len(), MAX_FIELDS_BYTES, "bytes")?;
-        }
+        let collapse = request.collapse.clone().map(fields_to_collapse).transpose()?;
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
         let syntax = text_syntax(request.syntax);
         let read = request.text.as_deref().map(|text| Query::understand_as(text, syntax, manner)).transpose();
+        let has_plain_words = matches!(&read, Ok(Some((query, _))) if !query.binds());
         let may_be_encoded = settings.models.is_some() && request.vector.is_some();
         let read = read.map(|read| {
             read.map(|(query, rest)| match &fielded {
@@ -308,11 +307,14 @@ impl Plan {
             // A later page must be ranked and quoted as the first was, though two releases parse the text alike.
             let cursors = if release.is_none() { cursors.within("0.5.0") } else { cursors };
             let cursors = if is_legal { cursors.within("legal") } else { cursors };
+            let cursors = if relevant { cursors.within("relevant") } else { cursors };
             let cursors = if plurals { cursors.within("plurals") } else { cursors };
             let cursors =
                 since.iter().fold(cursors, |cursors, since| cursors.within(&format!("since {since}")));
-            let cursors =
-                collapse.iter().fold(cursors, |cursors, field| cursors.within(&format!("collapse {field}")));
+            let cursors = collapse
+                .iter()
+                .flatten()
+                .fold(cursors, |cursors, field| cursors.within(&format!("collapse {field}")));
             fielded.iter().fold(cursors, |cursors, fielded| cursors.within(&fielded.understood("")))
         };
         let mut reading = read.map(|read| {
@@ -385,6 +387,7 @@ impl Plan {
             shows_snippets,
             collapse,
             query,
+            has_plain_words,
             legal,
             field_queries: fielded.map(|fielded| fielded.fields).unwrap_or_default(),
             understood,
@@ -400,6 +403,14 @@ impl Plan {
             resume,
             exhaustive,
         })
+    }
+
+    /// Each word that the text seeks, followed by its other forms.
+    pub fn forms(&self) -> Vec<Vec<String>> {
+        let Some(query) = &self.query else { return Vec::new() };
+        let sought = query.terms().iter().enumerate().filter(|(_, term)| term.repeats > 0);
+        let forms = sought.filter_map(|(id, _)| query.forms_of(id));
+        forms.map(|forms| forms.into_iter().map(String::from).collect()).collect()
     }
 
     pub fn order(&self) -> Order {

@@ -8,8 +8,8 @@ use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
     AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps,
-    GetStandings, HoldCosts, Inventory, LackedDeletes, List, LookUp, Missing, Prepare, Read, ReadError,
-    ReadPassages,
+    GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListGroups, LookUp, Missing, Prepare, Read,
+    ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -67,6 +67,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Search,
         |call| call.selection.view,
         |call, job| job.read(|store| store.count(call, job.stop)),
+    );
+    routes.add::<ListGroups>(
+        Search,
+        |call| call.selection.view,
+        |call, job| job.read(|store| store.list_groups(call, job.stop)),
     );
     routes.add::<AnyPasses>(
         Search,

@@ -1,11 +1,12 @@
-//! Finds a partition's first document for each value of a field, in the order of a sorted page.
+//! Finds a partition's first document of each group, in the order of a sorted page.
 
-use std::collections::BTreeMap;
+use std::{array, collections::BTreeMap};
 
 use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
 use tidemark_core::DocKey;
 use tidemark_fields::{Ranks, SortKey};
-use tidemark_requests::{Collapse, Group, PageWanted};
+use tidemark_requests::{Collapse, Group, Grouping, PageWanted};
 use tidemark_segment::Stopped;
 
 use super::count::{Part, ROWS_BETWEEN_CHECKS};
@@ -17,43 +18,51 @@ const VALUES_BETWEEN_CHECKS: usize = 1 << 10;
 pub(super) struct Collapsed {
     /// For each part, the rows that are left.
     pub rows: Vec<FixedBitSet>,
-    /// The first document of each group.
-    firsts: Vec<(DocKey, Group)>,
+    /// The first document of each group, in the order of the groups.
+    pub firsts: Vec<(DocKey, Group)>,
+    /// How many documents are in any group.
+    pub members: u64,
 }
 
 impl Collapsed {
     pub fn of(
         parts: &[Part<'_>],
         order: &PageWanted,
-        Collapse { field, only }: &Collapse,
+        Collapse { grouping, only }: &Collapse,
         stop: &dyn Fn() -> bool,
     ) -> Result<Self, Stopped> {
         let mut firsts = BTreeMap::<Group, (SortKey<'_>, DocKey, usize, usize)>::new();
         let mut left = Vec::from_iter(parts.iter().map(|(_, rows)| FixedBitSet::with_capacity(rows.len())));
+        let mut members = 0;
         for (part, (segment, rows)) in parts.iter().enumerate() {
             let fields = &segment.format.fields;
             let Ranks { keys, of_row: ranks } =
                 fields.ranks(&order.field, order.is_descending, rows, &|| check(stop))?;
-            let (values, of_row) = fields.least_values(field, rows, &|| check(stop))?;
-            let mut own_firsts = vec![None; values.len()];
+            let least = grouping.fields.iter().map(|field| fields.least_values(field, rows, &|| check(stop)));
+            let columns = least.collect::<Result<Vec<_>, _>>()?;
+            let mut own_firsts = HashMap::<[u32; Grouping::MOST_FIELDS], _>::default();
             for (count, row) in rows.ones().enumerate() {
                 if count % ROWS_BETWEEN_CHECKS == 0 {
                     check(stop)?;
                 }
-                let Some(first) = own_firsts.get_mut(of_row[row] as usize) else {
+                let places = array::from_fn(|field| columns.get(field).map_or(0, |(_, of_row)| of_row[row]));
+                let value = columns.first().and_then(|(values, of_row)| values.get(of_row[row] as usize));
+                if !value.is_some_and(|value| grouping.groups(value)) {
                     left[part].set(row, only.is_none());
                     continue;
-                };
+                }
+                members += 1;
                 let own = (ranks[row], segment.catalog.key(row as u32), row);
-                *first = Some(first.map_or(own, |first| own.min(first)));
+                own_firsts.entry(places).and_modify(|first| *first = own.min(*first)).or_insert(own);
             }
-            for (place, (value, first)) in values.iter().zip(own_firsts).enumerate() {
-                if place % VALUES_BETWEEN_CHECKS == 0 {
+            for (count, (places, (rank, key, row))) in own_firsts.into_iter().enumerate() {
+                if count % VALUES_BETWEEN_CHECKS == 0 {
                     check(stop)?;
                 }
-                let group = Group::of(value);
-                if let Some((rank, key, row)) =
-                    first.filter(|_| only.as_ref().is_none_or(|only| only.contains(&group)))
+                let values =
+                    columns.iter().zip(places).map(|((values, _), place)| values.get(place as usize));
+                if let Some(group) = grouping.group_of(values.map(|value| value.map(AsRef::as_ref)))
+                    && only.as_ref().is_none_or(|only| only.contains(&group))
                 {
                     let own = (keys[rank as usize].clone(), key, part, row);
                     if firsts.get(&group).is_none_or(|first| own < *first) {
@@ -63,7 +72,8 @@ impl Collapsed {
             }
         }
         firsts.values().for_each(|&(_, _, part, row)| left[part].insert(row));
-        Ok(Self { rows: left, firsts: firsts.into_iter().map(|(group, first)| (first.1, group)).collect() })
+        let firsts = firsts.into_iter().map(|(group, first)| (first.1, group)).collect();
+        Ok(Self { rows: left, firsts, members })
     }
 
     /// The groups of some of the documents that are left.

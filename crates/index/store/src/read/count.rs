@@ -8,7 +8,10 @@ use std::{
 use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
-use tidemark_requests::{Count, Counted, FacetPart, FacetWanted, Group, PageWanted, ReadError, SortPlace};
+use tidemark_requests::{
+    Collapse, Count, Counted, FacetPart, FacetWanted, Group, ListGroups, ListedGroups, PageWanted, ReadError,
+    ReadPassages, Selection, SortPlace,
+};
 use tidemark_segment::Stopped;
 
 use super::{budget::Room, collapse::Collapsed};
@@ -44,15 +47,31 @@ impl Store {
         self.with_view(view, |reader| Ok(reader.any_passes(filter, stop)?))
     }
 
-    pub fn count(&self, request: &Count, stop: &dyn Fn() -> bool) -> Result<Counted, ReadError> {
-        let mut stages = request.selection.keyword.iter().chain(&request.selection.further.keyword);
-        if stages.any(|stage| stage.statistics.frequencies.len() != stage.query.terms().len()) {
-            return Err(ReadError::Invalid("the query's statistics have the wrong size".into()));
-        }
+    pub fn list_groups(
+        &self,
+        request: &ListGroups,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<ListedGroups, ReadError> {
+        check_sizes(&request.selection)?;
+        let collapse = Collapse { grouping: request.grouping.clone(), only: None };
+        let any_order = PageWanted { collapse: Some(collapse.clone()), ..PageWanted::default() };
         self.with_view(request.selection.view, |reader| {
             let selected = reader.select(&request.selection, stop)?;
             let parts = parts(reader, &selected.rows);
-            let _room = self.room_to_order(&parts, request)?;
+            let _room = self.room_to_order(&parts, Some(&any_order), &[])?;
+            let Collapsed { firsts, members, .. } = Collapsed::of(&parts, &any_order, &collapse, stop)?;
+            let groups =
+                firsts.into_iter().map(|(_, group)| group).filter(|&group| Some(group) > request.after);
+            Ok(ListedGroups { groups: groups.take(request.most as usize).collect(), members })
+        })
+    }
+
+    pub fn count(&self, request: &Count, stop: &dyn Fn() -> bool) -> Result<Counted, ReadError> {
+        check_sizes(&request.selection)?;
+        self.with_view(request.selection.view, |reader| {
+            let selected = reader.select(&request.selection, stop)?;
+            let parts = parts(reader, &selected.rows);
+            let _room = self.room_to_order(&parts, request.page.as_ref(), &request.facets)?;
             let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, stop);
             let page = request.page.as_ref().map(|wanted| page_with_groups(&parts, wanted, stop));
             let (page, groups) = page.transpose()?.unwrap_or_default();
@@ -69,26 +88,45 @@ impl Store {
         })?
     }
 
-    fn room_to_order(&self, parts: &[Part<'_>], request: &Count) -> Result<Option<Room<'_>>, Halt> {
+    fn room_to_order(
+        &self,
+        parts: &[Part<'_>],
+        page: Option<&PageWanted>,
+        facets: &[FacetWanted],
+    ) -> Result<Option<Room<'_>>, Halt> {
         let by_part = |field, value_bytes| {
             parts
                 .iter()
                 .map(move |(segment, rows)| segment.format.fields.ordering_bytes(field, rows, value_bytes))
         };
         let in_turn = |field| by_part(field, ORDERED_VALUE_BYTES).max().unwrap_or(0);
-        let page = request.page.iter().map(|page| {
-            let groups = page
-                .collapse
-                .iter()
-                .map(|it| in_turn(&it.field) + by_part(&it.field, GROUP_BYTES).sum::<usize>());
-            in_turn(&page.field) + groups.sum::<usize>()
+        let page = page.map(|page| {
+            let fields = page.collapse.as_ref().map_or(&[][..], |it| &it.grouping.fields);
+            let groups = match fields {
+                [] => 0,
+                [field] => by_part(field, GROUP_BYTES).sum(),
+                _ => GROUP_BYTES * parts.iter().map(|(_, rows)| rows.count_ones(..)).sum::<usize>(),
+            };
+            in_turn(&page.field) + fields.iter().map(|field| in_turn(field)).sum::<usize>() + groups
         });
-        let bytes = request.facets.iter().map(|facet| in_turn(&facet.field)).chain(page).max().unwrap_or(0);
+        let bytes = facets.iter().map(|facet| in_turn(&facet.field)).chain(page).max().unwrap_or(0);
         // However large a search is, it can run while no other large one does, and it leaves room for lesser ones.
         let most = self.config.ordering_bytes;
         let room = (bytes >= SMALL_BYTES).then(|| self.orderings.take(bytes.min(most / 4 * 3), most));
         room.transpose().map_err(|_| Halt::Overloaded)
     }
+}
+
+fn check_sizes(Selection { keyword, further, since, .. }: &Selection) -> Result<(), ReadError> {
+    let renewed = since.iter().flat_map(|since| &since.renewed.keyword);
+    let mut stages = keyword.iter().chain(&further.keyword).chain(renewed);
+    let mut covers = since.iter().flat_map(|since| &since.cover);
+    if stages.any(|stage| stage.statistics.frequencies.len() != stage.query.terms().len())
+        || covers.any(|cover| cover.words.len() > ReadPassages::MOST_WORDS)
+    {
+        return Err(ReadError::Invalid("the query's statistics have the wrong size".into()));
+    }
+    Ok(())
 }
 
 /// The segments that have selected rows.

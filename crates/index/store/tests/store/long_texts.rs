@@ -4,7 +4,7 @@
 use std::{cell::Cell, sync::Arc};
 
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{Collapse, Count, Fetch, PageWanted, ReadError, Selection};
+use tidemark_requests::{Collapse, Count, Fetch, Grouping, PageWanted, ReadError, Selection};
 use tidemark_store::{Store, StoreConfig};
 use tidemark_text::{Query, Syntax};
 
@@ -70,7 +70,8 @@ fn collapsed_searches_share_a_budget_and_one_that_is_over_it_runs_alone() {
         same_revision: false,
         since: None,
     };
-    let collapse = Some(Collapse { field: "court".into(), only: None });
+    let grouping = Grouping { fields: vec!["court".into()], groups_blanks: false };
+    let collapse = Some(Collapse { grouping, only: None });
     let page =
         Some(PageWanted { field: "court".into(), is_descending: false, after: None, limit: 10, collapse });
     let count = Count { selection, facets: Vec::new(), facet_bytes: 0, page, gaps: Default::default() };

@@ -183,6 +183,8 @@ impl Model {
             total: None,
             facets: None,
             facets_cut: None,
+            folded: None,
+            forms: None,
             warnings: Vec::new(),
             hits,
             stages,

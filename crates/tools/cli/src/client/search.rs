@@ -11,7 +11,9 @@ use anyhow::{Context, Result};
 use serde_json::Value;
 use tidemark_client::{
     Client, ClientOptions,
-    api::{Direction, Hit, Ranking, Reason, SearchRequest, SearchResponse, Session, Stages, Syntax},
+    api::{
+        CollapseBy, Direction, Hit, Ranking, Reason, SearchRequest, SearchResponse, Session, Stages, Syntax,
+    },
 };
 use tidemark_core::{Commits, Filter, Index, limits::MAX_CANDIDATES};
 
@@ -48,9 +50,12 @@ pub struct Args {
     /// List all those filings in the order of this field, such as filed or filed:desc
     #[arg(long, value_name = "FIELD[:asc|:desc]", value_parser = order)]
     sort: Option<(String, Direction)>,
-    /// List only the matches that became eligible, or were put again, after these commits
+    /// List only the matches that became eligible, or were changed, after these commits
     #[arg(long, value_name = "K.D.T")]
     since: Option<Commits>,
+    /// Of what is new, list only filings that have the text's case name, or most of its words in one passage
+    #[arg(long)]
+    relevant: bool,
     #[command(flatten)]
     follow: FollowArgs,
     /// Take the text as words alone, with no operators or quotes
@@ -62,9 +67,10 @@ pub struct Args {
     /// Let each word find its plural or singular too. Write #word for one that must be exact
     #[arg(long)]
     plurals: bool,
-    /// Show only the first hit for each value of this field, such as docket
+    /// Show only the first hit for each value of this field, such as docket. Repeat it with a field that tells equal values
+    /// apart, such as court
     #[arg(long, value_name = "FIELD")]
-    collapse: Option<String>,
+    collapse: Vec<String>,
     /// Show up to this many passages of each hit, with their pages; 1 to 10
     #[arg(long, value_name = "COUNT")]
     passages: Option<u64>,
@@ -122,7 +128,8 @@ pub async fn run(args: Args) -> Result<()> {
         cursor: args.cursor,
         timeout_ms: Some(milliseconds(args.timeout)),
         plurals: args.plurals,
-        collapse: args.collapse,
+        collapse: (!args.collapse.is_empty()).then_some(CollapseBy::Fields(args.collapse)),
+        relevant: args.relevant,
         passages: args.passages,
         snippets: !args.no_snippets,
         receipt: args.receipt.is_some(),
@@ -142,7 +149,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     args.format.print(&response, |response| {
         let hits = match &response.hits[..] {
-            [] if args.since.is_some() => "Nothing is new.".into(),
+            [] if args.since.is_some() && left_out(response).is_empty() => "Nothing is new.".into(),
+            [] if args.since.is_some() => "Nothing new can be listed yet.".into(),
             [] => format!("No hits.{}", args.filter.advice()),
             hits => hit_table(hits),
         };

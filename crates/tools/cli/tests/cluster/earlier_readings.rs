@@ -37,6 +37,13 @@ async fn a_hold_of_0_3_0_keeps_that_versions_reading_of_a_query() {
         }
     }
 
+    let dims = cluster.get("/v1/status").await.unwrap()["dense_dims"].as_u64().unwrap();
+    for (exact, code) in [(false, json!("may_differ")), (true, Value::Null)] {
+        let answer =
+            search("warrant", json!({"at": at, "vector": vec![1; dims as usize], "exact": exact})).await;
+        assert_eq!(answer["warnings"][0]["code"], code);
+    }
+
     let text = "warrant NOT Officer v. Jury";
     let newest = search(text, json!({"session": cluster.load(&[]).await})).await;
     let repeated = search(text, json!({"at": commits(&newest)})).await;

@@ -284,3 +284,17 @@ async fn a_gateway_that_has_seen_a_lost_commit_says_in_its_status_that_the_clust
     sleep(seconds(10)).await;
     until_closed(&client).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a merged session hides its lost commit")]
+async fn a_session_with_a_lost_commit_is_refused_after_a_merge_too() {
+    let (cluster, client) = loaded(shape()).await;
+    let lost = lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)).await;
+    cluster.kill(&client.address);
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    sleep(seconds(30)).await;
+    let later = client.search(filings::query(0)).await.unwrap().session;
+    let session = Some(Session(lost.0.merge(later.0)));
+    let answer = client.search(SearchRequest { session, ..filings::query(0) }).await;
+    assert!(answer.is_err(), "a merged session hides its lost commit");
+}

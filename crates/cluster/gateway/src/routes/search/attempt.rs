@@ -35,7 +35,7 @@ const FIRST_PIECE_HITS: usize = 32;
 const LIMIT_FOR_HITS: usize = 16;
 
 /// Hits that came with the candidates.
-type AtHand = Vec<(DocKey, Fetched)>;
+pub(super) type AtHand = Vec<(DocKey, Fetched)>;
 
 pub struct Attempt<'a> {
     pub plan: &'a Plan,
@@ -107,19 +107,15 @@ impl Attempt<'_> {
         evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
         pin.stages(&evidence, &Index::ALL).await?;
 
-        let (hits, offset) = match &plan.collapse {
-            None => self.page(view, &ranking, start, at_hand).await?,
-            Some(field) => {
-                let kept = Box::pin(self.best_of_groups(first_view, &ranking, field)).await?;
-                let kept = &kept[kept.partition_point(|&place| place < start)..];
-                let rest = Vec::from_iter(kept.iter().map(|&place| ranking[place]));
-                let (hits, passed) = self.page(view, &rest, 0, at_hand).await?;
-                (hits, kept.get(passed).copied().unwrap_or(ranking.len()))
+        let ((hits, offset), lacking) = match self.grouping() {
+            None => (self.page(view, &ranking, start, at_hand).await?, None),
+            Some(grouping) => {
+                Box::pin(self.best_of_groups(view, &ranking, start, at_hand, &grouping)).await?
             }
         };
         end_step("fetch");
         let mut warnings = self.warnings(view, &filter, &hits).await;
-        warnings.extend(warning);
+        warnings.extend(warning.into_iter().chain(lacking));
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));
@@ -147,9 +143,15 @@ impl Attempt<'_> {
         }
     }
 
-    /// A search that finds something pays nothing for these.
+    /// A ranked search that finds something, and excludes nothing, pays nothing for these.
     pub(super) async fn warnings(&self, view: View, filter: &Filter, hits: &[Hit]) -> Vec<Warning> {
-        if hits.is_empty() { Box::pin(self.warnings_about_filter(view, filter)).await } else { Vec::new() }
+        let plan = self.plan;
+        let is_plain =
+            plan.exhaustive.is_none() && plan.collapse.is_none() && !plan.filter.is_only_for_searches();
+        if plan.resume.is_some() || (is_plain && !hits.is_empty()) {
+            return Vec::new();
+        }
+        Box::pin(self.warnings_about_filter(view, filter, hits)).await
     }
 
     /// For a question that one partition can answer. It changes with the commits, which spreads the load.
@@ -189,6 +191,14 @@ impl Attempt<'_> {
             gaps: GapsWanted::default(),
         };
         Ok((replies, gather))
+    }
+
+    /// The keyword stage of another query than the search's own.
+    pub(super) async fn stage_of(&self, query: Query) -> Result<KeywordStage, Failure> {
+        let query = Arc::new(query);
+        let replies =
+            self.pin.ask_all(&Prepare { at: self.pin.at, query: Some(query.clone()), gaps: None }).await?;
+        Ok(keyword_stage(query, &replies))
     }
 
     /// Whether the page may show hits that came with the candidates. Not a later page, whose gather has older seals;
@@ -319,6 +329,8 @@ pub(super) fn answer(hits: Vec<Hit>, stages: Stages, view: View) -> SearchRespon
         understood: None,
         receipt: None,
         total: None,
+        folded: None,
+        forms: None,
         facets: None,
         facets_cut: None,
         warnings: Vec::new(),

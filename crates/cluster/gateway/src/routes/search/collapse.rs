@@ -1,30 +1,80 @@
-//! Keeps only the first hit for each value of a field.
+//! Keeps only the first hit of each group.
 //!
 //! Every page chooses under the first page's seals. So if a group's hit is sealed between two pages, no other takes its
-//! place: that one might belong on a page that has been shown.
+//! place: that one might belong on a page that has been shown. The page that lacks the group says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_api::{Hit, Warning, WarningCode};
 use tidemark_core::{DocKey, Filter, Scalar, View, limits::MAX_HITS};
 use tidemark_wire::shard::{
-    Collapse, Count, Fetch, Fetched, GapsWanted, Group, PageWanted, Selection, SortPlace,
+    Collapse, Count, Fetch, Fetched, GapsWanted, Group, Grouping, ListGroups, PageWanted, Selection,
+    SortPlace,
 };
 
-use super::attempt::Attempt;
+use super::attempt::{AtHand, Attempt};
 use crate::{ranking::Ranked, view::Failure};
 
+/// About the most groups that the partitions together send in one round. Each takes 16 bytes.
+const GROUPS_AT_ONCE: u32 = 1 << 18;
+
 impl Attempt<'_> {
-    /// The places in `ranking` of the candidates that are kept.
+    pub(super) fn grouping(&self) -> Option<Grouping> {
+        Some(Grouping { fields: self.plan.collapse.clone()?, groups_blanks: self.is_of_earlier_release() })
+    }
+
+    /// As [`Self::page`], of the candidates that come first in their groups. It warns of a group that the page passes over.
     pub(super) async fn best_of_groups(
         &self,
         view: View,
         ranking: &[Ranked],
-        field: &str,
-    ) -> Result<Vec<usize>, Failure> {
+        start: usize,
+        at_hand: AtHand,
+        grouping: &Grouping,
+    ) -> Result<((Vec<Hit>, usize), Option<Warning>), Failure> {
         let keys = Vec::from_iter(ranking.iter().map(|ranked| ranked.key));
-        let groups = self.read_each(view, &keys, |fetched| group_of(&fetched?.fields, field)).await?;
+        let read = |fetched: Option<Fetched>| group_of(&fetched?.fields, grouping);
+        let groups = self.read_each(self.first_view(view), &keys, read).await?;
         let mut seen = BTreeSet::new();
-        Ok((0..groups.len()).filter(|&place| groups[place].is_none_or(|group| seen.insert(group))).collect())
+        let kept = (0..groups.len()).filter(|&place| groups[place].is_none_or(|group| seen.insert(group)));
+        let kept = Vec::from_iter(kept.filter(|&place| place >= start));
+        let rest = Vec::from_iter(kept.iter().map(|&place| ranking[place]));
+        let (hits, passed) = self.page(view, &rest, 0, at_hand).await?;
+
+        let shown = BTreeSet::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
+        let sealed = kept[..passed].iter().filter(|&&place| !shown.contains(&keys[place]));
+        let bereft = BTreeSet::from_iter(sealed.filter_map(|&place| groups[place]));
+        let members =
+            keys.iter().zip(&groups).filter(|(_, group)| group.is_some_and(|it| bereft.contains(&it)));
+        let members = Vec::from_iter(members.map(|(&key, _)| key));
+        let lacks_a_group =
+            self.read_each(view, &members, |fetched| fetched.is_some()).await?.contains(&true);
+        Ok(((hits, kept.get(passed).copied().unwrap_or(ranking.len())), lacks_a_group.then(group_left_out)))
+    }
+
+    /// How many of the selected documents are not the first of their group.
+    pub(super) async fn count_folded(
+        &self,
+        selection: Selection,
+        grouping: Grouping,
+    ) -> Result<u64, Failure> {
+        let most = GROUPS_AT_ONCE / u32::from(self.pin.partitions());
+        let mut call = ListGroups { selection, grouping, after: None, most };
+        let mut distinct = 0;
+        loop {
+            let replies = self.pin.ask_all(&call).await?;
+            // A partition whose run is full may have any group after that run's last.
+            call.after =
+                replies.iter().filter_map(|reply| reply.groups.get(most as usize - 1)).min().copied();
+            let mut groups = Vec::from_iter(replies.iter().flat_map(|reply| &reply.groups));
+            groups.retain(|&&group| call.after.is_none_or(|last| group <= last));
+            groups.sort();
+            groups.dedup();
+            distinct += groups.len() as u64;
+            if call.after.is_none() {
+                return Ok(replies.iter().map(|reply| reply.members).sum::<u64>() - distinct);
+            }
+        }
     }
 
     /// A sorted page of the documents that come first in their groups. It may have more than the page's limit.
@@ -35,9 +85,10 @@ impl Attempt<'_> {
         selection: &Selection,
         view: View,
         mut page: PageWanted,
-        field: &str,
-    ) -> Result<Vec<SortPlace>, Failure> {
-        let collapse = |only| Some(Collapse { field: field.into(), only });
+        grouping: &Grouping,
+    ) -> Result<(Vec<SortPlace>, Option<Warning>), Failure> {
+        let collapse = |only| Some(Collapse { grouping: grouping.clone(), only });
+        let mut lacks_a_group = false;
         let wanted = page.limit as usize;
         let mut kept = Vec::new();
         page.collapse = collapse(None);
@@ -61,11 +112,17 @@ impl Attempt<'_> {
                 let keys = Vec::from_iter(next.iter().map(|&((_, key), _)| key));
                 let mut unsealed =
                     self.read_each(view, &keys, |fetched| fetched.is_some()).await?.into_iter();
-                next.retain(|_| unsealed.next() == Some(true));
+                let sealed = next.extract_if(.., |_| unsealed.next() != Some(true));
+                let bereft = BTreeSet::from_iter(sealed.filter_map(|(_, group)| group));
+                if !lacks_a_group && !bereft.is_empty() {
+                    let others = PageWanted { after: None, collapse: collapse(Some(bereft)), ..page.clone() };
+                    let now = Selection { view, ..selection.clone() };
+                    lacks_a_group = !self.firsts_of_partitions(&now, others).await?.is_empty();
+                }
             }
             kept.extend(next.into_iter().map(|(place, _)| place));
             if is_last || kept.len() >= wanted {
-                return Ok(kept);
+                return Ok((kept, lacks_a_group.then(group_left_out)));
             }
             page.limit = (4 * page.limit).min(MAX_HITS as u32);
         }
@@ -109,7 +166,15 @@ impl Attempt<'_> {
     }
 }
 
-fn group_of(fields: &str, field: &str) -> Option<Group> {
-    let values = Scalar::all_of(Filter::read_fields(fields).get(field)?);
-    Some(Group::of(&values.iter().map(Scalar::spelled).min()?))
+fn group_of(fields: &str, grouping: &Grouping) -> Option<Group> {
+    let fields = Filter::read_fields(fields);
+    let least = |field| Scalar::all_of(fields.get(field)?).iter().map(Scalar::spelled).min();
+    let values = Vec::from_iter(grouping.fields.iter().map(least));
+    grouping.group_of(values.iter().map(Option::as_deref))
+}
+
+fn group_left_out() -> Warning {
+    let message = "A seal since the first page has removed a result that stood for other filings, so this list lacks \
+                   them too. Search again for a whole list.";
+    Warning { code: WarningCode::GroupLeftOut, field: None, message: message.into() }
 }

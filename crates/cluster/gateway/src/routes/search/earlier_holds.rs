@@ -2,17 +2,59 @@
 
 use std::sync::Arc;
 
-use tidemark_api::{ApiError, Ranking, SearchRequest};
-use tidemark_text::{EarlierQuery, Query, Release};
-use tidemark_wire::log::Owner;
+use tidemark_api::{ApiError, SearchRequest, Warning, WarningCode};
+use tidemark_core::Commit;
+use tidemark_text::Release;
+use tidemark_wire::log::{LastCommits, Owner};
 use tokio::time::Instant;
 
-use super::INLINE_TEXT_BYTES;
 use crate::{
     error::unavailable,
-    ranking::{Plan, check_timeout, text_syntax},
+    ranking::{Plan, check_timeout},
     services::Services,
 };
+
+/// The last keyword commits that earlier releases made. They never change, so a gateway asks for them once.
+pub(super) async fn last_commits(services: &Services, deadline: Instant) -> Result<&LastCommits, ApiError> {
+    let known = &services.views.last_earlier_commit;
+    if let Some(last) = known.get() {
+        return Ok(last);
+    }
+    let last = Box::pin(services.log.last_earlier_commit(deadline)).await.map_err(|refusal| {
+        unavailable(format!(
+            "the log could not say which release made its commits ({refusal}); try again, and if it lasts, start the voters \
+             that /v1/status shows as down"
+        ))
+    })?;
+    Ok(known.get_or_init(|| last))
+}
+
+/// A new search waits for a commit of this release. At an earlier one, `at` would not repeat its answer.
+pub(super) fn check_upgraded(
+    last: &LastCommits,
+    named: Option<Commit>,
+    pinned: Commit,
+) -> Result<(), ApiError> {
+    if named.is_none() && (Commit(1)..=last.fourth).contains(&pinned) {
+        return Err(unavailable(
+            "the shards have yet to apply a commit made since the upgrade; see /v1/status",
+        ));
+    }
+    Ok(())
+}
+
+/// It depends on no seal, so it says nothing of any sealed filing.
+pub(super) fn vectors_may_differ(last: &LastCommits, plan: &Plan) -> Option<Warning> {
+    let may_differ = plan.tokens.is_some() || (plan.vector.is_some() && !plan.exact);
+    let message = "These commits are from before version 0.4.0, and a search by vectors may not repeat the answer that it \
+                   had then. Blank token vectors rank in another way now, and a split or many seals can change the dense \
+                   candidates. A receipt has the answer as it was given.";
+    (may_differ && plan.wanted.at.keyword? <= last.third).then(|| Warning {
+        code: WarningCode::MayDiffer,
+        field: None,
+        message: message.into(),
+    })
+}
 
 /// The earlier release whose reading of the text applies, if `at` names a commit from before the upgrade.
 pub(super) async fn release_that_reads(
@@ -20,32 +62,10 @@ pub(super) async fn release_that_reads(
     request: &SearchRequest,
     deadline: Instant,
 ) -> Result<Option<Release>, ApiError> {
-    let (Some(text), Some(at)) = (&request.text, request.at) else { return Ok(None) };
-    let known = &services.views.last_earlier_commit;
-    if known.get().is_none() {
-        // Most texts have one reading, and need not wait for a log that may be electing a leader.
-        let syntax = text_syntax(request.syntax);
-        let has_two_readings = || {
-            request.plurals
-                || request.passages.is_some()
-                || request.ranking == Some(Ranking::Legal)
-                || text.contains([':', '(', '#'])
-                || Query::parse_as(text, syntax, Some(Release::Fourth)) != Query::parse(text, syntax)
-                || EarlierQuery::parse(text, syntax, Release::Third).is_ok_and(|it| it.is_outdated)
-        };
-        if text.len() <= INLINE_TEXT_BYTES && !has_two_readings() {
-            return Ok(None);
-        }
-        let last = Box::pin(services.log.last_earlier_commit(deadline)).await.map_err(|refusal| {
-            unavailable(format!(
-                "the log could not say which release made `at` ({refusal}); try again, and see /v1/status"
-            ))
-        })?;
-        known.get_or_init(|| last);
-    }
-    Ok(match known.get() {
-        Some(last) if at.keyword <= last.third => Some(Release::Third),
-        Some(last) if at.keyword <= last.fourth => Some(Release::Fourth),
+    let (Some(_), Some(at)) = (&request.text, request.at) else { return Ok(None) };
+    Ok(match last_commits(services, deadline).await? {
+        last if at.keyword <= last.third => Some(Release::Third),
+        last if at.keyword <= last.fourth => Some(Release::Fourth),
         _ => None,
     })
 }
@@ -80,4 +100,16 @@ pub(super) async fn keep_first_snippets(services: &Services, plan: &mut Plan) ->
         *query = Arc::new(query.with_first_snippets());
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_search_that_names_it_is_answered_at_an_earlier_releases_commit() {
+        let last = LastCommits { third: Commit(3), fourth: Commit(7) };
+        let passes = |named, pinned| check_upgraded(&last, named, Commit(pinned)).is_ok();
+        assert_eq!([passes(None, 7), passes(Some(Commit(7)), 7), passes(None, 8)], [false, true, true]);
+    }
 }

@@ -9,10 +9,10 @@ use tidemark_api::Reason;
 use tidemark_core::{DocKey, FieldRoles, PerIndex, View};
 use tidemark_text::{Citing, Query};
 use tidemark_wire::shard::{
-    Case, Describe, Facts, Fetched, Further, Gather, KeywordStage, LookUp, Prepare, ReadPassages,
+    Case, Describe, Facts, Fetched, Further, Gather, KeywordStage, LookUp, ReadPassages,
 };
 
-use super::attempt::{Attempt, Candidates, keyword_stage};
+use super::attempt::{Attempt, Candidates};
 use crate::{
     ranking::{Legal, Order, Ranked, Tiers, merit, named_cases},
     view::Failure,
@@ -106,7 +106,7 @@ impl LegalAttempt<'_> {
         for query in
             reworded.into_iter().chain(self.legal.parallel_query(&stage_of(gather).query, &cases.cited))
         {
-            keyword.push(self.prepare(query).await?);
+            keyword.push(self.attempt.stage_of(query).await?);
         }
         let listed = cases.cited.iter().chain(cases.named.iter().map(|(_, case)| case)).map(|case| case.key);
         Ok(Further { keyword, keys: listed.chain(cases.left_out.values().flatten().copied()).collect() })
@@ -183,16 +183,9 @@ impl LegalAttempt<'_> {
         Ok(cases)
     }
 
-    pub(super) async fn prepare(&self, query: Query) -> Result<KeywordStage, Failure> {
-        let pin = &self.attempt.pin;
-        let query = Arc::new(query);
-        let replies = pin.ask_all(&Prepare { at: pin.at, query: Some(query.clone()), gaps: None }).await?;
-        Ok(keyword_stage(query, &replies))
-    }
-
     /// For a query with other terms, whose BM25 is not the search's.
     async fn gather_unscored(&self, first: &Gather, query: Query) -> Result<Candidates, Failure> {
-        let mut found = self.gather(first, self.prepare(query).await?).await?;
+        let mut found = self.gather(first, self.attempt.stage_of(query).await?).await?;
         found.ranking.iter_mut().for_each(|hit| hit.scores.keyword = None);
         Ok(found)
     }

@@ -6,6 +6,7 @@ mod earlier_holds;
 mod exhaustive;
 mod legal;
 mod legal_news;
+mod relevance;
 mod roles;
 mod signature;
 mod since;
@@ -79,7 +80,9 @@ impl Gateway {
         // A wait for the key after the search would make its staleness too low.
         let signer = Signer::of(ring, deadline).await?;
         let is_unsigned = request.cursor.as_mut().is_some_and(|cursor| !signer.strip(cursor));
+        let last = earlier_holds::last_commits(services, deadline).await?;
         let release = earlier_holds::release_that_reads(services, &request, deadline).await?;
+        let wants_forms = request.forms;
         let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
             let planned =
@@ -95,6 +98,7 @@ impl Gateway {
         let (plan, metrics) = (&plan, self.counters());
         let mut response = views
             .pinned(&plan.wanted, |pin| async move {
+                earlier_holds::check_upgraded(last, plan.wanted.at.keyword, pin.at.keyword)?;
                 let attempt = Attempt { plan, first_seals, pin, shards, views, metrics };
                 match &plan.exhaustive {
                     None => attempt.run().await,
@@ -108,10 +112,11 @@ impl Gateway {
             metrics.note_stages(&response.stages);
         }
         response.warnings.extend(plan.warning.clone());
+        response.warnings.extend(earlier_holds::vectors_may_differ(last, plan));
         response.warnings.extend(is_unsigned.then(unsigned_cursor));
         if let Some(cursor) = &mut response.cursor {
             signer.sign(cursor);
         }
-        Ok(SearchResponse { understood, ..response })
+        Ok(SearchResponse { understood, forms: wants_forms.then(|| plan.forms()), ..response })
     }
 }

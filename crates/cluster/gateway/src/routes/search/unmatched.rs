@@ -1,4 +1,6 @@
-//! Tells a search with no hits which parts of its filter no filing passes, as when a field's name is misspelt.
+//! Tells a search which parts of its filter no filing passes, as when a field's name is misspelt.
+//!
+//! Hits show that a filter is sound, apart from what it leaves out, and the fields that they are sorted or collapsed by.
 //!
 //! Every question goes to the search's own view, and passes over sealed filings. So the warnings are the same whether
 //! a filing was sealed or never existed, and they say nothing that a search with `facets` would not.
@@ -11,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use tidemark_api::{Warning, WarningCode};
+use tidemark_api::{Hit, Warning, WarningCode};
 use tidemark_core::{Condition, Filter, Scalar, View, spelling};
 use tidemark_wire::shard::{
     AnyPasses, Count, FacetWanted, Fetch, GapsWanted, PageWanted, Selection, ShardCall,
@@ -23,6 +25,8 @@ use crate::{ranking::ORDER_OF_IDS, view::Failure};
 
 /// The answer is ready, and waits no longer than this for its warnings.
 const MOST_TIME: Duration = Duration::from_secs(2);
+/// Each value that is left out takes a call. Longer lists are a program's, and are checked as a whole.
+const MOST_VALUES_APART: usize = 32;
 /// A warning quotes this many of a field's values, from among those that fit in [`SAMPLE_BYTES`].
 const EXAMPLES: usize = 3;
 const SAMPLE_BYTES: u32 = 16 << 10;
@@ -35,11 +39,19 @@ const MANY_VALUES: usize = SAMPLE_FILINGS as usize / 2;
 const QUOTED_CHARACTERS: usize = 80;
 
 impl Attempt<'_> {
-    /// For a page with no hits. It never fails, since the answer is right without it.
+    /// It never fails, since the answer is right without it.
     /// `applied` is the request's filter with the conditions on fields in its text.
-    pub(super) async fn warnings_about_filter(&self, view: View, applied: &Filter) -> Vec<Warning> {
+    pub(super) async fn warnings_about_filter(
+        &self,
+        view: View,
+        applied: &Filter,
+        hits: &[Hit],
+    ) -> Vec<Warning> {
         let plan = self.plan;
-        if applied.0.is_empty() || plan.resume.is_some() {
+        let is_unmatched = hits.is_empty() && !applied.0.is_empty();
+        let (mut excluded, unseen) = (Vec::new(), self.unseen_fields(hits));
+        add_excluded(&plan.filter, false, &mut excluded);
+        if !is_unmatched && excluded.is_empty() && unseen.is_empty() {
             return Vec::new();
         }
         // The wait must take the answer neither past its deadline nor far towards its limit on staleness.
@@ -47,8 +59,16 @@ impl Attempt<'_> {
         let allowed = ((plan.wanted.deadline - Instant::now()) / 2).min(of_staleness).min(MOST_TIME);
         let mut warnings = Vec::new();
         let check = async {
-            self.check_each_field(view, &mut warnings).await?;
-            self.check_searched_fields(view, applied, &mut warnings).await
+            if is_unmatched {
+                self.check_each_field(view, &mut warnings).await?;
+                // A field is searchable whether or not any filing has it, so `ju(scalia)` alone would suggest that he wrote nothing.
+                let searched =
+                    applied.0.iter().filter(|(_, condition)| matches!(condition, Condition::Words(_)));
+                self.check_fields_exist(view, searched.map(|(field, _)| field).collect(), &mut warnings)
+                    .await?;
+            }
+            self.check_excluded(view, excluded, &mut warnings).await?;
+            self.check_fields_exist(view, unseen, &mut warnings).await
         };
         if !matches!(timeout(allowed, check).await, Ok(Ok(()))) {
             warnings.push(Warning {
@@ -77,23 +97,58 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// A field is searchable whether or not any filing has it, so `ju(scalia)` alone would suggest that he wrote nothing.
-    async fn check_searched_fields(
+    /// Each field gets one warning at most.
+    async fn check_excluded(
         &self,
         view: View,
-        applied: &Filter,
+        excluded: Vec<&(String, Condition)>,
         warnings: &mut Vec<Warning>,
     ) -> Result<(), Failure> {
-        let searched = applied.0.iter().filter(|(_, condition)| matches!(condition, Condition::Words(_)));
-        let fields = BTreeSet::from_iter(searched.map(|(field, _)| field));
-        if fields.is_empty() {
-            return Ok(());
+        for (field, condition) in excluded {
+            let parts = match condition {
+                Condition::AnyOf(values) if values.len() <= MOST_VALUES_APART => {
+                    values.iter().map(|value| Condition::AnyOf(vec![value.clone()])).collect()
+                }
+                whole => vec![whole.clone()],
+            };
+            let is_list = parts.len() > 1;
+            for (part, place) in parts.into_iter().zip(1..) {
+                let alone = Arc::new(Filter(vec![(field.clone(), part)]));
+                if is_warned_of(field, warnings) || self.any_passes(view, alone.clone()).await? {
+                    continue;
+                }
+                let mut warning = self.explain(view, &alone.0).await?;
+                if is_list && warning.code == WarningCode::UnmatchedValue {
+                    warning.message += &format!(" This is about value {place} of the list under `$not`.");
+                }
+                warnings.push(warning);
+            }
         }
-        let names = Vec::from_iter(self.sample_fields(view).await?.into_keys());
-        for field in fields.into_iter().filter(|field| !names.contains(field)) {
-            let is_known = warnings.iter().any(|warning| warning.field.as_ref() == Some(field));
-            if !is_known && self.common_values(view, field, Filter::default()).await?.is_empty() {
-                warnings.push(unknown_field(field, &names));
+        Ok(())
+    }
+
+    /// The fields that the search sorts or collapses by, and that its first hit lacks.
+    fn unseen_fields(&self, hits: &[Hit]) -> BTreeSet<&String> {
+        let sort = self.plan.exhaustive.iter().flat_map(|wanted| &wanted.sort).map(|(field, _)| field);
+        let grouped = self.plan.collapse.iter().filter_map(|fields| fields.first());
+        let mut fields = BTreeSet::from_iter(sort.filter(|&field| field != ORDER_OF_IDS).chain(grouped));
+        fields.retain(|&field| {
+            hits.first().is_some_and(|hit| !Filter::read_fields(hit.fields.json()).contains_key(field))
+        });
+        fields
+    }
+
+    async fn check_fields_exist(
+        &self,
+        view: View,
+        fields: BTreeSet<&String>,
+        warnings: &mut Vec<Warning>,
+    ) -> Result<(), Failure> {
+        for field in fields {
+            let exists = Arc::new(Filter(vec![(field.clone(), Condition::Exists)]));
+            if !is_warned_of(field, warnings) && !self.any_passes(view, exists).await? {
+                warnings
+                    .push(unknown_field(field, &Vec::from_iter(self.sample_fields(view).await?.into_keys())));
             }
         }
         Ok(())
@@ -198,6 +253,21 @@ impl Attempt<'_> {
             sample.entry(name).or_default().extend(Scalar::all_of(&value).iter().map(Scalar::spelled));
         }
         Ok(sample)
+    }
+}
+
+fn is_warned_of(field: &String, warnings: &[Warning]) -> bool {
+    warnings.iter().any(|warning| warning.field.as_ref() == Some(field))
+}
+
+/// Finds the conditions on single fields that stand under any `$not`.
+fn add_excluded<'a>(filter: &'a Filter, is_excluded: bool, found: &mut Vec<&'a (String, Condition)>) {
+    for entry @ (_, condition) in &filter.0 {
+        match condition {
+            Condition::Not(inner) => add_excluded(inner, true, found),
+            Condition::Any(all) => all.iter().for_each(|inner| add_excluded(inner, is_excluded, found)),
+            _ => found.extend(is_excluded.then_some(entry)),
+        }
     }
 }
 
