@@ -4,12 +4,13 @@ import json
 import subprocess
 
 import httpx
+import numpy as np
 import pytest
 from conftest import PROGRAM, running_cluster
 from console import cases, cite, load, needs_browser, picture, seal, search, show_more, titles
 from playwright.sync_api import expect
 
-from tidemark import ApiError, Client
+from tidemark import ApiError, Client, Put
 
 
 @pytest.fixture(scope="module")
@@ -41,6 +42,49 @@ def test_a_filing_is_listed_once_its_last_index_has_it(url):
             client.search("ouster", cursor=page.cursor, **query | {"since": "0.0.0"})
         with pytest.raises(ApiError, match="before that of `since`"):
             client.search("ouster", since=page.at, at=first.at)
+
+
+def test_only_a_put_that_changes_something_is_new(url):
+    filings = cases("seisin", 5)
+    load(url, filings)
+    with Client(url) as client:
+        since = client.search("seisin").at
+        load(url, filings)
+        assert client.search("seisin", since=since).hits == []
+        changes = [{"text": "Livery of seisin."}, {"fields": {}}, {"revision": 2}]
+        for _ in range(2):
+            load(url, [filing | change for filing, change in zip(filings, changes, strict=False)])
+            client.write("dense", [Put("seisin-4", 1, vector=np.arange(64))], wait="searchable")
+        assert sorted(hit.id[-1] for hit in client.search("seisin", since=since).hits) == list("1234")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("Fernandez v. California", {"cites", "order"}),
+        ("what did Fernandez v. California (2014) hold", {"cites", "order"}),
+        ("In re Gault", {"juvenile"}),
+        ("may an occupant object to a search", {"topic"}),
+        ("occupant objects 571 U.S. 292", {"cites"}),
+        ("trout OR occupant", {"topic", "scattered"}),
+    ],
+)
+def test_plain_words_list_only_what_is_relevant_if_asked_to(url, text, expected):
+    filler = "The court may go on to an end. " * 20
+    texts = {
+        "cites": "See Fernandez vs. State of California, 571 U. S. 292.",
+        "topic": "The occupant was there to object to the search.",
+        "juvenile": "In re Gault was decided.",
+        "scattered": f"Mr. Fernandez is an occupant. {filler}California v. Trout. {filler}No search. {filler}",
+    }
+    order = {"id": "order", "text": "Denied.", "fields": {"title": "Fernandez v. California"}}
+    others = [{"id": f"other-{n}", "text": f"Doe v. Roe. In re Poe. A cause. {filler}"} for n in range(60)]
+    load(url, [order, *others, *({"id": id, "text": text} for id, text in texts.items())])
+    with Client(url) as client:
+        page = client.search(text, since="0.0.0", relevant=True, ranking="legal", total=True)
+        assert ({hit.id for hit in page.hits}, page.total) == (expected, len(expected))
+        with pytest.raises(ApiError, match="needs `since`"):
+            client.search(text, relevant=True)
 
 
 def test_a_later_pages_receipt_withholds_the_cursor_which_names_a_hit(url):
@@ -94,7 +138,7 @@ def test_a_citations_page_leads_to_what_is_new(url, page):
     expect(titles(page)).to_have_count(19)
 
     page.goto(cite(page, 0))
-    expect(page.locator("#notices")).to_contain_text("only what was new since")
+    expect(page.locator("#notices")).to_contain_text("only what was new since the search of 20")
     picture(page, "cited-new")
     load(url, [filings[0] | {"revision": 2}], indexes=["keyword"])
     page.get_by_role("link", name="What is new since").click()

@@ -7,27 +7,31 @@ import { describeFilter, describeOptions, describeOrder, describeSought } from "
 import { describeFreshness } from "./freshness.js";
 import { refusal } from "./refusal.js";
 
-/** A link that would be longer has only the cited hit's page, so that it can still be mailed. */
+/** A link that would be longer lists only the cited hit's page, so that it can still be mailed. */
 const LINK_CHARACTERS = 16_000;
 
-function linkTo(rank, pages) {
+function linkTo(rank, { pages, first, earlier }) {
   const receipts = pages.map((page) => page.receipt).join(".");
   const { before, receipt } = pages.at(-1);
-  const params = !pages[0].before && receipts.length <= LINK_CHARACTERS ? { rank, pages: receipts } : { rank, before, pages: receipt };
+  const isWhole = !pages[0].before && receipts.length <= LINK_CHARACTERS;
+  // The pages come last, so that a link which is cut short loses a part that is surely missed.
+  const listed = isWhole ? { pages: receipts } : { before, ...(first.receipt !== receipt && { first: first.receipt }), pages: receipt };
+  const params = { rank, ...(earlier && { since: earlier.receipt }), ...listed };
   return new URL(`#receipt?${new URLSearchParams(params)}`, location).href;
 }
 
 /**
  * The `parts` of the dialog. Closing it loses nothing: the tab keeps the label, and the first page the hold.
+ * `list` has a listing's `first` and `earlier`, and its `pages` down to the hit's.
  * `isUnsealed` asks the cluster. If the hit is sealed, that also takes these parts away.
  */
-export async function citationView(hit, rank, pages, isUnsealed) {
-  const [first] = pages;
+export async function citationView(hit, rank, list, isUnsealed) {
+  const { first, earlier } = list;
   await forgetEndedHold(first);
   const { request } = first;
-  const href = linkTo(rank, pages);
+  const href = linkTo(rank, list);
   const filter = describeFilter(request.filter);
-  const options = describeOptions(request);
+  const options = describeOptions(request, earlier);
   const whole = element("textarea", { readOnly: true, rows: 7, ariaLabel: "Citation" });
   const copy = element("button", { className: "primary" });
   const label = element("input", { maxLength: 200, placeholder: "Your name and matter", size: 30 });
@@ -106,7 +110,7 @@ function holdForm(page, label, isUnsealed, onPlaced) {
   };
   return folded(
     "Keep the full text too",
-    element("p", {}, "If a filing is edited, the link opens its new text. A hold keeps the text that was searched."),
+    element("p", {}, "If a filing is edited, the link opens its new text. A hold keeps the text that was searched. Place it within 60 seconds of the search, unless your operator has set another time."),
     element(
       "form",
       { className: "row options", onsubmit },

@@ -2,7 +2,7 @@
 
 import { INDEXES, call } from "./api.js";
 import { count, element, notice, table } from "./dom.js";
-import { joinCourts } from "./filter.js";
+import { describeGroup, joinCourts } from "./filter.js";
 import { searchLink } from "./refusal.js";
 
 /** What a search adds to be counted. */
@@ -13,6 +13,8 @@ export class Counts {
   #params;
   #request;
   #total = Infinity;
+  /** The `answer` that says how many of a `total` are folded away. */
+  #folding;
   #sentence = notice("info");
   #courts = element("div", {});
 
@@ -30,13 +32,25 @@ export class Counts {
     if (total > this.#total) return;
     this.#total = total;
     this.#sentence.textContent = total === 1 ? "1 filing matches." : `${count(total)} filings match.`;
-    if (this.#request.collapse && total > 1) this.#sentence.append(` The list has only the first of each ${this.#request.collapse}, so it may be shorter.`);
+    if (this.#request.collapse && total > 1) this.#showFolded(total);
     const courts = Object.entries(facets.court).sort(([, a], [, b]) => b - a);
     if (!courts.length) return this.#courts.replaceChildren();
     this.#courts.replaceChildren(
       element("h2", {}, facets_cut.length ? "The 1,000 courts with most matches" : "Matches by court"),
       table(["Court", "Filings"], courts.map(([name, filings]) => [this.#link(name), count(filings)])),
     );
+  }
+
+  /** This takes a pass over every docket, so the list does not wait for it. */
+  async #showFolded(total) {
+    const outcome = element("span", {}, "it may be shorter");
+    this.#sentence.append(` The list has only the first of each ${describeGroup(this.#request)}, so `, outcome, ".");
+    if (this.#folding?.total !== total) {
+      this.#folding = { total, answer: call("v1/search", { ...this.#request, facets: undefined, folded: true }).catch(() => ({})) };
+    }
+    const answer = await this.#folding.answer;
+    if (answer.total !== total) return;
+    outcome.textContent = `${count(answer.folded)} ${answer.folded === 1 ? "is" : "are"} folded away, which leaves ${count(total - answer.folded)}`;
   }
 
   /** If the commits have expired, the sentence stays. */

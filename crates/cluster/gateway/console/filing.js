@@ -3,10 +3,11 @@
 import { call } from "./api.js";
 import { element, notice } from "./dom.js";
 import { highlighted, marked, placesOf } from "./marks.js";
+import { fieldFor } from "./roles.js";
 
 const UNCHECKED = "This is the current text. The one that the search ranked is no longer kept, so a correction since then can't be ruled out.";
 
-export const titleOf = (hit) => String(hit.fields.title ?? "").trim() || hit.id;
+export const titleOf = (hit) => String(hit.fields[fieldFor("title", hit.fields)] ?? "").trim() || hit.id;
 
 /**
  * Each hit's filing as the search ranked it, or if no commit is given or that one is not kept, as it is. A sealed one has no `text`.
@@ -35,7 +36,7 @@ function changeOf({ revision, text, fields }, hit) {
 
 /** The `parts` of a dialog that shows the filing, and `jump`, which then scrolls it to the hit's snippet. `news` goes before any other warning. */
 export function filingView(filing, hit, terms, news) {
-  const { title, ...fields } = filing.fields;
+  const { [fieldFor("title", filing.fields)]: title, ...fields } = filing.fields;
   const facts = [["id", filing.id], ["revision", filing.revision], ...Object.entries(fields)];
   const change = !filing.isRanked && changeOf(filing, hit);
   const start = hit.snippet ? filing.text.indexOf(hit.snippet.text) : -1;

@@ -1,6 +1,7 @@
 // Turns the search form into a filter, and a request into words. What can't be applied is an error, and is never dropped.
 
-import { count, duration } from "./dom.js";
+import { count, duration, time } from "./dom.js";
+import { isDateField } from "./roles.js";
 
 /** What a search has unless it asks for more. */
 export const CANDIDATES = 100;
@@ -27,7 +28,7 @@ export const courtsOf = (params) => splitCourts(params.get("court") ?? "");
 /** Fields compare by case, which people don't keep to when they type a court. */
 export const spellings = ({ name, isExact }) => (isExact ? [name] : [...new Set([name, name.toLowerCase(), name.toUpperCase()])]);
 
-export function filterOf(params) {
+export function filterOf(params, date) {
   const filter = new Map();
   // A link that names its commits must give the hits that it gave when it was made.
   const isAsWritten = params.has("at");
@@ -39,7 +40,7 @@ export function filterOf(params) {
   const odd = [gte, lte].find((date) => date && !/^[1-9]\d{3}-/.test(date));
   if (odd && !isAsWritten) throw new Error(`A date has the year ${odd.split("-")[0]}. Write its year in four digits, such as 2010.`);
   if (gte > lte) throw new Error("“Filed from” is later than “to”, so no filing could match.");
-  if (gte || lte) filter.set("filed", { gte, lte });
+  if (gte || lte) filter.set(date, { gte, lte });
 
   if (params.get("field")) {
     const [, name, value] = params.get("field").trim().match(NAME_AND_VALUE) ?? [];
@@ -118,28 +119,36 @@ export function describeSought({ text, vector }, quoted = (words) => words) {
 /** A search's `sort` in words, or nothing. */
 export function describeOrder(sort = {}) {
   const [field, direction] = Object.entries(sort)[0] ?? [];
-  if (field === "filed") return direction === "desc" ? "newest first" : "oldest first";
+  if (isDateField(field)) return direction === "desc" ? "newest first" : "oldest first";
   return field && `by ${field}, ${direction === "desc" ? "descending" : "ascending"}`;
 }
 
 export function describeSearch(request) {
   const filter = describeFilter(request.filter);
-  return [describeSought(request, (text) => `“${text}”`), filter && `where ${filter}`, describeOrder(request.sort)].filter(Boolean).join(", ");
+  return [describeSought(request, (text) => (/["“”]/.test(text) ? `the search ${text}` : `“${text}”`)), filter && `where ${filter}`, describeOrder(request.sort)].filter(Boolean).join(", ");
 }
 
-/** All else in a request that decides its hits. A link may hold the receipt of a program's search, too. */
-export function describeOptions(request) {
+/** What a search has one result for each of. */
+export const describeGroup = ({ collapse }) => [collapse].flat().join(" of each ");
+
+/** The moment of a search, from its answer. */
+export const timeOf = ({ stages }) => time(Object.values(stages).map((stage) => stage.commit_time).sort().at(-1));
+
+/** All else in a request that decides its hits. A link may hold the receipt of a program's search, too. `earlier` is the search that its `since` names. */
+export function describeOptions(request, earlier) {
   const candidates = request.candidates ?? Math.max(CANDIDATES, request.limit ?? 0);
   const options = [
     request.syntax === "plain" && "pasted text, no operators",
-    request.collapse !== undefined && request.collapse !== null && `one result for each ${request.collapse}`,
+    request.collapse !== undefined && request.collapse !== null && `one result for each ${describeGroup(request)}`,
+    request.passages && `up to ${request.passages} ${request.passages === 1 ? "passage" : "passages"} of each, with pages`,
     candidates !== CANDIDATES && `list up to ${count(candidates)}`,
     request.max_staleness_ms && `current to within ${duration(request.max_staleness_ms)}`,
     request.text && request.vector && "with a vector",
     request.tokens && "reranked by token vectors",
     request.keyword_only && "keywords only",
     request.same_revision && "one revision in all indexes",
-    request.since && `only what was new since commits ${request.since}`,
+    request.since && `only what was new since ${earlier ? `the search of ${timeOf(earlier)}` : `an earlier search, at commits ${request.since}`}`,
+    request.relevant && "not filings that have only a few of the words",
     request.text && request.plurals === false && "exact words, no plurals",
     request.exact && "every vector scanned",
   ];

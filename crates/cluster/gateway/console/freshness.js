@@ -8,6 +8,9 @@ export const STALE_MS = 60_000;
 
 export const stalenessOf = (stages) => Math.max(...INDEXES.map((index) => stages[index].staleness_ms));
 
+/** Two indexes may lack the same filings, so their counts can't be added. */
+export const leftOutOf = (stages) => Math.max(...INDEXES.map((index) => stages[index].left_out));
+
 /** The time, in milliseconds, up to which a search's first page lacks nothing that its source had. */
 export function currentAsOf({ request, stages }) {
   const all = INDEXES.map((index) => stages[index]);
@@ -21,8 +24,7 @@ export function currentAsOf({ request, stages }) {
 /** The `sentence`, and whether it is a warning. `age` goes after its time. */
 export function describeFreshness(page, age = "") {
   const isStale = stalenessOf(page.stages) > STALE_MS;
-  // Two indexes may lack the same filings, so their counts can't be added.
-  const leftOut = Math.max(...INDEXES.map((index) => page.stages[index].left_out));
+  const leftOut = leftOutOf(page.stages);
   const filings = leftOut === 1 ? "1 filing that could rank here is" : `${count(leftOut)} filings that could rank here are`;
   const lack = leftOut ? `, and at least ${filings} left out until fully indexed` : isStale ? ", so later filings may be missing" : "";
   return {

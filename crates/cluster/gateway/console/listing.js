@@ -5,7 +5,7 @@
 //
 // A receipt speaks only for the text that was ranked. Any other stays open only while the cluster still gives it.
 
-import { isOutage } from "./api.js";
+import { SEARCH_MS, call, isOutage } from "./api.js";
 import { citationView } from "./citation.js";
 import { showDialog } from "./dialog.js";
 import { byId, element, notice } from "./dom.js";
@@ -13,6 +13,7 @@ import { filingView, isSameFiling, readFilings, titleOf } from "./filing.js";
 import { freshnessView } from "./freshness.js";
 import { highlighted, marked, termsOf } from "./marks.js";
 import { refusalWhileTrying } from "./refusal.js";
+import { fieldFor } from "./roles.js";
 import { SealWatch } from "./watch.js";
 
 const OTHER_FIELDS_SHOWN = 4;
@@ -33,9 +34,32 @@ const REPLACED = "This filing was changed while it was open. This is its new tex
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
 const quoted = (passage, label) => element("p", { className: "snippet" }, label && element("small", {}, label), ...marked(passage.text, highlighted(passage)));
 
+function pagesOf({ page, last_page }) {
+  if (page === null) return "No page";
+  return last_page === undefined ? `At ${page}` : `At ${page}-${last_page}`;
+}
+
+/** The few fields that tell most about a hit, apart from its title. */
+function factsOf({ fields }) {
+  const first = ["court", fieldFor("date", fields), "docket", fieldFor("citation", fields)];
+  const names = [...new Set([...first, ...Object.keys(fields)])].filter((name) => name !== fieldFor("title", fields) && String(fields[name] ?? "").trim());
+  return names.slice(0, OTHER_FIELDS_SHOWN).map((name) => shortened(`${name}: ${fields[name]}`, FIELD_CHARACTERS));
+}
+
+/** A receipt does not say how its query was read, so that is asked when a filing is first opened. */
+async function termsOfPage(page) {
+  const { text, syntax, plurals } = page.request;
+  const ask = () => call("v1/search", { text, syntax, plurals, forms: true, keyword_only: true, limit: 1, timeout_ms: SEARCH_MS });
+  // Today's grammar may refuse an old link's query.
+  if (text) page.reading ??= await ask().then(readingOf, (error) => (isOutage(error) ? Promise.reject(error) : undefined));
+  return termsOf({ understood: text, ...page.reading, syntax });
+}
+
+const readingOf = ({ understood, forms }) => forms && { understood, forms };
+
 /** Each is a paragraph. Joined to the one before, it would read as one quotation with an omission. */
 function quotations({ passages, snippet }) {
-  if (passages) return passages.map((passage) => quoted(passage, passage.page === null ? "No page: " : `At ${passage.page}: `));
+  if (passages) return passages.map((passage) => quoted(passage, `${pagesOf(passage)}: `));
   return snippet ? [quoted(snippet), ...(snippet.elsewhere ?? []).map((passage) => quoted(passage, "Elsewhere: "))] : [];
 }
 
@@ -60,6 +84,10 @@ export class Listing {
   root = byId("listing").content.firstElementChild.cloneNode(true);
   /** Each has its `receipt`, `request`, `stages`, the number of hits `before` it, and its `items` by rank. */
   pages = [];
+  /** The search's first page, which has its limit on staleness and its freshness. A link may know it and not list it. */
+  first;
+  /** For a list of what is new, a page of the search since which it is. */
+  earlier;
   /** How many hits the pages had, the withheld ones too. */
   length = 0;
   /** Where the reader was on leaving it. */
@@ -86,17 +114,19 @@ export class Listing {
   clear() {
     for (const id of ["notices", "understood", "freshness", "counts", "hits", "end"]) this.part(id).replaceChildren();
     this.pages = [];
+    this.first = undefined;
     this.length = 0;
   }
 
   /** Returns the new items. */
-  add(receipt, { request, hits, stages, withheld = [] }) {
-    const page = { receipt, request, stages, terms: termsOf(request), before: this.length, items: new Map() };
+  add(receipt, { request, hits, stages, withheld = [], ...answer }) {
+    const page = { receipt, request, stages, reading: readingOf(answer), before: this.length, items: new Map() };
     const ranks = Array.from({ length: hits.length + withheld.length }, (_, place) => place + 1);
     for (const [place, rank] of ranks.filter((rank) => !withheld.includes(rank)).entries()) {
       page.items.set(rank, this.#item(hits[place], rank, page));
     }
     this.pages.push(page);
+    this.first ??= page;
     this.length += ranks.length;
     const items = [...page.items.values()];
     this.part("hits").append(...items);
@@ -104,7 +134,7 @@ export class Listing {
   }
 
   showFreshness(answeredAt) {
-    this.#freshness = freshnessView(this.pages[0], answeredAt);
+    this.#freshness = freshnessView(this.first, answeredAt);
     this.part("freshness").replaceChildren(...this.#freshness.parts);
   }
 
@@ -163,7 +193,7 @@ export class Listing {
       item.ariaBusy = "false";
       // Meanwhile the reader may have gone elsewhere, or another check have found a seal.
       if (!this.root.checkVisibility()) return;
-      const { parts, jump, error, filing } = page.items.has(rank) ? made : warning(SEALED);
+      const { parts, jump, error, filing, terms } = page.items.has(rank) ? made : warning(SEALED);
       const isStillOpen = (opened) => this.#opened === opened && this.#isInDialog(page);
       if (failed && !isStillOpen(failed)) return;
       const opened = (this.#opened = { page, rank, filingId: view === open ? hit.id : undefined });
@@ -175,21 +205,21 @@ export class Listing {
         // The dialog already tells of the outage.
         if (failed) return;
       }
-      if (filing && !filing.isRanked) opened.check = keepingCurrent(filing, hit, page.terms, () => isStillOpen(opened) && page.items.has(rank));
+      if (filing && !filing.isRanked) opened.check = keepingCurrent(filing, hit, terms, () => isStillOpen(opened) && page.items.has(rank));
       showDialog(() => show(view), ...parts);
       jump?.();
     };
     const open = async () => {
+      const terms = await termsOfPage(page);
       const [filing] = await readFilings([hit], page.stages.keyword.commit);
-      if (filing.text !== undefined) return { ...filingView(filing, hit, page.terms), filing };
+      if (filing.text !== undefined) return { ...filingView(filing, hit, terms), filing, terms };
       await this.watch.check(page);
       return warning("This cluster does not have the filing's text.");
     };
-    const { pages } = this;
-    const cite = () => citationView(hit, page.before + rank, pages.slice(0, pages.indexOf(page) + 1), isUnsealed);
+    const { pages, first = page, earlier } = this;
+    const cite = () => citationView(hit, page.before + rank, { pages: pages.slice(0, pages.indexOf(page) + 1), first, earlier }, isUnsealed);
 
-    const fields = Object.entries(hit.fields).filter(([name]) => name !== "title").slice(0, OTHER_FIELDS_SHOWN);
-    const facts = [hit.id, ...fields.map(([name, value]) => shortened(`${name}: ${value}`, FIELD_CHARACTERS))];
+    const facts = [hit.id, ...factsOf(hit)];
     const item = element(
       "li",
       { value: page.before + rank, tabIndex: -1 },
@@ -205,7 +235,9 @@ export class Listing {
   }
 }
 
-export function markCited(item) {
+/** The scroll takes the top of the page out of view, so `caption` says there what was searched for, and when. */
+export function markCited(item, caption) {
+  item.prepend(element("p", { className: "caption" }, element("small", {}, caption)));
   item.className = "cited";
   item.focus({ preventScroll: true });
   item.scrollIntoView({ block: "center" });

@@ -25,7 +25,9 @@ const MOST_MARKS = 5000;
 const fold = (text) => text.replace(/[\u00c0-\u024f]/g, (letter) => letter.normalize("NFD")[0]);
 
 /** A phrase, a parenthesis of a group, or a word, which may have its own as in 12(b)(6). */
-const TOKEN = /[-!]?["“”][^"“”]*["“”]|[-!]?\(|\)|[^\s"“”()]+(?:\(\w+\))*[!*]?/g;
+const TOKEN = /field:\(|[-!]?["“”][^"“”]*["“”]|[-!]?\(|\)|[^\s"“”()]+(?:\(\w+\))*[!*]?/g;
+/** As the cluster writes a condition on a field, whose words are not sought in the text. */
+const FIELD = /(?<=^|\s)(?:[a-z_]{2,}:|ti|ci|ju)\(/gi;
 const CONNECTOR = /^[/+](\d+|s|p)$/i;
 
 /**
@@ -33,12 +35,12 @@ const CONNECTOR = /^[/+](\d+|s|p)$/i;
  * not why it matched. Where it is unclear how far an exclusion goes, a mark too few does less harm than one too many.
  */
 function wantedTokens(query) {
-  const tokens = query.match(TOKEN) ?? [];
+  const tokens = query.replace(FIELD, "field:(").match(TOKEN) ?? [];
   const hasOperators = tokens.some((token) => CONNECTOR.test(token) || /^(AND|OR|NOT)$|["“”!*]$|^\($/.test(token));
   const is = (operator, token = "") => (hasOperators ? token.toUpperCase() : token) === operator;
   const joins = (token = "") => is("OR", token) || /^\|\|?$/.test(token) || CONNECTOR.test(token);
   const mayBeOfCitation = (token = "") => /[\d§.]/.test(token) && !/["“”]/.test(token);
-  const opens = (token = "") => token.endsWith("(");
+  const opens = (token = "") => /[({]$/.test(token);
 
   let place = 0;
   const skipItem = () => {
@@ -58,6 +60,7 @@ function wantedTokens(query) {
   while (place < tokens.length) {
     const token = tokens[place];
     if (token === "%" || (is("BUT", token) && is("NOT", tokens[place + 1]))) skipRest();
+    else if (token === "field:(") skipItem();
     else if (/^[-!](?!-).*[^-]$/.test(token)) skipExcluded();
     else if (is("NOT", token)) {
       place++;
@@ -69,24 +72,20 @@ function wantedTokens(query) {
 
 const spelled = (word) => [...word].join(BREAK);
 
-/** A pattern for a word in the singular and the regular plural. */
-function inflected(word) {
-  if (word.length < 3 || UNMARKED.has(word) || /[^a-z]|[iu]s$|^news?$/.test(word)) return spelled(word);
-  if (/[^aeou](y|ies)$/.test(word)) return `${spelled(word.replace(/(y|ies)$/, ""))}${BREAK}(?:y|ies)`;
-  if (/(ss|x|z|ch|sh)(es)?$/.test(word)) return `${spelled(word.replace(/es$/, ""))}(?:es)?`;
-  return `${spelled(word.replace(/s$/, ""))}s?`;
-}
-
-/** A pattern for each word, root and phrase that a search looks for. */
-export function termsOf({ text, syntax, plurals }) {
-  const query = fold(text ?? "").replace(/['’]s\b/g, "");
+/** A pattern for each word, root and phrase that a search looks for. `understood` and the words' `forms` are the cluster's. */
+export function termsOf({ understood, forms, syntax }) {
+  const query = fold(understood ?? "").replace(/['’]s\b/g, "").replaceAll("{", " { ").replaceAll("}", " ) ");
+  const formsOf = (word) => forms?.find((all) => all.includes(word));
+  // `understood` may be the query as it was typed, in which an excluded name has no quotes.
+  const isUnmarked = (word) => UNMARKED.has(word) || (forms && /^[a-z]+$/.test(word) && !formsOf(word));
+  const inflected = (word) => `(?:${(formsOf(word) ?? [word]).map(spelled).join("|")})`;
   const items = syntax === "plain" ? query.match(WORD) : wantedTokens(query);
   const patterns = (items ?? []).flatMap((item) => {
     const words = item.toLowerCase().match(WORD) ?? [];
-    if (!words.length || CONNECTOR.test(item) || (words.length === 1 && UNMARKED.has(words[0]))) return [];
+    if (!words.length || CONNECTOR.test(item) || (words.length === 1 && isUnmarked(words[0]))) return [];
     // Initials may be written with nothing between them.
     const gap = (word, place) => (place === 0 ? "" : word.length === 1 ? `(?:${GAP})?` : GAP);
-    const isExact = (word) => !plurals || /[!*]/.test(item) || query.toLowerCase().includes(`#${word}`);
+    const isExact = (word) => /[!*]/.test(item) || query.toLowerCase().includes(`#${word}`);
     const letters = words.map((word, place) => gap(word, place) + (isExact(word) ? spelled(word) : inflected(word))).join("");
     const ending = /[!*]["“”)]*$/.test(item) ? `${IN_WORD}*` : `(?:(?!${IN_WORD})|${BEFORE_CALL})`;
     return [`(?<!${IN_WORD})${letters}${ending}`];

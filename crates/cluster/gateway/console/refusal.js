@@ -4,10 +4,13 @@ import { searchAddress } from "./address.js";
 import { askForKey, isOutage } from "./api.js";
 import { duration, element, folded, notice } from "./dom.js";
 import { commitsView, stalenessOf } from "./freshness.js";
+import { isDateField } from "./roles.js";
 
 export const UNAVAILABLE = "Search is not available at the moment. Try again shortly, and tell your operator if it lasts.";
 /** The place, the words there and the cause, in the refusal of a malformed query. */
 const MALFORMED = /^`text`: at character (\d+) of the query \((?:`(.*)`|its end)\): (.*?)(?:\. To search for the words alone.*)?$/s;
+
+const UNSEARCHABLE = /^`text`: the field `(.*?)` is not searchable/;
 
 export const forOperator = (error) => folded("For your operator", error.message);
 
@@ -35,6 +38,13 @@ export function explain(error, params) {
     const sentence = `This search can't be read at ${words ? `“${words}”` : "its end"}: ${cause.replace("`filter`", "“Other field”")}.`;
     if (error.code === "too_large") return [sentence];
     return [`${sentence} Correct it, or `, searchLink(params, { plain: "on" }, "search for the words alone"), "."];
+  }
+  const [, field] = error.message.match(UNSEARCHABLE) ?? [];
+  if (field) {
+    const name = field.toLowerCase();
+    const isDate = isDateField(name) || ["date", "year"].includes(name);
+    const control = /^courts?$/.test(name) ? "“Courts”" : isDate ? "“Filed from” and “to”" : `“Other field”, as in ${field}=value`;
+    return [`“${field}:” can't be searched among the words. Take it out, and use ${control}.`, forOperator(error)];
   }
   switch (error.code) {
     case "too_stale":

@@ -5,10 +5,11 @@ import { COUNTING, Counts } from "./counts.js";
 import { countFilings, showCourts } from "./courts.js";
 import { byId, count, element, notice, time } from "./dom.js";
 import { CANDIDATES, courtsOf, describeFilter, exclusionsOf, filterOf, spellings } from "./filter.js";
-import { describeFreshness } from "./freshness.js";
+import { describeFreshness, leftOutOf } from "./freshness.js";
 import { markCited } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
 import { UNAVAILABLE, forOperator, placeOfMistake, refusal, searchLink } from "./refusal.js";
+import { dateField, isDateField, learnRoles } from "./roles.js";
 
 const PAGE = 10;
 const LARGEST_PAGE = 100;
@@ -17,10 +18,11 @@ const MAX_CANDIDATES = 2000;
 const SLOW_MS = 1500;
 /** What a link that names its commits has beside the form's controls. */
 const OF_A_LINK = ["at", "cited", "rank"];
-const BETTER_CONTROLS = new Map([
-  ["court", " For several courts, use “Courts”."],
-  ["filed", " For a range of dates, use “Filed from” and “to”."],
-]);
+
+function betterControl(field) {
+  if (field === "court") return " For several courts, use “Courts”.";
+  return isDateField(field) ? " For a range of dates, use “Filed from” and “to”." : "";
+}
 
 /** Whether the search has words or a filter. The other options alone ask for nothing. */
 export const asksForSomething = (params) => ["q", "court", "from", "to", "field", "except"].some((name) => params.get(name)?.trim());
@@ -76,7 +78,7 @@ class Search {
     const notices = this.#listing.part("notices");
     try {
       checkFormShows(this.#params);
-      this.#request ??= requestOf(this.#params);
+      this.#request ??= await this.#waitFor(notices, requestOf(this.#params));
       const items = this.#addFirst(await this.#askFirst(notices));
       await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
       await this.#noteIdleExclusions();
@@ -87,8 +89,12 @@ class Search {
     }
   }
 
+  #ask(place, options) {
+    return this.#waitFor(place, call("v1/search", { ...this.#request, ...options }));
+  }
+
   /** Tells of an outage in `place` while it waits. */
-  async #ask(place, options) {
+  async #waitFor(place, answer) {
     const [hits, outage] = [this.#listing.part("hits"), notice("error")];
     let isWaiting = true;
     const timer = setInterval(() => {
@@ -100,7 +106,7 @@ class Search {
     }, SLOW_MS);
     hits.ariaBusy = "true";
     try {
-      return await call("v1/search", { ...this.#request, ...options });
+      return await answer;
     } finally {
       isWaiting = false;
       clearInterval(timer);
@@ -125,22 +131,26 @@ class Search {
     const items = this.#add(answer);
     this.#listing.showFreshness(this.#request.at ? undefined : answeredAt);
     if (answer.understood) this.#listing.part("understood").append("Understood as: ", element("code", {}, answer.understood));
-    // The courts get advice of their own, with a list to choose from.
-    const warnings = (answer.warnings ?? []).filter(({ field }) => field !== "court" || !this.#params.has("court"));
+    // What is left out is sought in several spellings, and gets advice of its own for each entry as it was typed.
+    const all = (answer.warnings ?? []).filter(({ field }) => !Object.hasOwn(this.#request.filter.$not ?? {}, field));
+    // So do the courts, with a list to choose from.
+    const warnings = all.filter(({ field }) => field !== "court" || !this.#params.has("court"));
     this.#listing.part("notices").append(...warnings.map((warning) => this.#warning(warning)));
     // Beside a warning, "0 filings match" would pass for a finding.
-    if (this.#params.has("count") && !answer.warnings) this.#counts = new Counts(this.#listing, this.#params, this.#request, answer);
+    if (this.#params.has("count") && (answer.hits.length || !all.length)) this.#counts = new Counts(this.#listing, this.#params, this.#request, answer);
     return items;
   }
 
   #warning({ code, field, message }) {
     const isOtherField = code === "unmatched_value" && typeof this.#request.filter[field] === "string";
-    return notice("warning", message, isOtherField && ` “Other field” takes one exact value.${BETTER_CONTROLS.get(field) ?? ""}`);
+    return notice("warning", message, isOtherField && ` “Other field” takes one exact value.${betterControl(field)}`);
   }
 
   #add(answer) {
     this.#last = answer;
     const items = this.#listing.add(answer.receipt, { ...answer, request: { ...this.#request, ...this.#staleness } });
+    const lack = answer.warnings?.find(({ code }) => code === "group_left_out");
+    if (lack) this.#listing.part("hits").insertBefore(notice("warning", lack.message), items[0] ?? null);
     this.#listing.part("more").hidden = !answer.cursor;
     this.#listing.part("end").replaceChildren(...this.#ending());
     return items;
@@ -203,7 +213,7 @@ class Search {
     notices.prepend(notice("info", `This repeats a search as of ${when}. Seals since then can change its results.`));
     for (;;) {
       const cited = items.find((item) => item.dataset.id === this.#params.get("cited"));
-      if (cited) return markCited(cited);
+      if (cited) return markCited(cited, `Cited from a search as of ${when}.`);
       if (!this.#last.cursor) return notices.append(notice("warning", "The cited filing is not among these results."));
       items = this.#add(await this.#ask(notices, { cursor: this.#last.cursor }));
     }
@@ -247,7 +257,8 @@ class Search {
     } else if (!this.#listing.length) {
       const filter = describeFilter(this.#request.filter);
       if (this.#last.warnings?.some(({ code }) => code === "no_words")) return;
-      if (this.#request.since) yield notice("info", "Nothing is new.");
+      if (leftOutOf(this.#last.stages)) yield notice("info", "No match can be listed yet. Look again once they are fully indexed.");
+      else if (this.#request.since) yield notice("info", "Nothing is new.");
       else yield notice("info", filter ? `No filing matches the search and its filters: ${filter}.` : "No filing matches.");
     }
   }
@@ -258,18 +269,22 @@ class Search {
   }
 }
 
-function requestOf(params) {
+async function requestOf(params) {
+  await learnRoles();
+  // A link that names its commits must give the hits that it gave when it was made.
+  const isAsWritten = params.has("at");
+  const date = !isAsWritten && ["from", "to", "order"].some((name) => params.get(name)) ? await dateField() : "filed";
   return {
     text: params.get("q") ?? undefined,
-    filter: filterOf(params),
+    filter: filterOf(params, date),
     syntax: params.has("plain") ? "plain" : undefined,
     ranking: "legal",
-    // A link that names its commits must give the hits that it gave when it was made.
-    plurals: !params.has("exact") && !params.has("at"),
-    collapse: params.has("collapse") ? "docket" : undefined,
+    plurals: !params.has("exact") && !isAsWritten,
+    forms: true,
+    collapse: params.has("collapse") ? ["docket", "court"] : undefined,
     passages: params.has("passages") ? 3 : undefined,
     candidates: params.has("deep") ? MAX_CANDIDATES : CANDIDATES,
-    sort: params.get("order") ? { filed: params.get("order") } : undefined,
+    sort: params.get("order") ? { [date]: params.get("order") } : undefined,
     at: params.has("at") ? commitsOf(params) : undefined,
     elsewhere: true,
     receipt: true,

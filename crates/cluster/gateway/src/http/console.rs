@@ -38,6 +38,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("place.js", "text/javascript"),
     asset!("receipt.js", "text/javascript"),
     asset!("refusal.js", "text/javascript"),
+    asset!("roles.js", "text/javascript"),
     asset!("search.js", "text/javascript"),
     asset!("watch.js", "text/javascript"),
 ];

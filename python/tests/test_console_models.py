@@ -1,0 +1,69 @@
+"""The console on a cluster with models, where a search finds filings that have none of its words."""
+
+import json
+import subprocess
+
+import pytest
+from conftest import MODEL, PROGRAM, running_cluster
+from console import cite, load, needs_browser, option, picture, search, titles
+from playwright.sync_api import expect
+
+pytestmark = needs_browser
+
+
+@pytest.fixture(scope="module")
+def url(tmp_path_factory):
+    with running_cluster(tmp_path_factory.mktemp("cluster"), "--models", MODEL, "--replicas", "1") as url:
+        yield url
+
+
+@pytest.fixture
+def bring_in(url, tmp_path):
+    def run(filings):
+        file = tmp_path / f"{filings[0]['id']}.jsonl"
+        file.write_text("\n".join(map(json.dumps, filings)))
+        subprocess.run([PROGRAM, "import", file, "--url", url], check=True)
+
+    return run
+
+
+@pytest.mark.parametrize("text", ["Fernandez v. California", "can the occupant object to a search"])
+def test_unrelated_filings_and_a_repeated_import_are_not_new(page, bring_in, text):
+    relevant = "Under Fernandez v. California, an absent occupant can not object to a search."
+    first = [{"id": f"first {text}", "text": relevant, "title": "Fernandez v. California"}]
+    bring_in(first)
+    search(page, text)
+    page.goto(cite(page, 0))
+    bring_in(first)
+    bring_in([{"id": f"tax {n} {text}", "text": "The tax is due. Doe v. Roe."} for n in range(8)])
+    page.get_by_role("link", name="What is new since").click()
+    expect(page.get_by_text("Nothing is new.")).to_be_visible()
+
+    bring_in([{"id": f"later {text}", "text": relevant, "title": "Later"}])
+    page.reload()
+    expect(titles(page)).to_have_text(["Later"])
+    expect(page.get_by_role("link", name="List those too")).to_be_visible()
+    picture(page, "relevant")
+    page.get_by_role("link", name="List those too").click()
+    expect(titles(page)).to_have_count(9)
+
+
+def test_two_courts_keep_their_equal_dockets(page, bring_in):
+    courts = ["ca1", "ca9", "ca9", "ca9"]
+    fields = {"text": "A bailment.", "docket": "23-1001"}
+    bring_in([{"id": f"bail-{n}", "title": it, "court": it} | fields for n, it in enumerate(courts)])
+    option(page, "One result for each docket").check()
+    option(page, "Other field").fill("docket=23-1001")
+    page.get_by_label("Count every match").check()
+    search(page, "bailment")
+    expect(page.locator("#notices")).to_contain_text("2 are folded away, which leaves 2")
+    assert sorted(titles(page).all_text_contents()) == ["ca1", "ca9"]
+
+
+def test_it_is_not_said_that_nothing_is_new_while_a_match_is_left_out(url, page, bring_in):
+    bring_in([{"id": "champerty-1", "text": "champerty"}])
+    search(page, "champerty")
+    page.goto(cite(page, 0))
+    load(url, [{"id": "champerty-2", "text": "champerty"}], indexes=["keyword"])
+    page.get_by_role("link", name="What is new since").click()
+    expect(page.locator("#end")).to_contain_text("No match can be listed yet")
