@@ -113,7 +113,12 @@ impl Judge<'_> {
         let source_time = stamp.source_time.filter(|&through| gap.is_none_or(|gap| through <= gap.since));
         let trails = |time| stamp.time.millis_since(time) > age;
 
-        if let Some(ahead) = history.own_clock_ahead_ms(now) {
+        if stamp.source_time == Some(Default::default()) {
+            format!(
+                "nothing says how far its writers have come. If /v1/status lists {LOST_WRITES} among them, have them \
+                 deliver again, and an admin then run `tidemark staleness accept-loss`"
+            )
+        } else if let Some(ahead) = history.own_clock_ahead_ms(now) {
             format!(
                 "this gateway's clock is {ahead} ms ahead of the log nodes'. Set it, or use another gateway"
             )
@@ -126,8 +131,7 @@ impl Judge<'_> {
             format!(
                 "its writers have delivered only through {through}. Let them catch up, or remove one that has \
                  stopped with DELETE /v1/indexes/{index}/writers/NAME. After a restore, the backup counts as the \
-                 writer {RESTORED_BACKUP}, and what a forced recovery may have lost counts as {LOST_WRITES} until \
-                 they go back or an admin runs `tidemark staleness accept-loss`"
+                 writer {RESTORED_BACKUP}"
             )
         } else if let Some(gap) = gap.filter(|gap| trails(gap.since)) {
             format!(

@@ -172,9 +172,17 @@ impl State {
         }
         let since = tick.since.filter(|(last, _)| *last == previous.commit);
         let passed_ms = since.map_or(0, |(_, ms)| ms);
+        let readable_from = self.readable_from(tick.rules);
+        let writes = match tick.rules < Rules::Format6 {
+            true => previous.source_time.map_or(previous.time, |source| source.min(previous.time)),
+            false => self.provenance.loss.writes_whole_at(&previous, &self.clocks.allowances),
+        };
+        let whole = WholeThrough { seals: previous.time, writes };
         let mut record = Record {
             stamp: CommitStamp {
-                commit: resumed.unwrap_or_else(|| self.recoveries.number_next(tick.index, previous)),
+                commit: resumed.unwrap_or_else(|| {
+                    self.recoveries.number_next(tick.index, previous.commit, whole, readable_from)
+                }),
                 time: tick.time.max(previous.time),
                 elapsed_ms: previous.elapsed_ms + passed_ms,
                 ..CommitStamp::default()
@@ -214,7 +222,13 @@ impl State {
             }
         }
 
-        let doubted_from = self.provenance.stand_ins().map(|(_, time)| time).min();
+        let mut doubted_from = self.provenance.stand_ins().map(|(_, time)| time).min();
+        if tick.rules >= Rules::Format6
+            && let Some(through) = &mut self.provenance.loss.writes_through
+        {
+            *through = self.clocks.all_vouched(&self.writers).fold(*through, Timestamp::min);
+            doubted_from = Some(Loss::SOURCE_TIME);
+        }
         record.stamp.source_time = self.writers.values().copied().chain(doubted_from).min();
         self.clocks.note_commit(&record.stamp, &self.writers, doubted_from);
         if let Some(claimed) = record.stamp.source_time {
@@ -246,13 +260,19 @@ impl State {
     /// Makes the numbers that clients see jump at `first`. The random id of the tick's order gives the jump's length. In
     /// the logs of releases that took no steps, that id is 0.
     fn take_random_step(&mut self, tick: &Tick, first: Commit, least: u64) {
-        self.take_step(tick.index, first, least + tick.orders[0].id as u64 % RANDOM_STEP);
+        self.take_step(tick.rules, tick.index, first, least + tick.orders[0].id as u64 % RANDOM_STEP);
     }
 
-    fn take_step(&mut self, index: Index, first: Commit, step: u64) {
+    /// The steps and unused numbers after this commit are remembered, however many they are.
+    fn readable_from(&self, rules: Rules) -> Commit {
+        if rules < Rules::Format6 { Commit::NEVER } else { self.retention.floor() }
+    }
+
+    fn take_step(&mut self, rules: Rules, index: Index, first: Commit, step: u64) {
         // A replica that has yet to apply some commits may need a lift of their stamps.
+        let oldest = self.history.trimmed().min(self.readable_from(rules));
         let is_needed = |commits: Range<Commit>| {
-            commits.end > self.history.trimmed() || self.holds.announced.range(commits).next().is_some()
+            commits.end > oldest || self.holds.announced.range(commits).next().is_some()
         };
         self.provenance.steps[index].take(first, step, is_needed);
     }
@@ -380,7 +400,7 @@ impl State {
                     // serves all the partitions, and passes the stamps of the replicas that are still away.
                     let unused = record.stamp.commit.next();
                     self.recoveries.skip(unused, record.stamp.time);
-                    self.take_step(index, unused.next(), least + LEAST_RECOVERY_STEP);
+                    self.take_step(rules, index, unused.next(), least + LEAST_RECOVERY_STEP);
                 }
                 Ok(())
             }
@@ -402,7 +422,7 @@ impl State {
             }
             Action::Open(through) => {
                 self.provenance.door.open(*through, &record.stamp);
-                self.provenance.loss.open(*through);
+                self.provenance.loss.open(*through, rules < Rules::Format6 || self.writers.is_empty());
                 Ok(())
             }
             Action::ConfirmRules(through) => {
@@ -453,7 +473,7 @@ impl State {
             if rules < Rules::Format4 && StandIn::named(name).is_some() {
                 self.provenance.take_stand_ins(&mut self.writers);
             }
-            self.provenance.note_watermark(name, *time);
+            self.provenance.note_watermark(rules, name, *time);
         }
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
@@ -594,7 +614,7 @@ impl State {
     pub fn writes_whole_through(&self, lost_batches: &BTreeSet<BatchId>) -> Timestamp {
         self.provenance
             .loss
-            .writes_whole_through(self.history.untrimmed(), lost_batches)
+            .writes_whole_through(self.history.untrimmed(), lost_batches, &self.clocks.allowances)
             .unwrap_or(self.newest.time)
     }
 

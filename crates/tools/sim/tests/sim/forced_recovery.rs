@@ -228,7 +228,7 @@ async fn a_rule_whose_lifting_was_lost_seals_nothing_and_one_that_is_confirmed_s
 }
 
 #[tokio::test(start_paused = true)]
-async fn watermarks_do_not_hide_lost_batches_and_a_writer_that_goes_back_makes_up_for_them() {
+async fn watermarks_do_not_hide_lost_batches_until_an_admin_accepts_the_loss() {
     let (cluster, client) = loaded(Shape { voters: 5, partitions: 1, gateways: 1, ..Shape::default() }).await;
     let now = || cluster.bed.clock("writer:1").now();
     let deliver = async |ops: Vec<Op>, through| {
@@ -262,11 +262,12 @@ async fn watermarks_do_not_hide_lost_batches_and_a_writer_that_goes_back_makes_u
     let session = deliver(Vec::new(), now()).await;
     assert!(count_held(&client, 100..140, session).await < 40, "no batch was lost");
     assert!(source_time(session).await < whole.seals, "the writer's new watermark hides the loss");
-    assert!(whole.writes <= source_time(session).await);
     deliver(Vec::new(), whole.writes.minus_millis(1)).await;
     let again = source.into_iter().filter(|(_, time)| *time > whole.writes).map(|(op, _)| op);
     let caught_up = now();
-    let session = deliver(again.collect(), caught_up).await;
+    assert_eq!(source_time(deliver(again.collect(), caught_up).await).await.0, 0);
+    let accept = client.call(|it| async move { it.remove_writer(Index::Keyword, "forced-recovery").await });
+    let session = accept.await.unwrap().session;
     assert_eq!((count_held(&client, 100..140, session).await, source_time(session).await), (40, caught_up));
 }
 

@@ -128,14 +128,15 @@ impl Clocks {
         writers: &BTreeMap<String, Timestamp>,
         doubted_from: Option<Timestamp>,
     ) {
-        let vouched = writers
-            .iter()
-            .map(|(writer, watermark)| self.vouched(writer, *watermark))
-            .chain(doubted_from)
-            .min();
+        let vouched = self.all_vouched(writers).chain(doubted_from).min();
         if let Some((claimed, vouched)) = stamp.source_time.zip(vouched) {
             self.allowances.note_lead(stamp.commit, claimed.millis_since(vouched));
         }
+    }
+
+    /// Each writer's watermark, less its clock's lead.
+    pub fn all_vouched(&self, writers: &BTreeMap<String, Timestamp>) -> impl Iterator<Item = Timestamp> {
+        writers.iter().map(|(writer, watermark)| self.vouched(writer, *watermark))
     }
 
     fn vouched(&self, writer: &str, watermark: Timestamp) -> Timestamp {

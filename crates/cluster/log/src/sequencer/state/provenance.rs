@@ -15,6 +15,7 @@ use tidemark_core::{Closure, CommitStamp, Index, PerIndex, Steps, Timestamp};
 use tidemark_wire::log::{Awaited, StandIn};
 
 pub use self::{door::Door, loss::Loss, restored::Restored};
+use super::Rules;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
@@ -49,8 +50,10 @@ impl Provenance {
         self.door.refilled_since = Some(now);
     }
 
-    pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp) {
-        self.loss.note_watermark(writer, watermark);
+    pub fn note_watermark(&mut self, rules: Rules, writer: &str, watermark: Timestamp) {
+        if rules < Rules::Format6 {
+            self.loss.replay_watermark(writer, watermark);
+        }
         // Up to 0.3.0 a restore sent a watermark of 0, which is no sign of the writers' return.
         if watermark > Timestamp(0) {
             self.restored.note_watermark(writer);

@@ -25,7 +25,7 @@ use tidemark_wire::{
 use super::{Loss, Readings, Rules, Tick, Trim};
 use crate::sequencer::driver::SHORTEST_GAP;
 
-/// Every barrier's answer lists them.
+/// Every barrier's answer lists them, so older ones are forgotten once they are below the retention floor.
 const MAX_SKIPS: usize = 32;
 
 const MS_PER_COMMIT: u64 = SHORTEST_GAP.as_millis() as u64;
@@ -92,15 +92,20 @@ impl RecoveryBook {
         (self.skipping_through, self.skipped_at) = (self.skipping_through.max(through), now);
     }
 
-    /// Numbers the commit after `last`.
-    pub fn number_next(&mut self, index: Index, last: CommitStamp) -> Commit {
-        let next = last.commit.max(self.skipping_through).next();
-        if next > last.commit.next() {
-            let writes = last.source_time.map_or(last.time, |source| source.min(last.time));
-            let whole = WholeThrough { seals: last.time, writes };
+    /// Numbers the commit after `last`, at which the index was `whole`.
+    pub fn number_next(
+        &mut self,
+        index: Index,
+        last: Commit,
+        whole: WholeThrough,
+        readable_from: Commit,
+    ) -> Commit {
+        let next = last.max(self.skipping_through).next();
+        if next > last.next() {
             self.whole_before_gaps.get_or_insert(whole);
-            self.gaps.drain(..self.gaps.len().saturating_sub(MAX_SKIPS - 1));
-            self.gaps.push(Gap { index, commits: last.commit.next()..next, whole });
+            let expired = self.gaps.iter().take_while(|gap| gap.commits.end <= readable_from).count();
+            self.gaps.drain(..expired.min(self.gaps.len().saturating_sub(MAX_SKIPS - 1)));
+            self.gaps.push(Gap { index, commits: last.next()..next, whole });
         }
         next
     }
@@ -185,7 +190,7 @@ impl Tick {
 
     pub fn without_commit(index: Index, orders: Vec<Arc<Order>>) -> Self {
         Self {
-            rules: Rules::Format2,
+            rules: Rules::Format6,
             index,
             time: Timestamp::default(),
             since: None,

@@ -556,7 +556,7 @@ fn a_snapshot_of_format_7_or_8_is_read_with_its_legal_ranking() {
 #[test]
 fn one_step_serves_every_lift_that_it_is_long_enough_for() {
     let mut log = Log::default();
-    log.state.take_step(INDEX, Commit(1), LEAST_STEP);
+    log.state.take_step(Rules::Format3, INDEX, Commit(1), LEAST_STEP);
     let mut sum_after = |least| {
         log.run(Action::Step { first: Commit(1), least }).unwrap();
         log.idle(200);
@@ -567,3 +567,5 @@ fn one_step_serves_every_lift_that_it_is_long_enough_for() {
     assert_eq!(sum_after(2000), first);
     assert!(sum_after(2 * LEAST_RECOVERY_STEP) > first + 2 * LEAST_RECOVERY_STEP);
 }
+
+mod recoveries;

@@ -1,4 +1,4 @@
-//! What an index can't vouch for after a forced recovery, until its writers or an admin have made up for it.
+//! What an index can't vouch for after a forced recovery, until an admin says that it has been made up for.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Timestamp, WholeThrough,
+    Allowances, Commit, CommitStamp, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
 use tidemark_seals::OrderBook;
@@ -27,19 +27,32 @@ pub struct Loss {
     pub unopened: Option<(Timestamp, WholeThrough)>,
     /// A rule from before this time may have been lifted in a lost commit.
     pub rules_doubted_at: Option<Timestamp>,
-    /// The writers that have yet to go back to before the loss.
+    /// The writers that the index had at the recovery. Ticks from before 0.5.0 take out those that go back.
     pub to_rewind: BTreeSet<String>,
-    /// The index counts as no fresher than this until those writers have gone back. If none is known, it does so until
-    /// any goes back or the index is opened.
+    /// The time from which the known writers must deliver again, until an admin accepts the loss.
     pub writes_through: Option<Timestamp>,
 }
 
 impl Loss {
+    /// Of every commit until the loss is accepted. The lost commits may have had a writer that was any way behind.
+    pub const SOURCE_TIME: Timestamp = Timestamp(0);
+
+    /// How far the known writers had come at a commit, by the cluster's clock.
+    pub fn writes_whole_at(&self, stamp: &CommitStamp, allowances: &Allowances) -> Timestamp {
+        let source_time = match stamp.source_time {
+            Some(Self::SOURCE_TIME) => self.writes_through.unwrap_or(Self::SOURCE_TIME),
+            Some(claimed) => claimed.minus_millis(allowances.lead_ms(stamp.commit)),
+            None => stamp.time,
+        };
+        source_time.min(stamp.time)
+    }
+
     /// The time from which writers must deliver again. A watermark that came with a lost batch, or after one, is void.
     pub fn writes_whole_through<'a>(
         &self,
         untrimmed: impl Iterator<Item = &'a Arc<Record>>,
         lost_batches: &BTreeSet<BatchId>,
+        allowances: &Allowances,
     ) -> Option<Timestamp> {
         let (mut last_whole, mut rest) = (self.last_trimmed, untrimmed.peekable());
         while let Some(record) = rest.next_if(|it| !it.batches.iter().any(|it| lost_batches.contains(&it.id)))
@@ -47,7 +60,7 @@ impl Loss {
             last_whole = Some(record.stamp);
         }
         let stamps = last_whole.into_iter().chain(rest.map(|record| record.stamp));
-        stamps.map(|stamp| stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time))).min()
+        stamps.map(|stamp| self.writes_whole_at(&stamp, allowances)).min()
     }
 
     /// Notes the last of `recoveries`, which resumes at `now`, and returns its first lost commit.
@@ -75,8 +88,8 @@ impl Loss {
         last.lost.start
     }
 
-    /// A writer that has gone back behind the loss answers for it with its own watermark.
-    pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp) {
+    /// Before 0.5.0, a writer that had gone back behind the loss answered for it with its own watermark.
+    pub fn replay_watermark(&mut self, writer: &str, watermark: Timestamp) {
         let has_gone_back = self.writes_through.is_some_and(|whole_through| watermark < whole_through);
         if has_gone_back {
             self.to_rewind.remove(writer);
@@ -95,9 +108,10 @@ impl Loss {
         self.rules_doubted_at.take_if(|doubted_at| *doubted_at <= through);
     }
 
-    pub fn open(&mut self, through: Timestamp) {
+    /// If it `may_accept`, and the index had no writer at the recovery, this also accepts the loss.
+    pub fn open(&mut self, through: Timestamp, may_accept: bool) {
         self.confirm_rules(through);
-        if self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through).is_some() {
+        if self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through).is_some() && may_accept {
             self.end_unless_awaited();
         }
     }
