@@ -8,10 +8,7 @@ use std::{
     ops::{Bound, Range},
 };
 
-use tidemark_core::{
-    Between, Condition, Filter, Scalar, likeness,
-    spelling::DAY_BYTES,
-};
+use tidemark_core::{Between, Condition, Filter, Scalar, likeness, spelling::DAY_BYTES};
 
 use tidemark_segment::Stopped;
 use tidemark_text::{Query, Syntax};

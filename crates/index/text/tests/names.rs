@@ -42,6 +42,8 @@ fn the_ampersand_of_a_party_is_no_operator() {
         ("roe v. wade & bank", "\"roe v. wade\" AND bank"),
         ("Roe v. Wade & insurance company", "\"Roe v. Wade\" AND (insurance OR company)"),
         ("Doe v. Coal & Coke Co. & lien", "\"Doe v. Coal & Coke Co\" AND lien"),
+        ("roe v. wade & final authority", "\"roe v. wade\" AND (final OR authority)"),
+        ("roe v. wade & manufacturing defect", "\"roe v. wade\" AND (manufacturing OR defect)"),
         ("coal & coke co.", "coal AND (coke OR co)"),
     ] {
         assert_eq!(understood(text, None).unwrap(), expected);

@@ -20,12 +20,15 @@ pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
         let is_in_party =
             |piece: &&Piece<'_>| (piece.is_loose() || piece.role == Role::Ampersand) && !piece.is(VERSUS);
         let mut later = pieces[at + 2..].iter().take_while(is_in_party);
+        // No `v.` ends the last party's name, so only a company's ending tells it from a subject that follows.
+        let is_bounded = pieces[at..].iter().any(|piece| piece.is(VERSUS))
+            || later.clone().last().is_none_or(|last| last.is(SUFFIXES));
         let is_company = after.is(PARTNERS)
             || before.word == after.word
             || [before.word, after.word] == ["bank", "trust"]
             || (before.is_dotted() && after.is_dotted())
             || later.any(|piece| [SUFFIXES, BODIES, OTHER_BODIES].iter().any(|words| piece.is(words)));
-        is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company))
+        is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded))
     };
     names_one_case(pieces)
         && (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).all(is_in_company)

@@ -162,3 +162,11 @@ fn text_that_a_style_sheet_hides_is_left_out_or_refused() {
 fn a_quote_within_a_bare_value_opens_nothing() {
     assert_converted(&[("<p><a href=x?a='b>link</a> it's here</p>", "link it's here")]);
 }
+
+#[test]
+fn an_element_on_lines_of_its_own_makes_no_paragraph() {
+    assert_converted(&[(
+        "<opinion>of\n <em>\n  Ma<sup>c</sup>Donald\n </em>\n applies</opinion>",
+        "of\n MacDonald\n applies",
+    )]);
+}

@@ -141,6 +141,11 @@ impl Layout {
         if let Some(mark) = &mut self.mark {
             return mark.label.push_str(text);
         }
+        // The line ends on the two sides of a tag make no blank line.
+        let is_on_new_line = || self.writer.text.trim_end_matches([' ', '\t']).ends_with('\n');
+        let line_ends = text.chars().take_while(|it| it.is_whitespace()).filter(|&it| it == '\n').count();
+        let is_indented = line_ends == 1 && self.preformatted.is_none() && is_on_new_line();
+        let text = if is_indented { text.trim_start() } else { text };
         for character in text.chars().map(|it| if it == '\u{a0}' { ' ' } else { it }) {
             let is_laid_out = self.open_paragraphs > 0 || self.writer.gap >= Gap::Line;
             if character.is_whitespace() && is_laid_out && self.preformatted.is_none() {
@@ -270,7 +275,9 @@ impl Writer {
         match &*raised.to_ascii_lowercase() {
             "st" | "nd" | "rd" | "th" => true,
             "d" => self.text.ends_with(['2', '3']),
-            "c" => self.text.strip_suffix('M').is_some_and(|before| !before.ends_with(char::is_alphabetic)),
+            "c" => ["M", "Ma"].iter().any(|start| {
+                self.text.strip_suffix(start).is_some_and(|before| !before.ends_with(char::is_alphabetic))
+            }),
             _ => false,
         }
     }
