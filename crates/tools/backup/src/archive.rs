@@ -84,7 +84,10 @@ impl Archive {
         self.folder = self.folder_of(id, id);
         let Some(Folder { home, .. }) = &self.folder else {
             // A store without conditional writes fails here, and not after the whole copy.
-            return self.replace(&format!("{id}/begun"), &()).await;
+            // Making a file and replacing it have different conditions.
+            let name = format!("{id}/begun");
+            self.replace(&name, &()).await?;
+            return self.replace(&name, &()).await;
         };
         folder::make_subfolder(home).map_err(|error| Error::Folder(home.display().to_string(), error))
     }
