@@ -46,7 +46,8 @@ def test_headings_orders_and_dates_go_by_the_roles_of_fields(browser, tmp_path):
     ],
 )
 def test_the_marks_are_what_the_cluster_sought(url, page, text, marks):
-    body = f"A child is a party.\n{FILLER}The United States had a warrant for the conspiracy. The children are parties."
+    end = "The United States had a warrant for the conspiracy. The children are parties."
+    body = f"A child is a party.\n{FILLER}{end}"
     load(url, [{"id": "marked", "text": body, "fields": {"title": "United States v. Doe"}}])
     search(page, text)
     for _ in ("as searched", "from a link"):
@@ -63,6 +64,14 @@ def test_a_passage_that_runs_over_a_page_mark_has_both_pages(url, page):
     load(url, [{"id": "paged", "text": text, "fields": {}}])
     page.goto(f"{url}/#search?q=jury+treble&passages=on")
     expect(page.locator(".snippet small")).to_have_text("At 560-561:")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text before the first mark has no page")
+def test_a_passage_before_the_first_page_mark_has_its_page(url, page):
+    text = f"A writ of novel disseisin. {FILLER[:900]} *560 {FILLER[:900]} *561 {FILLER[:900]} *562 End."
+    load(url, [{"id": "opening", "text": text, "fields": {"citation": "517 U.S. 559"}}])
+    page.goto(f"{url}/#search?q=disseisin&passages=on")
+    assert page.locator(".snippet small").text_content() == "At 559: "
 
 
 def test_a_filing_keeps_its_title_in_view_on_a_phone(url, browser):

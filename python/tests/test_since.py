@@ -75,7 +75,7 @@ def test_plain_words_list_only_what_is_relevant_if_asked_to(url, text, expected)
         "cites": "See Fernandez vs. State of California, 571 U. S. 292.",
         "topic": "The occupant was there to object to the search.",
         "juvenile": "In re Gault was decided.",
-        "scattered": f"Mr. Fernandez is an occupant. {filler}California v. Trout. {filler}No search. {filler}",
+        "scattered": f"Mr. Fernandez is an occupant. {filler}California v. Trout. {filler}No search.",
     }
     order = {"id": "order", "text": "Denied.", "fields": {"title": "Fernandez v. California"}}
     others = [{"id": f"other-{n}", "text": f"Doe v. Roe. In re Poe. A cause. {filler}"} for n in range(60)]
