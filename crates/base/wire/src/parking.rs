@@ -7,10 +7,27 @@ use tidemark_core::Partition;
 use crate::{Call, Link};
 
 /// Names a parked file. The shard draws a new `id` for each attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket {
     pub partition: Partition,
     pub id: u128,
+}
+
+/// Names a file on a host.
+///
+/// A file that 0.4.0 or an earlier release parked had no checksum, and only its shard can tell which of two copies is
+/// sound. So copies that differ are *variants*, which hosts keep side by side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ParkedName {
+    pub ticket: Ticket,
+    /// The CRC-32 that such a copy had at the upgrade.
+    pub variant: Option<u32>,
+}
+
+impl From<Ticket> for ParkedName {
+    fn from(ticket: Ticket) -> Self {
+        Self { ticket, variant: None }
+    }
 }
 
 /// Asks a log node for the size of the largest file that it would park.
@@ -45,7 +62,7 @@ impl Call for ParkPiece {
 /// Reads a parked file. The reply is `None` if the node lacks those bytes for good.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadParked {
-    pub ticket: Ticket,
+    pub name: ParkedName,
     pub offset: u64,
     pub length: u32,
 }
@@ -65,7 +82,16 @@ pub struct ListParked;
 
 impl Call for ListParked {
     const METHOD: u16 = 373;
-    type Reply = Vec<(Ticket, u64)>;
+    type Reply = Vec<(ParkedName, u64)>;
+}
+
+/// Asks a log node for all its files with this ticket, sound or not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListVariants(pub Ticket);
+
+impl Call for ListVariants {
+    const METHOD: u16 = 374;
+    type Reply = Vec<ParkedName>;
 }
 
 /// Asks a replica of the ticket's partition whether it can do without the parked file.

@@ -28,7 +28,10 @@ use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Address, Refusal,
     map::{ClusterMap, Member, NodeState, Role},
-    parking::{GetParkingRoom, GetReliance, ListParked, ParkPiece, ReadParked, Reliance, Ticket},
+    parking::{
+        GetParkingRoom, GetReliance, ListParked, ListVariants, ParkPiece, ParkedName, ReadParked, Reliance,
+        Ticket,
+    },
 };
 use tokio::{
     sync::watch,
@@ -64,7 +67,7 @@ enum Need {
 /// A file that some log node keeps.
 #[derive(Clone, PartialEq)]
 struct Parked {
-    ticket: Ticket,
+    name: ParkedName,
     /// The size of the longest copy. A shorter one was made while the shard was still sending.
     bytes: u64,
     /// The log nodes that have all those bytes.
@@ -76,7 +79,7 @@ struct Parked {
 
 /// The files that failed their last check or read, each with its size then. One that has grown since was still being sent.
 #[derive(Clone, Default)]
-struct Unsound(Arc<Mutex<BTreeMap<u128, u64>>>);
+struct Unsound(Arc<Mutex<BTreeMap<ParkedName, u64>>>);
 
 /// Returns whether the parked files let this node be ready.
 pub fn start(
@@ -90,7 +93,13 @@ pub fn start(
     router.route(move |GetParkingRoom, _| on_disk(node.clone(), room));
     let node = env.clone();
     router.route(move |call: ParkPiece, _| {
-        on_disk(node.clone(), move |disk| append(disk, &path(call.ticket), &call))
+        on_disk(node.clone(), move |disk| append(disk, &path(call.ticket.into()), &call))
+    });
+    let node = env.clone();
+    router.route(move |ListVariants(ticket), _| {
+        on_disk(node.clone(), move |disk| {
+            Ok(list(disk)?.into_iter().map(|(name, _)| name).filter(|name| name.ticket == ticket).collect())
+        })
     });
     let unsound = Unsound::default();
     let (node, known) = (env.clone(), unsound.clone());
@@ -132,48 +141,60 @@ async fn on_disk<T: Send + 'static>(
     outcome.map_err(|error| Refusal::InDoubt(error.to_string()))
 }
 
-fn path(ticket: Ticket) -> String {
-    earlier_path(ticket) + ENDING
+fn path(ParkedName { ticket, variant }: ParkedName) -> String {
+    let variant = variant.map_or_else(String::new, |checksum| format!(".{checksum:08x}"));
+    format!("{FOLDER}/{}-{:032x}{variant}{ENDING}", u32::from(ticket.partition), ticket.id)
 }
 
-/// In this order, a file is found even while it is renamed.
-fn open(disk: &dyn Disk, ticket: Ticket) -> io::Result<Arc<dyn File>> {
-    match disk.open(&earlier_path(ticket)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => disk.open(&path(ticket)),
+fn earlier_path(name: ParkedName) -> String {
+    path(name).trim_end_matches(ENDING).into()
+}
+
+fn parse_name(file: &str) -> Option<ParkedName> {
+    let (partition, rest) = file.trim_end_matches(ENDING).split_once('-')?;
+    let (id, variant) = match rest.split_once('.') {
+        Some((id, variant)) => (id, Some(u32::from_str_radix(variant, 16).ok()?)),
+        None => (rest, None),
+    };
+    let partition = partition.parse::<u32>().ok()?.into();
+    Some(ParkedName { ticket: Ticket { partition, id: u128::from_str_radix(id, 16).ok()? }, variant })
+}
+
+/// A file keeps its earlier path while it can't be upgraded, as on a full disk.
+fn open(disk: &dyn Disk, name: ParkedName) -> io::Result<Arc<dyn File>> {
+    match disk.open(&earlier_path(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => disk.open(&path(name)),
         outcome => outcome,
     }
 }
 
-fn remove(disk: &dyn Disk, ticket: Ticket) -> io::Result<()> {
-    disk.remove(&earlier_path(ticket)).and_then(|()| disk.remove(&path(ticket)))
+fn remove(disk: &dyn Disk, name: ParkedName) -> io::Result<()> {
+    disk.remove(&earlier_path(name)).and_then(|()| disk.remove(&path(name)))
 }
 
 fn is_sound(file: &dyn File) -> io::Result<bool> {
     ends_in_checksum(file.size()?, |offset, length| file.read_past_cache(offset, length))
 }
 
-/// Gives a file of an earlier release its checksum. Every host's copy grows alike.
-fn upgrade(disk: &dyn Disk, ticket: Ticket) -> io::Result<()> {
-    let file = match disk.open(&earlier_path(ticket)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+/// Gives a file of an earlier release its checksum, and returns its new name. It may be damaged already, so it then
+/// counts only as a copy of the variant with that checksum.
+fn upgrade(disk: &dyn Disk, name: ParkedName) -> io::Result<ParkedName> {
+    let file = match disk.open(&earlier_path(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(name),
         outcome => outcome?,
     };
-    if !is_sound(&*disk.open(&earlier_path(ticket))?)? {
-        let size = file.size()?;
-        file.append(&checksum_of(size, |offset, length| file.read_at(offset, length))?.to_le_bytes())
-            .inspect_err(|_| drop(file.truncate(size)))?;
+    // A crash may have come just before the renaming.
+    let has_checksum = is_sound(&*disk.open(&earlier_path(name))?)?;
+    let size = file.size()? - if has_checksum { size_of::<u32>() as u64 } else { 0 };
+    let checksum = checksum_of(size, |offset, length| file.read_at(offset, length))?;
+    if !has_checksum {
+        file.append(&checksum.to_le_bytes()).inspect_err(|_| drop(file.truncate(size)))?;
     }
     file.sync()?;
-    disk.rename(&earlier_path(ticket), &path(ticket)).and_then(|()| disk.sync_dir(FOLDER))
-}
-
-fn earlier_path(Ticket { partition, id }: Ticket) -> String {
-    format!("{FOLDER}/{}-{id:032x}", u32::from(partition))
-}
-
-fn ticket_in(name: &str) -> Option<Ticket> {
-    let (partition, id) = name.trim_end_matches(ENDING).split_once('-')?;
-    Some(Ticket { partition: partition.parse::<u32>().ok()?.into(), id: u128::from_str_radix(id, 16).ok()? })
+    let upgraded = ParkedName { variant: Some(checksum), ..name };
+    disk.rename(&earlier_path(name), &path(upgraded))?;
+    disk.sync_dir(FOLDER)?;
+    Ok(upgraded)
 }
 
 /// Holds are refused below twice the reserve, so a parked file leaves that much.
@@ -201,33 +222,35 @@ impl Unsound {
     fn read(&self, disk: &dyn Disk, call: ReadParked) -> io::Result<Option<Bytes>> {
         match read(disk, call) {
             Err(error) if is_unreadable(&error) => {
-                self.add(call.ticket, size(disk, call.ticket), &error);
+                self.add(call.name, size(disk, call.name), &error);
                 Ok(None)
             }
             outcome => outcome,
         }
     }
 
-    fn list_others(&self, disk: &dyn Disk) -> io::Result<Vec<(Ticket, u64)>> {
+    fn list_others(&self, disk: &dyn Disk) -> io::Result<Vec<(ParkedName, u64)>> {
         let mut files = list(disk)?;
-        files.retain(|(ticket, bytes)| self.0.lock().get(&ticket.id) != Some(bytes));
+        files.retain(|(name, bytes)| self.0.lock().get(&name) != Some(bytes));
         Ok(files)
     }
 
-    fn add(&self, ticket: Ticket, bytes: u64, error: &io::Error) {
-        if self.0.lock().insert(ticket.id, bytes).is_none() {
-            tracing::warn!(%error, partition = %ticket.partition, "a parked file does not count as a copy");
+    fn add(&self, name: ParkedName, bytes: u64, error: &io::Error) {
+        if self.0.lock().insert(name, bytes).is_none() {
+            tracing::warn!(%error, partition = %name.ticket.partition, "a parked file does not count as a copy");
         }
     }
 
     fn check_all(&self, disk: &dyn Disk) -> io::Result<()> {
         let files = list(disk)?;
-        self.0.lock().retain(|id, _| files.iter().any(|(ticket, _)| ticket.id == *id));
-        for (ticket, _) in files {
-            let (upgraded, bytes) = (upgrade(disk, ticket), size(disk, ticket));
-            match upgraded.and_then(|()| verify(disk, &path(ticket))) {
-                Ok(()) => _ = self.0.lock().remove(&ticket.id),
-                Err(error) => self.add(ticket, bytes, &error),
+        self.0.lock().retain(|id, _| files.iter().any(|(name, _)| name == id));
+        for (name, _) in files {
+            let upgraded = upgrade(disk, name);
+            let name = *upgraded.as_ref().unwrap_or(&name);
+            let bytes = size(disk, name);
+            match upgraded.and_then(|_| verify(disk, &path(name))) {
+                Ok(()) => _ = self.0.lock().remove(&name),
+                Err(error) => self.add(name, bytes, &error),
             }
         }
         Ok(())
@@ -250,29 +273,29 @@ fn verify(disk: &dyn Disk, path: &str) -> io::Result<()> {
     is_sound(&*disk.open(path)?)?.then_some(()).ok_or_else(|| io::Error::other("it is unfinished or damaged"))
 }
 
-fn size(disk: &dyn Disk, ticket: Ticket) -> u64 {
-    open(disk, ticket).and_then(|file| file.size()).unwrap_or(0)
+fn size(disk: &dyn Disk, name: ParkedName) -> u64 {
+    open(disk, name).and_then(|file| file.size()).unwrap_or(0)
 }
 
 fn read(disk: &dyn Disk, call: ReadParked) -> io::Result<Option<Bytes>> {
-    match open(disk, call.ticket).and_then(|file| file.read_at(call.offset, call.length as usize)) {
+    match open(disk, call.name).and_then(|file| file.read_at(call.offset, call.length as usize)) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
         outcome => outcome.map(Some),
     }
 }
 
-fn list(disk: &dyn Disk) -> io::Result<Vec<(Ticket, u64)>> {
-    let sized = |ticket| (ticket, size(disk, ticket));
-    Ok(disk.list(FOLDER)?.iter().filter_map(|name| ticket_in(name)).map(sized).collect())
+fn list(disk: &dyn Disk) -> io::Result<Vec<(ParkedName, u64)>> {
+    let sized = |name| (name, size(disk, name));
+    Ok(disk.list(FOLDER)?.iter().filter_map(|file| parse_name(file)).map(sized).collect())
 }
 
 async fn remove_unneeded(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap>>) {
     loop {
         sleep(LOOK_EVERY).await;
-        for (ticket, _) in on_disk(env.clone(), list).await.unwrap_or_default() {
+        for (name, _) in on_disk(env.clone(), list).await.unwrap_or_default() {
             let map = map.borrow().clone();
-            if need(&map, ticket, &reliances(&rpc, &map, ticket).await) == Need::None
-                && let Err(error) = on_disk(env.clone(), move |disk| remove(disk, ticket)).await
+            if need(&map, name.ticket, &reliances(&rpc, &map, name.ticket).await) == Need::None
+                && let Err(error) = on_disk(env.clone(), move |disk| remove(disk, name)).await
             {
                 tracing::warn!(%error, "cannot remove a parked file");
             }
@@ -312,23 +335,21 @@ async fn survey(me: &Address, rpc: &Rpc, map: &ClusterMap) -> (Vec<Parked>, bool
 
     let mut copies = Vec::new();
     for (host, reply) in replies {
-        copies.extend(reply.into_iter().flatten().map(|(ticket, bytes)| (ticket, bytes, host.clone())));
+        copies.extend(reply.into_iter().flatten().map(|(name, bytes)| (name, bytes, host.clone())));
     }
-    copies.sort_by_key(|&(ticket, bytes, _)| (ticket.id, Reverse(bytes)));
+    copies.sort_by_key(|&(name, bytes, _)| (name.ticket, Reverse(bytes), name.variant));
     let disks_needed = placement::copies_needed(placement::voters(map).len());
     let mut files = Vec::<Parked>::new();
-    for (ticket, bytes, host) in copies {
-        match files.last_mut().filter(|file| file.ticket == ticket) {
-            Some(file) if file.bytes == bytes => file.hosts.push(host),
-            Some(_) => {}
-            None => {
-                files.push(Parked { ticket, bytes, hosts: vec![host], need: Need::None, is_at_risk: false })
-            }
+    for (name, bytes, host) in copies {
+        match files.last_mut().filter(|file| file.name.ticket == name.ticket) {
+            Some(file) if file.bytes > bytes => {}
+            Some(file) if file.name == name => file.hosts.push(host),
+            _ => files.push(Parked { name, bytes, hosts: vec![host], need: Need::None, is_at_risk: false }),
         }
     }
     for file in &mut files {
-        let replies = reliances(rpc, map, file.ticket).await;
-        file.need = need(map, file.ticket, &replies);
+        let replies = reliances(rpc, map, file.name.ticket).await;
+        file.need = need(map, file.name.ticket, &replies);
         file.is_at_risk =
             file.need != Need::None && file.bytes > 0 && file.hosts.len() + whole(&replies) < disks_needed;
     }
@@ -350,8 +371,8 @@ async fn copy_needed(env: Env, me: Address, rpc: Rpc, found: watch::Receiver<Vec
                 continue;
             }
             for host in &file.hosts {
-                let Err(error) = copy(&env, &rpc, host, file.ticket, file.bytes).await else {
-                    unsound.0.lock().remove(&file.ticket.id);
+                let Err(error) = copy(&env, &rpc, host, file.name, file.bytes).await else {
+                    unsound.0.lock().remove(&file.name);
                     break;
                 };
                 tracing::warn!(%error, from = %host, "cannot copy a parked file");
@@ -362,20 +383,19 @@ async fn copy_needed(env: Env, me: Address, rpc: Rpc, found: watch::Receiver<Vec
     }
 }
 
-async fn copy(env: &Env, rpc: &Rpc, host: &Address, ticket: Ticket, bytes: u64) -> Result<(), Refusal> {
+async fn copy(env: &Env, rpc: &Rpc, host: &Address, name: ParkedName, bytes: u64) -> Result<(), Refusal> {
     for offset in (0..bytes).step_by(PIECE_BYTES as usize) {
-        let call = ReadParked { ticket, offset, length: PIECE_BYTES.min(bytes - offset) as u32 };
+        let call = ReadParked { name, offset, length: PIECE_BYTES.min(bytes - offset) as u32 };
         let reply = rpc.transfer(host, &call, Instant::now() + PIECE_TIME).await;
         let piece = reply.map_err(|error| Refusal::NotReady(error.to_string()))?;
         let piece = piece.ok_or_else(|| Refusal::NotReady("the host no longer has it".into()))?;
         let later_bytes = bytes - offset - piece.len() as u64;
-        let call = ParkPiece { ticket, offset, piece, later_bytes };
+        let call = ParkPiece { ticket: name.ticket, offset, piece, later_bytes };
         on_disk(env.clone(), move |disk| append(disk, DRAFT, &call)).await?;
     }
     on_disk(env.clone(), move |disk| {
         verify(disk, DRAFT)?;
-        disk.rename(DRAFT, &path(ticket))?;
-        disk.remove(&earlier_path(ticket))?;
+        disk.rename(DRAFT, &path(name))?;
         disk.sync_dir(FOLDER)
     })
     .await

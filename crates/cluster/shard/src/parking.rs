@@ -27,7 +27,7 @@ use tidemark_store::{FOLDER, Replacement, Store, StoreError};
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Member, NodeState, Role},
-    parking::{GetParkingRoom, ParkPiece, ReadParked, Ticket},
+    parking::{GetParkingRoom, ListVariants, ParkPiece, ParkedName, ReadParked, Ticket},
 };
 use tokio::time::{Instant, sleep};
 
@@ -182,9 +182,29 @@ impl Parked {
     }
 
     async fn read(&self, shard: &Shard, host: &Address, piece: u64) -> Result<Vec<u8>, ParkingError> {
+        match self.read_from(shard, host, self.ticket.into(), piece).await {
+            Err(ParkingError::Lost) => {}
+            outcome => return outcome,
+        }
+        let names = shard.rpc.call(host, &ListVariants(self.ticket), Instant::now() + PIECE_TIME).await?;
+        for name in names.into_iter().filter(|name| name.variant.is_some()) {
+            match self.read_from(shard, host, name, piece).await {
+                Err(ParkingError::Lost) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(ParkingError::Lost)
+    }
+
+    async fn read_from(
+        &self,
+        shard: &Shard,
+        host: &Address,
+        name: ParkedName,
+        piece: u64,
+    ) -> Result<Vec<u8>, ParkingError> {
         let offset = self.offset_of(piece);
-        let call =
-            ReadParked { ticket: self.ticket, offset, length: (self.offset_of(piece + 1) - offset) as u32 };
+        let call = ReadParked { name, offset, length: (self.offset_of(piece + 1) - offset) as u32 };
         let reply = shard.rpc.transfer(host, &call, Instant::now() + PIECE_TIME).await?;
         let (key, nonce) = self.cipher(piece);
         let decrypt = move || {

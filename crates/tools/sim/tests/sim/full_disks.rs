@@ -506,6 +506,34 @@ async fn a_file_that_was_parked_without_a_checksum_is_still_copied_and_fetched()
 }
 
 #[tokio::test(start_paused = true)]
+async fn damage_to_a_file_that_was_parked_without_a_checksum_never_replaces_a_sound_copy() {
+    for damaged in [1, 2] {
+        let (cluster, client, shard) = lone_replica_in_the_swap(0).await;
+        let logs = cluster.with_role(Role::Log);
+        let is_copied = async || (hosts(&cluster) == logs).then_some(()).ok_or("uncopied");
+        within(seconds(30), is_copied).await.unwrap();
+        for (place, log) in logs.iter().enumerate() {
+            cluster.cut_power(log);
+            let mut image = cluster.bed.disk(log).snapshot();
+            let path = image.keys().find(|path| path.starts_with("parked/")).unwrap().clone();
+            let mut bytes = image.remove(&path).unwrap();
+            bytes.truncate(bytes.len() - 4);
+            bytes[0] ^= u8::from(place < damaged);
+            image.insert(path.strip_suffix(".checked").unwrap().into(), bytes);
+            cluster.bed.disk(log).restore(&image);
+        }
+        logs.iter().for_each(|log| cluster.boot(log));
+        return_with(&cluster, &logs[0], |_, _| {}).await;
+        for log in logs.iter().rev() {
+            return_with(&cluster, log, |image, _| image.clear()).await;
+        }
+        cluster.boot(&shard);
+        until_erased(&client).await;
+        assert_erased_and_whole(&cluster, &client).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unreadable_last_copy_of_a_parked_file_holds_no_log_node_back_and_is_copied_once_it_reads() {
     let (cluster, client, shard) = lone_replica_in_the_swap(0).await;
     let logs = cluster.with_role(Role::Log);
