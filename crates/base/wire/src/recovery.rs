@@ -59,6 +59,16 @@ impl Call for GetLacks {
     type Reply = PerIndex<Option<Lack>>;
 }
 
+/// Asks a shard whether it has a copy that may hold writes which the log has lost, and which the shards that will answer
+/// for those slots may lack.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwesHandover;
+
+impl Call for OwesHandover {
+    const METHOD: u16 = 447;
+    type Reply = bool;
+}
+
 /// The state of a replica at the point where it could follow the log no further. Replicas with one basis have the
 /// same contents, and still have once they are past the recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

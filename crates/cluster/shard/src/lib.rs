@@ -71,9 +71,11 @@ pub async fn run(
         erasure,
         health,
         parked,
+        debts: recovery::Debts::default(),
         replica,
     });
     erasure::add_routes(&router, &shard);
+    recovery::add_routes(&router, &shard);
     serve::add_routes(&router, &shard);
     Ok(recovery::run(&shard).await?)
 }

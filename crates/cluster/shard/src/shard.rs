@@ -15,7 +15,7 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
-use crate::{erasure::Duty, health::Health, replica::Replica, usage::Meter};
+use crate::{erasure::Duty, health::Health, recovery::Debts, replica::Replica, usage::Meter};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShardConfig {
@@ -35,6 +35,7 @@ pub(crate) struct Shard {
     pub meter: Meter,
     pub erasure: Duty,
     pub health: Health,
+    pub debts: Debts,
     /// The file that the shard is parking or fetching back, which its hosts must keep.
     pub parked: Mutex<Option<Ticket>>,
     /// The open store, or why there is none.

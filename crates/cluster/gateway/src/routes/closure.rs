@@ -3,9 +3,16 @@
 //! Only the routes that show content refuse, and new holds.
 //! Writes, rules and seals by filter are how the seals come back.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use tidemark_api::{ApiError, Closed, OpenRequest};
 use tidemark_core::{Closure, ReadTerms, WholeThrough};
-use tokio::time::Instant;
+use tidemark_wire::{
+    map::{Member, NodeState, Role},
+    recovery::OwesHandover,
+};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     audit::Audit,
@@ -21,6 +28,10 @@ const CATCHING_UP: &str = "the cluster is closed until its keyword writers have 
     that they deliver may have revisions which a past seal by filter covered. It opens by itself once their watermarks \
     are current. If they send none, or the status still lists `restored-backup` or `forced-recovery` among them, an \
     admin runs `tidemark open` when they have finished";
+
+/// Enough for the replicas to pass a recovery that has only just been forced.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
+const HANDOVER_POLL: Duration = Duration::from_millis(250);
 
 pub(super) fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed {
     let lost = whole.map_or_else(String::new, |whole| {
@@ -87,6 +98,7 @@ impl Gateway {
                 Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
                 Some(Closure::SealsMayBeLost(closed) | Closure::CatchingUp(closed)) if closed <= since => {
+                    wait_for_handovers(self.services()?).await?;
                     // A rule's sweep waits until the rule is confirmed, which may have been a moment ago.
                     if self.finish_sweeps().await?.unswept > 0 {
                         return Err(unavailable("seals by filter are still being swept; try again"));
@@ -100,5 +112,29 @@ impl Gateway {
             }
         };
         audit.around(open, |outcome| (*outcome).into()).await.map(drop)
+    }
+}
+
+/// Fails unless every running shard says that it has given back what only it holds, which may be deletes and veils.
+async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<(), ApiError> {
+    let began = Instant::now();
+    loop {
+        let map = map.borrow().clone();
+        let may_owe = async |shard: &Member| {
+            let owes = rpc.call(&shard.address, &OwesHandover, Instant::now() + READ_TIMEOUT).await;
+            owes.unwrap_or(true).then(|| shard.address.to_string())
+        };
+        let running = map.with_role(Role::Shard).filter(|shard| shard.state != NodeState::Down);
+        let owing = Vec::from_iter(join_all(running.map(may_owe)).await.into_iter().flatten());
+        if owing.is_empty() {
+            return Ok(());
+        } else if began.elapsed() >= HANDOVER_PATIENCE {
+            return Err(unavailable(format!(
+                "these shards may hold lost seals that they have yet to give back to the log: {}. Try again once they \
+                 are ready; their logs say what they wait for",
+                owing.join(", ")
+            )));
+        }
+        sleep(HANDOVER_POLL).await;
     }
 }

@@ -20,7 +20,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use tidemark_core::{Commits, Index, Partition, SlotRange};
+use tidemark_core::{Partition, SlotRange};
 use tidemark_env::Disk;
 use tidemark_store::{Shelf, StoreError};
 use tidemark_wire::{
@@ -30,16 +30,14 @@ use tidemark_wire::{
 };
 use tokio::{
     sync::{Mutex, MutexGuard, Notify, futures::Notified},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
-use super::{kept, refill};
-use crate::{
-    health::Task,
-    replica::{Ended, Replica},
-    room::Needs,
-    shard::Shard,
+use super::{
+    debts::{self, Debt, is_damage},
+    kept, refill,
 };
+use crate::{health::Task, replica::Replica, room::Needs, shard::Shard};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -48,18 +46,6 @@ const CALL_TIME: Duration = Duration::from_secs(1);
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
 /// Opening a store is dear, so a kept copy that could not be erased or hand over is left alone for this long.
 const OPEN_AGAIN_AFTER: Duration = Duration::from_secs(30);
-/// For a barrier and a call to each leader, between distant sites too.
-const REVIEW_TIME: Duration = Duration::from_secs(5);
-
-/// What a kept copy owes the log before it may go.
-#[derive(PartialEq)]
-enum Debt {
-    None,
-    /// For the recoveries up to those that resumed at these commits.
-    Handover(Partition, Commits),
-    /// The log or the disk did not answer.
-    Unknown,
-}
 
 pub(super) struct Custody<'a> {
     shard: &'a Shard,
@@ -69,8 +55,6 @@ pub(super) struct Custody<'a> {
     kept_is_open: Mutex<()>,
     /// Asks for the open kept copy to be closed.
     kept_is_wanted: Notify,
-    /// Where the indexes had last resumed when each kept copy handed over.
-    handed_over: parking_lot::Mutex<BTreeMap<SlotRange, Commits>>,
 }
 
 impl<'a> Custody<'a> {
@@ -96,7 +80,6 @@ impl<'a> Custody<'a> {
             shelf: Mutex::new(shelf),
             kept_is_open: Mutex::new(()),
             kept_is_wanted: Notify::new(),
-            handed_over: Default::default(),
         })
     }
 
@@ -126,7 +109,7 @@ impl<'a> Custody<'a> {
         if shelf.kept.contains(&slots) {
             self.close_kept_copy().await;
         }
-        self.handed_over.lock().remove(&slots);
+        self.shard.debts.handed_over.lock().remove(&slots);
         let switch = move |disk: &dyn Disk| Shelf::switch_to(disk, slots).and_then(|()| Shelf::read(disk));
         *shelf = Shelf { in_use: Some(slots), ..until_done(self.shard, switch).await? };
         report_copies(self.shard, &shelf).await;
@@ -175,7 +158,7 @@ impl<'a> Custody<'a> {
                 if !is_replaced {
                     replaced_since.remove(&slots);
                 } else if replaced_since.entry(slots).or_insert_with(Instant::now).elapsed() >= DISCARD_AFTER
-                    && self.debt(slots).await == Debt::None
+                    && debts::of_kept_copy(self.shard, slots).await == Debt::None
                     && self.discard(slots).await.is_ok()
                 {
                     tracing::info!(?slots, "removed a copy that other shards have replaced");
@@ -228,26 +211,11 @@ impl<'a> Custody<'a> {
     /// Whether a kept copy may be the last of some lost writes.
     pub async fn owes_handover(&self) -> bool {
         let kept = self.shelf.lock().await.kept.clone();
-        join_all(kept.into_iter().map(|slots| self.debt(slots))).await.iter().any(|debt| *debt != Debt::None)
-    }
-
-    async fn debt(&self, slots: SlotRange) -> Debt {
-        let Some(partition) = kept::name_of(self.shard, slots) else { return Debt::None };
-        let review = match timeout(REVIEW_TIME, kept::review(self.shard, partition, slots)).await {
-            Ok(Ok(review)) => review,
-            Ok(Err(ended)) if is_damage(&ended) => return Debt::None,
-            _ => return Debt::Unknown,
-        };
-        let may_have_lost_writes =
-            review.must_rejoin() || Index::ALL.iter().any(|&index| review.hidden_loss(index).is_some());
-        match may_have_lost_writes && self.handed_over.lock().get(&slots) != Some(&review.resumed()) {
-            true => Debt::Handover(partition, review.resumed()),
-            false => Debt::None,
-        }
+        debts::is_any_owed(self.shard, kept).await
     }
 
     async fn hand_over_if_owed(&self, slots: SlotRange) {
-        let Debt::Handover(partition, resumed) = self.debt(slots).await else { return };
+        let Debt::Handover(partition, resumed) = debts::of_kept_copy(self.shard, slots).await else { return };
         let Some((is_open, is_wanted)) = self.reserve_kept_copy(slots).await else { return };
         match kept::hand_over(self.shard, partition, slots, is_wanted).await {
             Err(reason) if !is_damage(&reason) => {
@@ -259,7 +227,7 @@ impl<'a> Custody<'a> {
                 if let Err(reason) = outcome {
                     tracing::warn!(%partition, %reason, "a kept copy is damaged, and hands nothing more over");
                 }
-                self.handed_over.lock().insert(slots, resumed);
+                self.shard.debts.handed_over.lock().insert(slots, resumed);
             }
         }
     }
@@ -334,7 +302,7 @@ impl<'a> Custody<'a> {
 
     /// Whether a kept copy can't follow the log: that is trimmed past it, or has lost commits that it has now handed over.
     async fn is_left_behind(&self, slots: SlotRange) -> bool {
-        if self.handed_over.lock().contains_key(&slots) {
+        if self.shard.debts.handed_over.lock().contains_key(&slots) {
             return true;
         }
         let Some(kept_after) = refill::positions(self.shard, |log| log.kept.after).await else {
@@ -368,13 +336,6 @@ async fn report_copies(shard: &Shard, shelf: &Shelf) {
     let shelf = shelf.clone();
     let served = shard.on_disk(move |disk| served::copies(disk, &shelf)).await;
     shard.membership.update_report(|report| (report.disk.copies, report.disk.served) = (copies, served));
-}
-
-fn is_damage(ended: &Ended) -> bool {
-    matches!(
-        ended,
-        Ended::Unreadable { .. } | Ended::Store(StoreError::Damaged { .. } | StoreError::Mismatch(_))
-    )
 }
 
 fn partition_of(shard: &Shard, slots: SlotRange) -> Option<Partition> {

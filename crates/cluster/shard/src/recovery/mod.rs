@@ -7,6 +7,7 @@
 
 mod courier;
 mod custody;
+mod debts;
 mod handover;
 mod kept;
 mod parcels;
@@ -15,6 +16,7 @@ mod refill;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use custody::Custody;
+pub(crate) use debts::{Debts, add_routes};
 use futures::{
     FutureExt,
     future::{select_all, try_join},
@@ -74,6 +76,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             Some(partition) => partition,
             None => wait_for_partition(shard, custody).await,
         };
+        shard.debts.set_store_spent(false);
         custody.claim_unless_served(partition).await;
         stand_down(shard, "the shard is opening its files".into());
         let slots = shard.map().slots(partition);
@@ -116,6 +119,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
                 | Ended::Store(StoreError::Io { .. } | StoreError::FailedRead { .. })
         );
         unsettled = keeps_files.then_some(partition);
+        shard.debts.set_store_spent(!keeps_files);
         match ended {
             Ended::Reassigned | Ended::Recovered | Ended::Rejoined => {}
             Ended::Replacing(swap, goal) => {
@@ -186,14 +190,15 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> Partition {
         // It opens no store, and so can't rewrite files that an erasure has missed. It is not ready until they are gone.
         let has_files = custody.has_files().await;
         let is_overdue = has_files && erasure::has_missed_one(shard).await;
-        let is_obsolete = custody.has_obsolete_store().await;
-        // A draining spare that is ready shows as drained, and its disk may then be thrown away.
-        let is_draining = shard.map().member(&shard.address).is_some_and(|me| me.draining);
-        let is_needed = is_draining && (is_obsolete || custody.owes_handover().await);
-        shard.report(Report { ready: !is_overdue && !is_needed, ..Report::default() });
-        if shard.partition().is_none() && (is_overdue || is_obsolete || shard.erasure.has_turn()) {
+        let must_go = is_overdue || custody.has_obsolete_store().await || shard.erasure.has_turn();
+        if must_go && shard.partition().is_none() {
             custody.put_away().await;
         }
+        let is_obsolete = custody.has_obsolete_store().await;
+        shard.debts.set_store_spent(!is_obsolete);
+        // Once it is ready, an operator may open the cluster, or throw away its disk if it is draining.
+        let is_needed = is_obsolete || custody.owes_handover().await;
+        shard.report(Report { ready: !is_overdue && !is_needed, ..Report::default() });
         sleep(if has_files { 5 * PAUSE } else { PAUSE }).await;
     }
 }
