@@ -11,10 +11,10 @@ The cancel made the map switch to the empty children. Only serving partitions of
 
 ## Fix
 With [the note that a child has served](cancel-switches-to-empty-partitions.md), the map no longer switches to an empty child.
-A retiring parent still offers no basis. That matters if a child loses all its disks between the switch and the retirement, and a recovery is forced then too.
+If a child loses its disks after a true switch, [the retiring parent offers its basis](retiring-parent-offers-no-basis.md).
 
 ## Test
-`splits::a_cancelled_split_stays_cancelled_although_its_parent_is_away`, in the simulation. It covers the switch, without the recovery.
+`splits::a_cancelled_split_stays_cancelled_although_its_parent_is_away`, in the simulation. `splits::a_split_can_be_cancelled_after_a_recovery_that_its_parent_missed` has the recovery too.
 
 ## Cost
 None beyond that note's.

@@ -81,10 +81,17 @@ async fn stranded(rpc: &Rpc, map: &ClusterMap, terms: &ReadTerms) -> Vec<Positio
         let applied = rpc.call(shard, &GetProgress, deadline).await.ok()?.applied.map(|stamp| stamp.commit);
         Some(Position { applied, lacks: rpc.call(shard, &GetLacks, deadline).await.ok()? })
     };
+    let ask_all = async |partition| {
+        let answers = join_all(map.holders(partition).map(|replica| ask(&replica.address))).await;
+        Vec::from_iter(answers.into_iter().flatten())
+    };
     let is_past = |it: &Position| it.applied.reaches(&resumed) && it.lacks_nothing();
     let behind = async |partition| {
-        let answers = join_all(map.replicas(partition).map(|replica| ask(&replica.address))).await;
-        let mut positions = Vec::from_iter(answers.into_iter().flatten());
+        let mut positions = ask_all(partition).await;
+        // A split's child with no copy goes on from its retiring parent.
+        if let Some(parent) = map.partitionings().parent(partition).filter(|_| positions.is_empty()) {
+            positions = ask_all(parent).await;
+        }
         if positions.iter().any(is_past) {
             positions.clear();
         } else if positions.iter().any(Position::lacks_nothing) {
@@ -93,5 +100,5 @@ async fn stranded(rpc: &Rpc, map: &ClusterMap, terms: &ReadTerms) -> Vec<Positio
         }
         positions
     };
-    join_all((0..map.settings.partitions).map(behind)).await.into_iter().flatten().collect()
+    join_all(map.serving().partitions().map(behind)).await.into_iter().flatten().collect()
 }

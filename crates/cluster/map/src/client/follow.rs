@@ -1,10 +1,12 @@
 //! Keeps the node's copy of the map current, by long polls that bring only what changed.
 
+mod cancels;
+
 use std::{sync::Arc, time::Duration};
 
 use tidemark_wire::{
     Address,
-    map::{ClusterMap, MapUpdate, WatchMap},
+    map::{ClusterMap, MapUpdate, Role, WatchMap},
 };
 use tokio::{
     sync::watch,
@@ -13,6 +15,7 @@ use tokio::{
 
 use super::{JoinError, Shared, membership::Membership};
 use crate::checksum;
+use cancels::Cancels;
 
 /// Also bounds how long a voter that has been cut off from the others can leave this node's map stale.
 const POLL_WAIT_MS: u32 = 3000;
@@ -29,7 +32,11 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
     // Until a heartbeat has been answered there may be no cluster, and nothing to ask for.
     let _ = shared.leader_version.subscribe().wait_for(Option::is_some).await;
     let mut has_been_ready = false;
+    let mut cancels = Cancels::default();
     loop {
+        if let Some(map) = base.as_ref().filter(|_| shared.me.role == Role::Shard) {
+            cancels.review(shared, map, base_era).await;
+        }
         if !has_been_ready && published.is_some() && shared.report.lock().ready {
             has_been_ready = true;
             let membership = shared.membership.lock().clone().expect("joining has saved it");

@@ -244,8 +244,19 @@ impl Layout<'_> {
     fn can_rescue(&self, donor: usize, replica: &Replica, short: usize) -> bool {
         replica.can_move
             && self.partitions[short].staying.len() < self.roster.settings.copies_needed()
-            && self.partitions[donor].can_do_without(&self.roster.settings, replica)
+            && (self.partitions[donor].can_do_without(&self.roster.settings, replica)
+                || self.is_last_resort(donor))
             && self.has_room(replica, short, 0)
+    }
+
+    /// Whether `donor` is a retiring parent with no third shard, and every child has a replica that needs it no more.
+    /// It waits for the children's second copies, so it would never retire if only its own shards can make those.
+    fn is_last_resort(&self, donor: usize) -> bool {
+        let donor = &self.partitions[donor];
+        let mut children = self.partitions.iter().filter(|it| it.duty == Duty::Serving);
+        donor.duty == Duty::Retiring
+            && donor.count(|replica| replica.is_ready) <= self.roster.settings.copies_needed()
+            && children.all(|child| child.count(|replica| replica.is_settled) > 0)
     }
 
     /// A shard with no partition shows as drained, so it keeps its own until no copy on its disk is needed.

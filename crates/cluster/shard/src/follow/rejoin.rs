@@ -8,7 +8,9 @@
 //! Replicas with the chosen basis then apply the rest of the surviving commits, without the lost batches, and the
 //! commit at which the log resumed. The others hand over what only they have, and copy one of those.
 //!
-//! During a split only the serving partitions offer. A child goes by its parent's basis, and a retiring parent waits to be let go.
+//! The sequencer takes one basis for any slot, so during a split it is the parent's or its children's. A filling child goes by
+//! its parent's. Once children serve, they offer their own if each of them has a copy. Otherwise the retiring parent
+//! offers, since it must fill the one that has none.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -16,7 +18,7 @@ use futures::{
     FutureExt,
     future::{join_all, select_all, try_join_all},
 };
-use tidemark_core::{CommitStamp, Commits, Index, PerIndex, record::Record};
+use tidemark_core::{CommitStamp, Commits, Index, Partition, PerIndex, record::Record};
 use tidemark_env::{
     Lane,
     state_file::{self, StateFileError},
@@ -182,12 +184,20 @@ async fn own_basis(
 async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, own: Basis) -> Basis {
     let store = replica.store.clone();
     let highest = shard.env.run(Lane::Heavy, move || store.highest_stamps()).await;
-    let began = Instant::now();
+    let (began, mut has_warned) = (Instant::now(), false);
     loop {
         if let Some(chosen) = keyword.recoveries().await.basis.filter(|it| it.resumed.reaches(&own.resumed)) {
             return chosen;
         }
-        if shard.map().serving().has(replica.partition)
+        let turn = turn(shard, replica.partition).await;
+        let is_late = began.elapsed() >= PEER_PATIENCE;
+        if turn == Turn::OfParent && is_late && !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(
+                "a new partition of the split has no copy that is up, so this one waits for the old partition. Start the \
+                 shards of either, or forget those of the old one if they are lost for good"
+            );
+        }
+        if (turn == Turn::Own || turn == Turn::ForChildren && is_late)
             && began.elapsed() >= patience_for_peers(shard, replica).await
             && shard
                 .log
@@ -195,9 +205,45 @@ async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, ow
                 .await
                 .is_ok()
         {
+            // A parent's offer is saved but not taken if a child was first, and must not flood the log.
+            if turn == Turn::ForChildren
+                && keyword.recoveries().await.basis.is_none_or(|it| it.resumed != own.resumed)
+            {
+                sleep(PEER_PATIENCE).await;
+            }
             continue;
         }
         sleep(PAUSE).await;
+    }
+}
+
+/// Who is to offer a basis for a partition's slots.
+#[derive(PartialEq)]
+enum Turn {
+    Own,
+    /// It is a retiring parent, and one of its children has no copy.
+    ForChildren,
+    /// It is another child of such a parent.
+    OfParent,
+    OfServing,
+}
+
+async fn turn(shard: &Shard, partition: Partition) -> Turn {
+    let (map, deadline) = (shard.map(), Instant::now() + CALL_TIME);
+    let is_open = async |child: Partition| {
+        let calls = map.holders(child).map(|holder| shard.rpc.call(&holder.address, &GetProgress, deadline));
+        child == partition || join_all(calls).await.iter().any(Result::is_ok)
+    };
+    let parent = map.partitionings().retiring().and_then(|it| it.overlapping(partition).next());
+    let needs_parent = match parent.filter(|&parent| map.holders(parent).next().is_some()) {
+        Some(parent) => join_all(map.serving().overlapping(parent).map(is_open)).await.contains(&false),
+        None => false,
+    };
+    match (map.serving().has(partition), needs_parent) {
+        (true, false) => Turn::Own,
+        (true, true) => Turn::OfParent,
+        (false, true) => Turn::ForChildren,
+        (false, false) => Turn::OfServing,
     }
 }
 

@@ -9,6 +9,7 @@ use tidemark_env::Disk;
 use tidemark_log::{LogClient, Submission};
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_text::Rules;
+use tidemark_wire::{Address, map::NodeState};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -132,5 +133,79 @@ async fn children_get_the_new_words_from_a_parent_that_was_away_during_the_job()
     cluster.begin_split(2).await.unwrap();
     cluster.boot(&shards[1]);
     assert_eq!(cluster.until_split_ends().await.unwrap(), 2);
+    assert_repeats(&client, &query(), &answer).await;
+}
+
+async fn until_children_are_ready(cluster: &Cluster, count: usize) -> Vec<Address> {
+    let ready = async || {
+        let mut members = cluster.map().await.unwrap().members;
+        members.retain(|it| it.state == NodeState::Ready && it.partition.is_some_and(|it| it.factor == 2));
+        let ready = Vec::from_iter(members.into_iter().map(|it| it.address));
+        Some(ready).filter(|it| it.len() == count).ok_or("the children are not ready")
+    };
+    within(seconds(20), ready).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_lends_its_files_although_it_applies_no_new_commit() {
+    let (cluster, _) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    for shard in replicas(&cluster, 0).await {
+        cluster.delay_applying(&shard, Index::Keyword, seconds(60));
+    }
+    sleep(seconds(80)).await;
+    cluster.add_shards_for(2, true).await.unwrap();
+    cluster.begin_split(2).await.unwrap();
+    until_children_are_ready(&cluster, 4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_child_that_returns_in_the_next_split_follows_its_parents_directives() {
+    const OLD: u64 = 300;
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let before = cluster.all();
+    cluster.add_shards_for(2, true).await.unwrap();
+    let spares = Vec::from_iter(cluster.all().into_iter().filter(|it| !before.contains(it)));
+    sleep(seconds(10)).await;
+    // Without this one, the split can't switch.
+    cluster.kill(&spares[0]);
+    cluster.begin_split(2).await.unwrap();
+    let children = until_children_are_ready(&cluster, 3).await;
+    put_old_filings(&cluster, &client, OLD).await;
+    sleep(seconds(10)).await;
+    children.iter().for_each(|child| cluster.kill(child));
+    cluster.cancel_split(1).await.unwrap();
+    sleep(seconds(10)).await;
+    let answer = client.search(query()).await.unwrap();
+    assert_eq!(answer.total, Some(OLD));
+    let hold = HoldRequest { at: Some(answer.at()), ttl_seconds: 3600, ..HoldRequest::default() };
+    client.place_hold(hold).await.unwrap();
+
+    // They begin the next split before their copies are removed.
+    spares.iter().for_each(|spare| cluster.boot(spare));
+    cluster.begin_split(2).await.unwrap();
+    assert_eq!(cluster.until_split_ends().await.unwrap(), 2);
+    assert_repeats(&client, &query(), &answer).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_split_in_the_middle_of_the_job_keeps_a_holds_bits_and_the_children_finish_it() {
+    const OLD: u64 = 7000;
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    for shard in replicas(&cluster, 0).await {
+        cluster.delay_applying(&shard, Index::Keyword, seconds(2));
+    }
+    cluster.add_shards_for(2, true).await.unwrap();
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    put_old_filings(&cluster, &client, OLD).await;
+    sleep(seconds(8)).await;
+    cluster.begin_split(2).await.unwrap();
+    let answer = client.search(query()).await.unwrap();
+    assert!((1..OLD).contains(&answer.total.unwrap()), "the split missed the job: {:?}", answer.total);
+    let hold = HoldRequest { at: Some(answer.at()), ttl_seconds: 3600, ..HoldRequest::default() };
+    client.place_hold(hold).await.unwrap();
+
+    assert_eq!(cluster.until_split_ends().await.unwrap(), 2);
+    until_none_is_left(&client).await;
+    assert_eq!(client.search(query()).await.unwrap().total, Some(OLD));
     assert_repeats(&client, &query(), &answer).await;
 }

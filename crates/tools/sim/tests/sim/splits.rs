@@ -2,9 +2,9 @@
 
 use std::{cell::Cell, collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
-use tidemark_api::{HoldRequest, SearchRequest, SearchResponse, Session};
+use tidemark_api::{HoldRequest, Op, SearchRequest, SearchResponse, Session};
 use tidemark_check::Gateway;
-use tidemark_core::{Index, Partition};
+use tidemark_core::{Index, Partition, Revision};
 use tidemark_env::Disk;
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Shape, block_on, filings, within};
@@ -127,7 +127,12 @@ impl Story {
 
     /// Goes on with one log node, and opens the cluster again.
     async fn force_recovery(&self, survivor: &Address) {
-        let Self { cluster, client, .. } = self;
+        self.force(survivor).await;
+        within(seconds(60), async || open(&self.client).await).await.unwrap();
+    }
+
+    async fn force(&self, survivor: &Address) {
+        let cluster = &self.cluster;
         let env = cluster.bed.env("recoverer:1");
         let survivors = std::slice::from_ref(survivor);
         let force = async || {
@@ -135,7 +140,6 @@ impl Story {
                 .await
         };
         within(seconds(60), force).await.unwrap();
-        within(seconds(60), async || open(client).await).await.unwrap();
     }
 }
 
@@ -379,5 +383,121 @@ fn children_hand_over_to_a_parent_that_a_recovery_chose_while_their_split_was_fo
         tokio::join!(story.force_recovery(&logs[0]), boot_late);
         story.until_map(has_switched).await;
         story.ends_with(4).await;
+    });
+}
+
+#[test]
+fn a_cluster_stays_closed_until_the_children_of_a_forgotten_split_have_handed_over() {
+    block_on(async {
+        let story = Story::begin(Shape { gateways: 1, ..one_partition() }).await;
+        let Story { cluster, client, .. } = &story;
+        let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        cluster.kill(&logs[0]);
+        sleep(seconds(10)).await;
+        story.begin_split(2, true).await;
+        let slow = holders(&story.until_map(has_switched).await, CHILD);
+        parents.iter().for_each(|parent| cluster.kill(parent));
+        for number in DELETED..FILINGS.end {
+            delete_through(client, number, 2).await;
+        }
+        sleep(seconds(10)).await;
+
+        logs[1..].iter().for_each(|log| cluster.retire(log));
+        cluster.all().iter().for_each(|node| cluster.kill(node));
+        for shard in &slow {
+            parents.iter().for_each(|parent| cluster.bed.network.cut(shard, parent));
+        }
+        cluster.all().iter().for_each(|node| cluster.boot(node));
+        story.force(&logs[0]).await;
+        story.until_map(|map| map.scattered_ready(PARENT).len() == 2).await;
+        sleep(seconds(10)).await;
+        let refusal = open(client).await.expect_err("it opened without the deletes").to_string();
+        assert!(slow.iter().all(|shard| refusal.contains(&**shard)), "{refusal}");
+        assert!(!slow.iter().any(|shard| cluster.is_ready(shard)));
+
+        cluster.bed.network.heal();
+        within(seconds(60), async || open(client).await).await.unwrap();
+        assert_eq!(count_held(client, FILINGS, Session::default()).await, 0);
+        cluster.until_healthy(seconds(60)).await.unwrap();
+    });
+}
+
+async fn delete_through(client: &Client, number: u64, revision: u64) {
+    write(client, Index::Keyword, Op::delete(filings::id(number), Revision(revision))).await.unwrap();
+}
+
+#[test]
+fn a_split_can_be_cancelled_after_a_recovery_that_its_parent_missed() {
+    block_on(async {
+        let story = Story::begin(one_partition()).await;
+        let cluster = &story.cluster;
+        let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        cluster.add_shards_for(2, true).await.unwrap();
+        sleep(seconds(3)).await;
+        parents.iter().for_each(|parent| cluster.kill(parent));
+        cluster.begin_split(2).await.unwrap();
+        sleep(seconds(5)).await;
+        logs[1..].iter().for_each(|log| cluster.retire(log));
+        story.force_recovery(&logs[0]).await;
+        sleep(seconds(35)).await;
+        cluster.cancel_split(1).await.unwrap();
+        sleep(seconds(5)).await;
+        parents.iter().for_each(|parent| cluster.boot(parent));
+        story.ends_with(1).await;
+    });
+}
+
+#[test]
+fn a_retiring_parent_fills_a_child_that_lost_its_disks_with_the_log() {
+    for is_parent_late in [false, true] {
+        block_on(async {
+            let story = Story::begin(one_partition()).await;
+            let cluster = &story.cluster;
+            let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+            story.begin_split(2, true).await;
+            let emptied = holders(&story.until_map(has_switched).await, CHILD);
+            sleep(seconds(1)).await;
+            logs[1..].iter().for_each(|log| cluster.retire(log));
+            let late = if is_parent_late { parents } else { Vec::new() };
+            emptied.iter().chain(&late).for_each(|shard| cluster.cut_power(shard));
+            story.force(&logs[0]).await;
+            sleep(seconds(5)).await;
+            for shard in &emptied {
+                cluster.bed.disk(shard).restore(&Default::default());
+                cluster.boot(shard);
+            }
+            sleep(seconds(60)).await;
+            late.iter().for_each(|shard| cluster.boot(shard));
+            within(seconds(120), async || open(&story.client).await).await.unwrap();
+            story.ends_with(2).await;
+        });
+    }
+}
+
+#[test]
+fn a_cancel_outlives_a_recovery_from_a_log_that_lacks_it() {
+    block_on(async {
+        let story = Story::begin(one_partition()).await;
+        let cluster = &story.cluster;
+        let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        cluster.add_shards_for(2, true).await.unwrap();
+        sleep(seconds(3)).await;
+        let spare = cluster.with_role(Role::Shard).into_iter().find(|it| !parents.contains(it)).unwrap();
+        cluster.kill(&spare);
+        cluster.begin_split(2).await.unwrap();
+        sleep(seconds(5)).await;
+        cluster.kill(&logs[0]);
+        sleep(seconds(5)).await;
+        cluster.cancel_split(1).await.unwrap();
+        sleep(seconds(10)).await;
+
+        logs[1..].iter().for_each(|log| cluster.retire(log));
+        cluster.all().iter().for_each(|node| cluster.kill(node));
+        cluster.all().iter().for_each(|node| cluster.boot(node));
+        story.force_recovery(&logs[0]).await;
+        story.ends_with(1).await;
+
+        cluster.begin_split(2).await.unwrap();
+        story.ends_with(2).await;
     });
 }

@@ -34,10 +34,13 @@ fn parents_stay_while_a_childs_second_copy_cannot_follow_the_log() {
         cluster.wait(60);
         assert_eq!(cluster.roster.partitionings().retiring().is_none(), may_retire, "it had saved {saved}");
 
-        cluster.start(Role::Shard, "c-spare");
-        cluster.wait(5);
         if !may_retire {
-            cluster.checkpoint("c-spare", "9.9.9");
+            let child = cluster.member(stopped).partition;
+            let successor = cluster.names(|it| it.partition == child && PARENTS.contains(&*it.address));
+            cluster.checkpoint(&successor, "1.1.1");
+            cluster.wait(5);
+            assert!(cluster.roster.partitionings().retiring().is_some());
+            cluster.checkpoint(&successor, "9.9.9");
             cluster.wait(1);
         }
         assert!(cluster.roster.partitionings().retiring().is_none());
@@ -105,9 +108,8 @@ fn a_retiring_parent_gives_its_third_shard_to_a_child_that_has_one_but_keeps_two
     assert_eq!(cluster.roster.splits.other, None);
 }
 
-/// A known issue. Only the former leader knew that the lost shard had saved enough, and the parent has no third to give.
+/// Only the former leader knew that the lost shard had saved enough, and the parent has no third to give.
 #[test]
-#[should_panic(expected = "the parents have not retired")]
 fn parents_retire_when_a_child_loses_one_of_two_shards_and_the_leader_changes() {
     let (mut cluster, children) = filling();
     cluster.checkpoint(PARENTS, "9.9.9");
