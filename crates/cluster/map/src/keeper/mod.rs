@@ -267,17 +267,23 @@ impl Keeper {
             .await
     }
 
-    async fn begin_split(self: Arc<Self>, request: BeginSplit, context: Context) -> Result<(), Refusal> {
+    fn check_heard_all(&self) -> Result<(), Refusal> {
         self.check_leading()?;
         let roster = self.read(|history| history.roster.clone())?;
         if !self.term.lock().as_ref().is_some_and(|term| term.seen.has_heard_all(&roster)) {
             return Err(Refusal::NotReady("waiting for the nodes to report".into()));
         }
+        Ok(())
+    }
+
+    async fn begin_split(self: Arc<Self>, request: BeginSplit, context: Context) -> Result<(), Refusal> {
+        self.check_heard_all()?;
         self.obey(context, |roster, seen| plan::splits::begin(roster, seen, request.partitions)).await
     }
 
     async fn cancel_split(self: Arc<Self>, request: CancelSplit, context: Context) -> Result<(), Refusal> {
-        self.obey(context, |roster, _| plan::splits::cancel(roster, request.partitions)).await
+        self.check_heard_all()?;
+        self.obey(context, |roster, seen| plan::splits::cancel(roster, seen, request.partitions)).await
     }
 
     async fn set_voter_count(

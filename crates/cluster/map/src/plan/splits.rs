@@ -78,11 +78,24 @@ pub(crate) fn begin(roster: &mut Roster, seen: &Observations, partitions: u16) -
 }
 
 /// Carries out an operator's decision to stay at this many partitions, or says why not.
-pub(crate) fn cancel(roster: &mut Roster, partitions: u16) -> Result<(), String> {
+pub(crate) fn cancel(roster: &mut Roster, seen: &Observations, partitions: u16) -> Result<(), String> {
     if roster.settings.partitions != partitions || roster.partitionings().retiring().is_some() {
         return Err(format!(
             "the split has switched to {} partitions, and can no longer be cancelled",
             roster.settings.partitions
+        ));
+    }
+    let (serving, copies) = (roster.partitionings().serving, Copies::count(roster, seen));
+    let is_replaced = |parent| {
+        let slots = serving.slots(parent);
+        let mut served = seen.recent().flat_map(|it| &it.report.disk.served);
+        !copies.has_ready(parent) && served.any(|&child| child != slots && slots.covers(child))
+    };
+    if let Some(parent) = serving.partitions().find(|&it| is_replaced(it)) {
+        return Err(format!(
+            "the split had switched before the map was set back, and can't be cancelled while the old partition {} has \
+             no ready replica",
+            parent.number
         ));
     }
     roster.set_splits(Splits { other: None, ..roster.splits });

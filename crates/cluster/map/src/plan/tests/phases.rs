@@ -1,7 +1,7 @@
 //! A split does not rely on children that could not stand alone.
 
 use super::*;
-use crate::plan::splits::begin;
+use crate::plan::splits::{begin, cancel};
 
 const PARENTS: &str = "a1 b1";
 
@@ -124,4 +124,23 @@ fn parents_retire_when_a_child_loses_one_of_two_shards_and_the_leader_changes() 
         cluster.settle();
     }
     assert!(cluster.roster.partitionings().retiring().is_none(), "the parents have not retired");
+}
+
+#[test]
+fn a_split_that_has_served_is_not_cancelled_on_a_map_that_was_set_back() {
+    let (mut cluster, children) = filling();
+    let earlier = cluster.roster.clone();
+    cluster.checkpoint(&children, "9.9.9");
+    cluster.wait(15);
+    assert_eq!((cluster.roster.settings.partitions, cluster.roster.splits.other), (2, None));
+    PARENTS.split(' ').for_each(|name| cluster.stop(name));
+    cluster.stop(children.split_once(' ').unwrap().0);
+
+    (cluster.roster, cluster.seen) = (earlier, Observations::default());
+    cluster.wait(5);
+    assert!(cluster.roster.partitionings().filling().is_some());
+    let refusal = cancel(&mut cluster.roster, &cluster.seen, 1).unwrap_err();
+    assert!(refusal.contains("had switched"), "{refusal}");
+    cluster.wait(40);
+    assert_eq!(cluster.roster.settings.partitions, 2);
 }
