@@ -117,11 +117,12 @@ fn parents_retire_when_a_child_loses_one_of_two_shards_and_the_leader_changes() 
     cluster.wait(1);
     assert!(cluster.roster.partitionings().retiring().is_some());
 
-    cluster.stop(children.split_once(' ').unwrap().0);
+    let (lost, others) = children.split_once(' ').unwrap();
+    cluster.stop(lost);
     cluster.seen = Observations::default();
     for _ in 0..3 {
         cluster.wait(60);
-        cluster.settle();
+        cluster.checkpoint(&format!("{PARENTS} {others}"), "9.9.9");
     }
     assert!(cluster.roster.partitionings().retiring().is_none(), "the parents have not retired");
 }
