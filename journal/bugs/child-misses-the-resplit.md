@@ -11,6 +11,7 @@ It lent a checkpoint from before the directives to resplit, and a child ignores 
 
 ## Fix
 A child asks the log for its newest keyword commit, once, and names that to the parent. The parent lends only when it has applied that commit, and has checkpointed every directive that it has applied.
+That [stalled a full parent](full-parent-never-lends.md), and gave way to [directives that name their filings](cancelled-child-misses-the-resplit.md).
 
 ## Test
 `resplit::children_get_the_new_words_from_a_parent_that_was_away_during_the_job`, in the simulation.

@@ -181,8 +181,6 @@ pub struct Report {
     /// The `elapsed_ms` of the commits that a shard has applied.
     pub applied_ms: PerIndex<u64>,
     pub documents: PerIndex<u64>,
-    /// A shard has filings that it must bring under the newest rules for words.
-    pub has_old_words: bool,
     /// The size of the store that a shard has open, or of a log node's batches.
     pub stored_bytes: u64,
     pub claim: Claim,

@@ -27,9 +27,6 @@ pub struct LendFiles {
     pub loan: u128,
     /// The peer's own, or a child's. A child has each file [cut](CutLentFile) before it reads it.
     pub slots: SlotRange,
-    /// From a child to its parent: a keyword commit that was the newest at some time since the split began. The child
-    /// can't carry out its parent's directives to resplit, so the files must have been through all up to this one.
-    pub resplit_through: Option<Commit>,
 }
 
 impl Call for LendFiles {

@@ -42,8 +42,8 @@ pub(crate) struct State {
     pub room: Room,
     /// As last counted, which is every second or so.
     pub documents_to_resplit: u64,
-    /// The last keyword commit with a directive to resplit that it has begun to apply since it opened.
-    pub last_resplit: Commit,
+    /// The last keyword commit with a directive that no child can carry out, of those that it has met since it opened.
+    pub children_start_at: Commit,
     /// The whole cluster's bytes in the dense batches that are sealed and not yet applied.
     pub waiting_dense_bytes: u64,
     /// Dense puts must wait for this replica's trainer.
@@ -102,7 +102,7 @@ impl Replica {
             owes_erasure: true,
             room: Room::default(),
             documents_to_resplit: store.documents_to_resplit(),
-            last_resplit: Commit::ZERO,
+            children_start_at: Commit::ZERO,
             waiting_dense_bytes: 0,
             awaits_cells: false,
             max_unsaved_bytes: PerIndex::from_fn(|_| MAX_UNSAVED_BYTES),

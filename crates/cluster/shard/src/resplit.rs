@@ -1,15 +1,15 @@
 //! Brings a partition's old keyword rows under the newest rules for words, a few at a time.
 //!
-//! The partition's first ready replica sends [`Resplit`] directives through the log for as long as such rows are left.
+//! The partition's first ready replica sends [directives](tidemark_store::Resplit) through the log for as long as such rows are left.
 //! It keeps no state, so another replica, or the same one after a crash, simply goes on. It does no harm if two
 //! replicas both think that the job is theirs.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_core::{Commit, Commits, Index, Partition};
+use tidemark_core::{Commit, Index, Partition};
+use tidemark_env::Lane;
 use tidemark_log::Submission;
-use tidemark_store::Resplit;
 use tidemark_wire::{
     Refusal,
     shard::{Room, WatchProgress},
@@ -37,14 +37,19 @@ pub(crate) async fn resplit(shard: &Shard, replica: &Replica) -> Ended {
         let left = count(replica);
         let has_job =
             replica.is_ready() && shard.ready_replicas(replica.partition).first() == Some(&shard.address);
-        // Children would not follow their parent's directives, nor the parent theirs.
+        // Children must catch up with their parents, and nobody checks their disks here.
         let is_splitting = shard.map().splits.other.is_some();
         if left == 0 || !has_job || is_splitting || !can_all_go_on(shard, replica.partition, last_step).await
         {
             sleep(PAUSE).await;
             continue;
         }
-        let directive = Resplit { slots: replica.slots, most_rows: STEP_ROWS, text_bytes: STEP_TEXT_BYTES };
+        let store = replica.store.clone();
+        let choose = move || store.next_resplit(STEP_ROWS, STEP_TEXT_BYTES);
+        let directive = match shard.env.run(Lane::Background, choose).await {
+            Ok(directive) => directive,
+            Err(error) => return error.into(),
+        };
         let submission = Submission { directives: vec![directive.encode()], ..Submission::default() };
         match shard.log.submit(Index::Keyword, submission, Instant::now() + SUBMIT_PATIENCE).await {
             Ok(stamp) => {
@@ -61,11 +66,10 @@ pub(crate) async fn resplit(shard: &Shard, replica: &Replica) -> Ended {
     }
 }
 
-/// Refuses unless the last checkpoint has been through every directive up to `commit`.
-pub(crate) async fn ensure_saved(replica: &Replica, commit: Commit) -> Result<(), Refusal> {
-    let wanted = Commits { keyword: commit, ..Commits::default() };
-    replica.reach(wanted, wanted, Instant::now() + PAUSE).await?;
-    if replica.store.checkpointed().keyword < replica.state().last_resplit {
+/// Refuses unless a child can follow the log from the last checkpoint of a ready replica. That has caught up since the
+/// upgrade, and so has met every directive of 0.4.0.
+pub(crate) fn ensure_saved(replica: &Replica) -> Result<(), Refusal> {
+    if replica.store.checkpointed().keyword < replica.state().children_start_at {
         return Err(Refusal::NotReady("the shard has yet to save the filings that it has resplit".into()));
     }
     Ok(())

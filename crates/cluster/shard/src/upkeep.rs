@@ -120,18 +120,11 @@ pub(crate) async fn attempt<T: Send + 'static>(
 /// Keeps the node's report current. Ends when the map gives the node another partition, or a read meets damage.
 pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
     let mut checkpointed = replica.store.checkpointed();
-    // A child starts from its parent's checkpoint, so old words count until that is rid of them too.
-    let mut old_words_until = Commit::ZERO;
     while shard.partition() == Some(replica.partition) {
         if let Err(error) = replica.store.ensure_sound() {
             return error.into();
         }
         let progress = replica.store.progress();
-        if replica.state().documents_to_resplit > 0 {
-            old_words_until = Commit::NEVER;
-        } else {
-            old_words_until = old_words_until.min(replica.store.applied().keyword);
-        }
         // A drain ends when two other replicas reach the trim point. This one's newer checkpoints would move
         // that point on, and could keep ahead of them for ever.
         if !has_successors(shard, replica.partition) {
@@ -143,7 +136,6 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
             checkpointed: Some(checkpointed),
             applied_ms: progress.applied.map(|stamp| stamp.elapsed_ms),
             documents: progress.documents,
-            has_old_words: checkpointed.keyword < old_words_until,
             stored_bytes: progress.disk_bytes,
             ..Report::default()
         });

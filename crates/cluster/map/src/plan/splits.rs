@@ -57,14 +57,6 @@ pub(crate) fn begin(roster: &mut Roster, seen: &Observations, partitions: u16) -
     } else if partitions <= present || partitions > SLOTS || !partitions.is_multiple_of(present) {
         return Err(format!("{present} partitions can be split only into a multiple of that, up to {SLOTS}"));
     }
-    // A child could not tell which of its rows a parent's directive to resplit means.
-    if seen.recent().any(|it| it.report.has_old_words) {
-        return Err(
-            "filings are still being brought under the newest rules for words; wait until `tidemark status` \
-                    shows none left"
-                .into(),
-        );
-    }
     let ShardsForSplit { needed, free } =
         ShardsForSplit::count(&roster.settings, roster.members(), partitions);
     if free < needed {

@@ -20,7 +20,7 @@ use tidemark_core::{
     record::{Changes, Record},
 };
 use tidemark_env::Lane;
-use tidemark_store::{Built, Decided, Store, StoreError, Tier};
+use tidemark_store::{Built, Decided, Resplitting, Store, StoreError, Tier};
 use tidemark_vector::filing_backlog;
 use tokio::{
     sync::{Mutex, Semaphore, mpsc},
@@ -53,7 +53,7 @@ fn cut(store: &Store, step: Step) -> Vec<(Step, usize)> {
     let mut parts: Vec<(Step, usize)> = Vec::new();
     for commit in step {
         let resplit = store.resplit_in(&commit.1);
-        let bytes = text_bytes(&commit.1) + resplit.map_or(0, |it| it.text_bytes as usize);
+        let bytes = text_bytes(&commit.1) + resplit.as_ref().map_or(0, Resplitting::text_bytes);
         match parts.last_mut() {
             Some((part, total)) if resplit.is_none() && (bytes == 0 || *total + bytes <= STEP_TEXT_BYTES) => {
                 part.push(commit);
@@ -144,8 +144,10 @@ impl Applier<'_> {
         let build = async {
             let (room, turn) = (&room, &turn);
             let decide = move |(step, bytes): (Step, usize)| async move {
-                if self.replica.store.resplit_in(&step[0].1).is_some() {
-                    self.replica.update(|state| state.last_resplit = step[0].0.stamp.commit);
+                if let Some(resplit) = self.replica.store.resplit_in(&step[0].1) {
+                    if matches!(resplit, Resplitting::Oldest { .. }) {
+                        self.replica.update(|state| state.children_start_at = step[0].0.stamp.commit);
+                    }
                     // All the room is free only once the steps before this one have been published.
                     drop(room.acquire_many(TEXT_BYTES_IN_HAND as u32).await);
                 }

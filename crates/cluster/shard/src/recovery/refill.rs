@@ -19,10 +19,7 @@ use tidemark_wire::{
     map::NodeState,
     replica::{CutLentFile, LendFiles, LentFile, ReadLentFile, ReturnFiles},
 };
-use tokio::{
-    sync::OnceCell,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 use crate::{follow::tree, health::Task, peers::loans::IDLE_LIMIT, shard::Shard};
 
@@ -46,8 +43,6 @@ const SMALL_LOG_BYTES: u64 = 4 << 20;
 enum CopyError {
     #[error(transparent)]
     Call(#[from] CallError),
-    #[error(transparent)]
-    Barrier(#[from] Refusal),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
@@ -86,8 +81,6 @@ async fn keep_trying(
     slots: SlotRange,
     unreadable: Option<&str>,
 ) -> Option<Address> {
-    // It is fixed at the first attempt, so that a parent which lags gets there.
-    let split_began_by = OnceCell::new();
     while shard.partition() == Some(partition) {
         if let Some(path) = unreadable.map(String::from)
             && shard.on_disk(move |disk| is_readable_or_gone(disk, &path)).await
@@ -99,7 +92,7 @@ async fn keep_trying(
             let peer = peers.swap_remove(shard.env.random() as usize % peers.len());
             let is_parent = shard.map().member(&peer).is_some_and(|it| it.partition != Some(partition));
             let copy = PeerCopy { shard, peer, is_parent, loan: shard.env.random_id() };
-            let outcome = copy.run(slots, &split_began_by).await;
+            let outcome = copy.run(slots).await;
             if matches!(outcome, Err(CopyError::Call(CallError::Refused(Refusal::Overloaded)))) {
                 *shard.replica.write() = Err("the shard is waiting for its turn to copy from a peer".into());
                 None
@@ -170,10 +163,6 @@ pub(super) async fn positions(shard: &Shard, of: fn(SequencerStatus) -> Commit) 
     Some(Commits { keyword, dense, token })
 }
 
-async fn newest_keyword_commit(shard: &Shard) -> Result<Commit, Refusal> {
-    Ok(shard.log.afresh().pass_barrier(Instant::now() + CALL_PATIENCE).await?.stamps.keyword.commit)
-}
-
 struct PeerCopy<'a> {
     shard: &'a Shard,
     peer: Address,
@@ -182,13 +171,9 @@ struct PeerCopy<'a> {
 }
 
 impl PeerCopy<'_> {
-    async fn run(&self, slots: SlotRange, split_began_by: &OnceCell<Commit>) -> Result<(), CopyError> {
+    async fn run(&self, slots: SlotRange) -> Result<(), CopyError> {
         let Self { shard, peer, loan, .. } = self;
-        let resplit_through = match self.is_parent {
-            true => Some(*split_began_by.get_or_try_init(|| newest_keyword_commit(shard)).await?),
-            false => None,
-        };
-        let request = LendFiles { loan: *loan, slots, resplit_through };
+        let request = LendFiles { loan: *loan, slots };
         let mut have: Vec<LentFile> = Vec::new();
         let mut last_took = None;
         let kept_after = || positions(shard, |log| log.kept.after);

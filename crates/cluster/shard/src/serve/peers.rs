@@ -18,8 +18,8 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         if !replica.slots.covers(request.slots) {
             return Err(Refusal::NotReady("the shard holds another partition".into()));
         }
-        if let Some(commit) = request.resplit_through {
-            resplit::ensure_saved(&replica, commit).await?;
+        if request.slots != replica.slots {
+            resplit::ensure_saved(&replica)?;
         }
         replica.loans.reserve(request.loan, replica.store.erased())?;
         let lend = move || {

@@ -6,7 +6,7 @@ mod resplit;
 use std::sync::Arc;
 
 pub use keyword::{Built, Decided};
-pub use resplit::Resplit;
+pub use resplit::{Resplit, Resplitting};
 use tidemark_core::{
     Commit, DocKey, Index,
     record::{Changes, Put, Record},

@@ -1,5 +1,7 @@
 //! Rows under earlier rules for words are split again, and nothing else about them changes.
 
+use std::sync::Arc;
+
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{DocKey, Index, PutStamp, SlotRange, View};
 use tidemark_env::MemoryDisk;
@@ -27,12 +29,24 @@ fn age_last_commit(history: &mut History) {
     }
 }
 
-fn direct_in_last_commit(history: &mut History, resplit: Resplit) {
+/// The directive of 0.4.0.
+struct Oldest {
+    slots: SlotRange,
+    most_rows: u32,
+    text_bytes: u32,
+}
+
+fn direct_in_last_commit(history: &mut History, Oldest { slots, most_rows, text_bytes }: Oldest) {
+    let directive = postcard::to_stdvec(&(3u32, slots, most_rows, text_bytes)).unwrap();
+    history.commits.keyword.last_mut().unwrap().1.directives.push(directive.into());
+}
+
+fn name_in_last_commit(history: &mut History, resplit: &Resplit) {
     history.commits.keyword.last_mut().unwrap().1.directives.push(resplit.encode());
 }
 
-fn rows(most_rows: u32) -> Resplit {
-    Resplit { slots: SlotRange::ALL, most_rows, text_bytes: u32::MAX }
+fn rows(most_rows: u32) -> Oldest {
+    Oldest { slots: SlotRange::ALL, most_rows, text_bytes: u32::MAX }
 }
 
 fn search() -> Search {
@@ -51,13 +65,13 @@ fn with_old_rows(count: u32) -> History {
 }
 
 #[test]
-fn a_directive_takes_no_more_than_it_says_and_only_in_its_own_partition() {
+fn a_directive_of_0_4_0_takes_no_more_than_it_says_and_only_in_its_own_partition() {
     let store = open(&MemoryDisk::new(0));
     let mut history = with_old_rows(10);
     for (resplit, left) in [
-        (Resplit { slots: SlotRange { start: 0, end: 7 }, ..rows(5) }, 10),
+        (Oldest { slots: SlotRange { start: 0, end: 7 }, ..rows(5) }, 10),
         (rows(3), 7),
-        (Resplit { text_bytes: 1, ..rows(5) }, 6),
+        (Oldest { text_bytes: 1, ..rows(5) }, 6),
         (rows(100), 0),
         (rows(100), 0),
     ] {
@@ -69,11 +83,42 @@ fn a_directive_takes_no_more_than_it_says_and_only_in_its_own_partition() {
     }
 }
 
+#[test]
+fn a_parent_and_its_children_carry_out_each_others_directives_however_late() {
+    let (parent, mut history) = (open(&MemoryDisk::new(0)), with_old_rows(20));
+    history.feed(&parent);
+    compact(&parent);
+    assert_eq!(parent.next_resplit(5, 1).unwrap().keys.len(), 1);
+    let children = [0, 1].map(|number| {
+        let slots = SlotRange::of_partition(number, 2);
+        let mut config = eager_config();
+        config.shape.slots = slots;
+        Store::open(Arc::new(child_of(&parent, slots)), config).unwrap()
+    });
+    let late = parent.next_resplit(7, u32::MAX).unwrap();
+    for (sender, left) in [(&parent, 13), (&children[1], 10), (&parent, 7)] {
+        history.commit(Index::Keyword, []);
+        name_in_last_commit(&mut history, &sender.next_resplit(3, u32::MAX).unwrap());
+        name_in_last_commit(&mut history, &late);
+        history.feed(&parent);
+        assert_eq!(parent.documents_to_resplit(), left);
+
+        let (mut in_parent, mut in_children) = (under_newest_rules(&parent, history.view()), Vec::new());
+        for child in &children {
+            child.apply(Index::Keyword, history.commits.keyword.last_chunk::<1>().unwrap());
+            in_children.extend(under_newest_rules(child, history.view()));
+        }
+        in_parent.sort();
+        in_children.sort();
+        assert_eq!(in_children, in_parent);
+    }
+}
+
 /// One replica merges and restarts, and another takes all the commits at once. A third store gets no directives.
 #[test]
 fn replicas_resplit_the_same_rows_and_change_no_version_seal_gap_or_hold() {
     const DOCUMENTS: u32 = 40;
-    for seed in 0..40 {
+    for seed in 0..80 {
         let random = &mut StdRng::seed_from_u64(seed);
         let disk = MemoryDisk::new(seed);
         let mut busy = open(&disk);
@@ -102,10 +147,11 @@ fn replicas_resplit_the_same_rows_and_change_no_version_seal_gap_or_hold() {
                 age_last_commit(&mut history);
             }
             if random.random_bool(0.5) {
-                direct_in_last_commit(
-                    &mut history,
-                    Resplit { text_bytes: random.random_range(1..200), ..rows(3) },
-                );
+                let text_bytes = random.random_range(1..200);
+                match seed {
+                    ..40 => direct_in_last_commit(&mut history, Oldest { text_bytes, ..rows(3) }),
+                    _ => name_in_last_commit(&mut history, &busy.next_resplit(3, text_bytes).unwrap()),
+                }
             }
             if round % 8 == 7 {
                 views.push(history.view());
