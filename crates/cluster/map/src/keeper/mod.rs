@@ -278,7 +278,7 @@ impl Keeper {
 
     async fn begin_split(self: Arc<Self>, request: BeginSplit, context: Context) -> Result<(), Refusal> {
         self.check_heard_all()?;
-        self.obey(context, |roster, seen| plan::splits::begin(roster, seen, request.partitions)).await
+        self.obey(context, |roster, _| plan::splits::begin(roster, request.partitions)).await
     }
 
     async fn cancel_split(self: Arc<Self>, request: CancelSplit, context: Context) -> Result<(), Refusal> {

@@ -96,6 +96,11 @@ impl Observations {
         self.chains.get(&partition)?.allowed
     }
 
+    /// As [`Self::allowed_point`], or else the first point that this leader will allow, which reaches all earlier ones.
+    pub(super) fn point_to_reach(&self, partition: Partition) -> Option<Commits> {
+        self.allowed_point(partition).or(self.chains.get(&partition)?.next)
+    }
+
     pub(super) fn silence(&self, address: &Address) -> Duration {
         self.now - self.heard.get(address).map_or(Duration::ZERO, |heard| heard.when)
     }

@@ -61,6 +61,8 @@ pub(super) struct Partition {
     has_losses: bool,
     /// Whether a new replica would have a peer to copy from, or the whole log.
     has_source: bool,
+    /// Whether a ready replica could go on from its checkpoint. Unlike a settled one, it needs no second.
+    can_follow_log: bool,
     /// Whether the voters can outlive a zone, so that its settled replicas should too.
     counts_zones: bool,
     /// The size of its smallest ready replica.
@@ -195,6 +197,8 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
         }
         let copy = copies.report(member).filter(|report| report.ready);
         let checkpoint = copy.and_then(|report| report.checkpointed);
+        partition.can_follow_log |=
+            checkpoint.zip(seen.point_to_reach(name)).is_some_and(|(saved, point)| saved.reaches(&point));
         partition.staying.push(Replica {
             is_ready: copy.is_some(),
             // The log waits only for the serving partitions.
@@ -256,7 +260,7 @@ impl Layout<'_> {
         let mut children = self.partitions.iter().filter(|it| it.duty == Duty::Serving);
         donor.duty == Duty::Retiring
             && donor.count(|replica| replica.is_ready) <= self.roster.settings.copies_needed()
-            && children.all(|child| child.count(|replica| replica.is_settled) > 0)
+            && children.all(|child| child.can_follow_log)
     }
 
     /// A shard with no partition shows as drained, so it keeps its own until no copy on its disk is needed.

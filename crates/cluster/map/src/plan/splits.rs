@@ -47,7 +47,7 @@ impl ShardsForSplit {
 }
 
 /// Carries out an operator's decision to have this many partitions, or says why not.
-pub(crate) fn begin(roster: &mut Roster, seen: &Observations, partitions: u16) -> Result<(), String> {
+pub(crate) fn begin(roster: &mut Roster, partitions: u16) -> Result<(), String> {
     let partitionings = roster.partitionings();
     let present = partitionings.serving.count();
     if partitionings.filling().map_or(present, Partitioning::count) == partitions {

@@ -518,7 +518,7 @@ fn parents_retire_once_two_replicas_of_each_child_can_go_on_from_the_log() {
     cluster.start(Role::Shard, "a1 a2 a3 a-spare1 a-spare2 a-spare3 a-spare4 a-spare5 a-spare6");
     cluster.settle();
     cluster.wait(30);
-    splits::begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    splits::begin(&mut cluster.roster, 2).unwrap();
     cluster.settle();
     assert_eq!(cluster.roster.settings.partitions, 2);
 

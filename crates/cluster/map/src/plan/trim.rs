@@ -29,7 +29,7 @@ pub(super) struct Chain {
     /// It reaches every point that was allowed before.
     pub allowed: Option<Commits>,
     /// It stays as it is until it has been reached, so that replicas which take turns to be ahead get there.
-    next: Option<Commits>,
+    pub next: Option<Commits>,
 }
 
 impl Chain {

@@ -12,7 +12,7 @@ fn filling() -> (Cluster, String) {
     cluster.settle();
     cluster.start(Role::Shard, "a-spare1 a-spare2 b-spare1 b-spare2");
     cluster.wait(40);
-    begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    begin(&mut cluster.roster, 2).unwrap();
     cluster.wait(1);
     let children = cluster.names(|member| member.partition.is_some_and(|it| it.factor == 2));
     assert_eq!(children.split(' ').count(), 4);
@@ -78,7 +78,7 @@ fn a_split_goes_on_while_its_children_have_two_shards_each_between_them() {
     cluster.start(Role::Shard, "a1 a2 a3 a-spare1 a-spare2 a-spare3 a-spare4 a-spare5");
     cluster.settle();
     cluster.wait(40);
-    begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    begin(&mut cluster.roster, 2).unwrap();
     cluster.wait(1);
     let pair = cluster.layout().into_iter().find(|names| names.split(' ').count() == 2).unwrap();
     cluster.stop(pair.split_once(' ').unwrap().0);
@@ -95,7 +95,7 @@ fn a_retiring_parent_gives_its_third_shard_to_a_child_that_has_one_but_keeps_two
     cluster.start(Role::Shard, "a1 a2 b1 a-spare1 a-spare2 b-spare1 b-spare2");
     cluster.settle();
     cluster.wait(40);
-    begin(&mut cluster.roster, &cluster.seen, 2).unwrap();
+    begin(&mut cluster.roster, 2).unwrap();
     cluster.settle();
     assert_eq!(cluster.layout(), ["a-spare1 b-spare2", "a-spare2 b-spare1", "a1 a2 b1"]);
 
