@@ -231,7 +231,7 @@ impl Unsound {
 
     fn list_others(&self, disk: &dyn Disk) -> io::Result<Vec<(ParkedName, u64)>> {
         let mut files = list(disk)?;
-        files.retain(|(name, bytes)| self.0.lock().get(&name) != Some(bytes));
+        files.retain(|(name, bytes)| self.0.lock().get(name) != Some(bytes));
         Ok(files)
     }
 
