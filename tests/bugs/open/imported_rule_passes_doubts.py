@@ -7,7 +7,7 @@ def case():
     old, new = Cluster(), Cluster()
     old.client("seal", "--where", "docket=24-cv-1138", "--forever", "--yes")
     for c in old, new:
-        print(c.file("a", 1, "motion", "24-cv-1138" if CONTROL else "24–cv–1138"))
+        print(c.file("a", 1, "motion", "24-cv-1138" if CONTROL else "24\u2013cv\u20131138"))
         c.watermark()
     ok = carry_seals(old, new)
     print(old.ids("motion"), new.search(text="motion"))
