@@ -36,7 +36,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     routes.add::<Describe>(
         Lookup,
         |call| call.view,
-        |call, job| job.meter.time(Work::Fetch, || job.store.describe(call)),
+        |call, job| job.meter.time(Work::Fetch, || job.store.describe(call, job.stop)),
     );
     routes.add::<ReadPassages>(
         Lookup,
@@ -55,8 +55,16 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         |call| call.0.view,
         |call, job| job.read(|store| store.get_document(&call.0)),
     );
-    routes.add::<GetStandings>(Lookup, |call| call.view, |call, job| job.read(|store| store.standings(call)));
-    routes.add::<Missing>(Search, |call| call.view, |call, job| job.read(|store| store.missing(call)));
+    routes.add::<GetStandings>(
+        Lookup,
+        |call| call.view,
+        |call, job| job.read(|store| store.try_standings(call, job.stop)),
+    );
+    routes.add::<Missing>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.try_missing(call, job.stop)),
+    );
     routes.add::<LackedDeletes>(
         Search,
         |call| call.view,
@@ -81,7 +89,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     routes.add::<HoldCosts>(
         Search,
         |_| View { at: Commits::default(), seals: Commits::default() },
-        |call, job| job.read(|store| store.hold_costs(call)),
+        |call, job| job.read(|store| store.hold_costs(call, job.stop)),
     );
     routes.add::<Read>(
         Search,
@@ -92,7 +100,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
             }
             needs
         },
-        |call, job| job.read(|store| store.read(call)),
+        |call, job| job.read(|store| store.read(call, job.stop)),
     );
     routes.add::<Inventory>(
         Search,

@@ -128,6 +128,14 @@ impl Store {
     }
 
     pub fn standings(&self, request: &GetStandings) -> Result<Vec<Standing>, ReadError> {
+        self.try_standings(request, &|| false)
+    }
+
+    pub fn try_standings(
+        &self,
+        request: &GetStandings,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<Standing>, ReadError> {
         self.with_view(request.view, |Reader { view, documents, .. }| {
             let standing = |document: &Document, _| {
                 let held = PerIndex::from_fn(|index| document.held(index, view.at[index]));
@@ -147,12 +155,16 @@ impl Store {
                     }),
                 }
             };
-            Ok(request.keys.iter().map(|&key| documents.look_up(key, standing)).collect())
+            let look_up = |&key| {
+                check(stop)?;
+                Ok(documents.look_up(key, standing))
+            };
+            request.keys.iter().map(look_up).collect()
         })
     }
 
     /// Answers for the first keys only, at least one, if their content is large.
-    pub fn read(&self, request: &Read) -> Result<ReadReply, ReadError> {
+    pub fn read(&self, request: &Read, stop: &dyn Fn() -> bool) -> Result<ReadReply, ReadError> {
         let seals = request.seals.map(|mut seals| {
             if request.index != Index::Keyword {
                 seals.keyword = seals.keyword.max(request.text_at);
@@ -166,7 +178,13 @@ impl Store {
                 .try_for_each(|(index, &commit)| with_index!(self, index, |store| store.check_seals(commit)))
         };
         self.answer(|| {
-            with_index!(self, request.index, |store| self.read_index(store, request, seals, check_seals))
+            with_index!(self, request.index, |store| self.read_index(
+                store,
+                request,
+                seals,
+                check_seals,
+                stop
+            ))
         })
     }
 
@@ -176,13 +194,16 @@ impl Store {
         request: &Read,
         seals: Option<Commits>,
         check_seals: impl Fn() -> Result<(), ReadError>,
+        stop: &dyn Fn() -> bool,
     ) -> Result<ReadReply, ReadError> {
         let pinned = Pinned::new(store, request.at)?;
         check_seals()?;
         let mut bytes = 0;
         let documents = request.keys.iter().map_while(|&key| {
-            let held =
-                (bytes < READ_REPLY_BYTES).then(|| self.read_one(&pinned, key, request, seals.as_ref()))?;
+            let held = (bytes < READ_REPLY_BYTES).then(|| {
+                check(stop)?;
+                self.read_one(&pinned, key, request, seals.as_ref())
+            })?;
             bytes += match held.as_ref().map(|held| &held.content) {
                 Ok(Some(Content::Keyword { text, fields })) => text.len() + fields.len(),
                 // The gateway writes each value as a number, in about this many characters.

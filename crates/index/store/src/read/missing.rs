@@ -42,11 +42,25 @@ impl Store {
     }
 
     pub fn missing(&self, request: &Missing) -> Result<Vec<MissingDocument>, ReadError> {
+        self.try_missing(request, &|| false)
+    }
+
+    pub fn try_missing(
+        &self,
+        request: &Missing,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<MissingDocument>, ReadError> {
         self.with_view(request.view, |reader| {
             let from = Timestamp(request.after.map_or(0, |after| after.0.0.max(0)));
             let limit = request.limit as usize;
             let mut page = BTreeMap::new();
+            let (mut visited, mut is_stopped) = (0_u32, false);
             self.documents.gaps.visit(&reader.missing_from(request.index), from, |since, ordinal| {
+                visited += 1;
+                is_stopped |= visited.is_multiple_of(GAPS_BETWEEN_CHECKS) && stop();
+                if is_stopped {
+                    return Some(Timestamp(-1));
+                }
                 let document = self.documents.table.lock(ordinal);
                 let place = (since, document.key);
                 if request.after < Some(place)
@@ -59,6 +73,9 @@ impl Store {
                 }
                 (page.len() == limit).then(|| page.last_key_value().map_or(Timestamp(-1), |(last, _)| last.0))
             });
+            if is_stopped {
+                return Err(Halt::Stopped);
+            }
             let describe = |((since, key), (ordinal, is_waived))| {
                 Ok(MissingDocument { since, key, id: reader.id(ordinal)?, is_waived })
             };

@@ -26,17 +26,22 @@ const FILINGS_AT_ONCE: usize = 32;
 const POSITIONS_AT_ONCE: usize = 1 << 18;
 
 impl Store {
-    pub fn describe(&self, request: &Describe) -> Result<Vec<Option<Facts>>, ReadError> {
+    pub fn describe(
+        &self,
+        request: &Describe,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<Option<Facts>>, ReadError> {
         let roles = &request.roles;
         self.with_view(request.view, |reader| {
             let text = |location: Location| &reader.keyword.snapshot.segments[location.segment].format.text;
             let found = reader.eligible_rows(request.keys.iter().copied());
             found.iter().flatten().for_each(|&it| text(it).prefetch_ends(it.row, false));
             found.iter().flatten().for_each(|&it| text(it).prefetch_row(it.row, false));
-            Ok(found
-                .into_iter()
-                .map(|found| found.map(|it| Facts::of(text(it).fields(it.row), roles)))
-                .collect())
+            let facts = |found: Option<Location>| {
+                check(stop)?;
+                Ok(found.map(|it| Facts::of(text(it).fields(it.row), roles)))
+            };
+            found.into_iter().map(facts).collect()
         })
     }
 

@@ -60,6 +60,18 @@ fn counts_at_once(store: &Store, count: &Count, checks: usize, most: usize) -> u
 
 #[test]
 fn collapsed_searches_share_a_budget_and_one_that_is_over_it_runs_alone() {
+    assert_eq!([1 << 20, 8 << 20].map(collapses_at_once), [[1; 2], [3; 2]]);
+}
+
+/// A known issue. A collapse keeps every group of the partition, however short its page.
+#[test]
+#[should_panic(expected = "ten first pages of ten groups do not fit")]
+fn a_collapse_takes_memory_for_its_page_alone() {
+    assert_eq!(collapses_at_once(8 << 20), [10; 2], "ten first pages of ten groups do not fit");
+}
+
+/// How many of ten fit in a budget, twice over.
+fn collapses_at_once(ordering_bytes: usize) -> [usize; 2] {
     let mut history = History::new();
     history.commit_to_all((0..4000).map(|it| Op::Put(it, 1, Filing { court: it, ..Filing::from_seed(0) })));
     let selection = Selection {
@@ -75,14 +87,10 @@ fn collapsed_searches_share_a_budget_and_one_that_is_over_it_runs_alone() {
     let page =
         Some(PageWanted { field: "court".into(), is_descending: false, after: None, limit: 10, collapse });
     let count = Count { selection, facets: Vec::new(), facet_bytes: 0, page, gaps: Default::default() };
-    for (ordering_bytes, expected) in [(1 << 20, 1), (8 << 20, 3)] {
-        let config = StoreConfig { ordering_bytes, ..eager_config() };
-        let store = Store::open(Arc::new(MemoryDisk::new(0)), config).unwrap();
-        history.feed(&store);
-        let checks = Cell::new(0);
-        store.count(&count, &|| checks.replace(checks.get() + 1) == usize::MAX).unwrap();
-        for _ in 0..2 {
-            assert_eq!(counts_at_once(&store, &count, checks.get(), 10), expected);
-        }
-    }
+    let config = StoreConfig { ordering_bytes, ..eager_config() };
+    let store = Store::open(Arc::new(MemoryDisk::new(0)), config).unwrap();
+    history.feed(&store);
+    let checks = Cell::new(0);
+    store.count(&count, &|| checks.replace(checks.get() + 1) == usize::MAX).unwrap();
+    [(); 2].map(|()| counts_at_once(&store, &count, checks.get(), 10))
 }

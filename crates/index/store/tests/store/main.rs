@@ -5,6 +5,7 @@ mod cell_table;
 mod cold;
 mod crashes;
 mod crowds;
+mod deadlines;
 mod erasure;
 mod exhaustive;
 mod few_matches;

@@ -88,14 +88,17 @@ pub fn finds(store: &Store, view: View, document: u32) -> bool {
 pub fn read(store: &Store, view: View, index: Index, documents: impl IntoIterator<Item = u32>) -> Vec<Held> {
     let keys = documents.into_iter().map(key).collect();
     store
-        .read(&Read {
-            index,
-            at: view.at[index],
-            text_at: view.at.keyword,
-            is_of_past: false,
-            seals: Some(view.seals),
-            keys,
-        })
+        .read(
+            &Read {
+                index,
+                at: view.at[index],
+                text_at: view.at.keyword,
+                is_of_past: false,
+                seals: Some(view.seals),
+                keys,
+            },
+            &|| false,
+        )
         .unwrap()
         .documents
 }

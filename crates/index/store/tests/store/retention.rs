@@ -38,7 +38,7 @@ fn a_hold_keeps_exactly_its_own_rows_through_rewrites_and_restarts() {
     }
 
     compact(&store);
-    let costs = store.hold_costs(&HoldCosts { holds: vec![history.newest(), held.at] }).unwrap();
+    let costs = store.hold_costs(&HoldCosts { holds: vec![history.newest(), held.at] }, &|| false).unwrap();
     let progress = store.progress();
     assert_eq!(costs, [0, progress.held_bytes]);
     assert!(

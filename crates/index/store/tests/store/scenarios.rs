@@ -248,8 +248,8 @@ fn a_large_read_is_answered_in_parts() {
         seals: Some(history.newest()),
         keys: (0..3).map(key).collect(),
     };
-    assert_eq!(store.read(&request).unwrap().documents.len(), 2);
-    assert_eq!(store.read(&Read { seals: None, ..request }).unwrap().documents.len(), 3);
+    assert_eq!(store.read(&request, &|| false).unwrap().documents.len(), 2);
+    assert_eq!(store.read(&Read { seals: None, ..request }, &|| false).unwrap().documents.len(), 3);
 }
 
 #[test]

@@ -38,14 +38,17 @@ pub fn assert_deleted(store: &Store, view: View, documents: Range<u32>, revision
     assert!(standings.iter().all(|standing| standing.sealed == revision.unwrap_or_default()));
     for (index, &at) in view.at.iter() {
         let read = store
-            .read(&Read {
-                index,
-                at,
-                text_at: view.at.keyword,
-                is_of_past: false,
-                seals: Some(view.seals),
-                keys: keys.clone(),
-            })
+            .read(
+                &Read {
+                    index,
+                    at,
+                    text_at: view.at.keyword,
+                    is_of_past: false,
+                    seals: Some(view.seals),
+                    keys: keys.clone(),
+                },
+                &|| false,
+            )
             .unwrap();
         assert_eq!(
             Vec::from_iter(read.documents.iter().map(|it| it.deleted_revision)),

@@ -134,7 +134,7 @@ fn a_held_read_hides_all_vectors_of_a_veiled_revision_but_not_those_of_a_later_o
                 seals: Some(now),
                 keys: vec![key(FILING)],
             };
-            store.read(&request).unwrap().documents[0].content.is_some()
+            store.read(&request, &|| false).unwrap().documents[0].content.is_some()
         });
         assert_eq!(shown, [false, false, true], "{index}");
     }
@@ -160,7 +160,7 @@ fn a_held_read_hides_a_drafts_vectors_whose_clock_was_ahead() {
         seals: Some(now),
         keys: vec![key(FILING), key(0)],
     };
-    let documents = store.read(&request).unwrap().documents;
+    let documents = store.read(&request, &|| false).unwrap().documents;
     assert_eq!([0, 1].map(|place| documents[place].content.is_some()), [false, true]);
 }
 
@@ -179,7 +179,7 @@ fn a_held_read_hides_a_drafts_vectors_on_a_replica_that_has_yet_to_apply_their_r
         let keys = vec![key(FILING), key(0)];
         let request =
             Read { index, at: held[index], text_at: now.keyword, is_of_past: true, seals: Some(now), keys };
-        let documents = store.read(&request).unwrap().documents;
+        let documents = store.read(&request, &|| false).unwrap().documents;
         assert_eq!([0, 1].map(|place| documents[place].content.is_some()), [false, true], "{index}");
     }
 }
