@@ -38,7 +38,7 @@ def test_a_rule_seals_later_filings_until_it_is_lifted(client):
 def test_a_seal_names_the_filings_that_it_cannot_judge(client):
     put(client, "e", filed="1950-04-02")
     put(client, "f", filed="4/2/1950")
-    with pytest.raises(TidemarkError, match=r"still shown.*'f'"):
+    with pytest.raises(TidemarkError, match=r'still shown.*"f"'):
         client.seal({"filed": {"gte": "1950-01-01", "lte": "1950-12-31"}}, through=1)
     assert readable(client, "e", "f") == ["f"]
 

@@ -149,9 +149,9 @@ impl Gateway {
             (None, Some(_)) => (None, Swept::default()),
             (None, None) => return Err(not_found("a forced recovery has lost this seal; make it again")),
         };
-        let next = match swept.last {
-            None => services.check_doubts(&filter, placed).await.err().map(|_| Step::NameDoubts),
-            after => Some(Step::Sweep { order: id, after }),
+        let next = match swept.is_last_page() {
+            true => services.check_doubts(&filter, placed).await.err().map(|_| Step::NameDoubts),
+            false => Some(Step::Sweep { order: id, after: swept.last }),
         };
         let numbering = services.views.numbering();
         Ok(SealOrderResponse {
@@ -216,10 +216,10 @@ impl Gateway {
         let services = self.services()?;
         let least = services.targets(std::slice::from_ref(&order)).await.map_err(unfinished)?[0];
         let swept = services.sweep_page(&order, least, after).await.map_err(unfinished)?;
-        if swept.last.is_none() {
+        if swept.is_last_page() {
             services.end_sweeps(&[&order]).await.map_err(unfinished)?;
         }
-        Ok((StandingOrder { is_swept: swept.last.is_none(), ..order }, swept))
+        Ok((StandingOrder { is_swept: swept.is_last_page(), ..order }, swept))
     }
 
     /// Returns the operator's order, unless it has ended already.
@@ -308,36 +308,35 @@ impl Gateway {
         let through = check_through(request.through)?;
         let now =
             services.log.submit(Index::Keyword, Submission::default(), soon()).await.map_err(from_log)?;
-        // If no match is shown, the cluster is as a sweep would have left it. Receipts withhold the same either way.
-        let is_swept = match services.shows_a_match(&filter, through, now.commit).await {
-            Err(_) if services.lags_behind(now.commit) => false,
-            is_shown => !is_shown?,
+        // If no match is shown, the cluster is as a sweep would have left it. An index that lags says so only of its own commit.
+        let (looked_at, is_shown) = match services.shows_a_match(&filter, through, now.commit).await {
+            Err(_) if services.lags_behind(now.commit) => {
+                let applied = services.views.waves.latest().survey.watermark.keyword.min(now.commit);
+                (applied, services.shows_a_match(&filter, through, applied).await?)
+            }
+            is_shown => (now.commit, is_shown?),
         };
-        let rule = RuleId::of(&filter);
-        let filter = Arc::new(HashedFilter::of(&filter));
+        let is_swept = !is_shown && looked_at == now.commit;
+        let (rule, filter) = (RuleId::of(&filter), Arc::new(HashedFilter::of(&filter)));
+        let end_at = |commit, is_swept| {
+            let id = OrderId { rule, nonce: self.env().random_id() as u64 };
+            let binds_before = services.views.numbering().outer(Index::Keyword, commit);
+            let end = if is_swept { End::Swept(binds_before) } else { End::Recorded };
+            EndedOrder { id, filter: filter.clone(), through, binds_before, end }
+        };
         let (ended, kinship) = match request.ended.filter(|&ended| ended < now.time) {
             // Only a past seal, in the form of earlier releases, can go by a time.
             Some(ended) => {
-                let swept_before = is_swept.then_some(ended);
-                let seal = PastSeal {
-                    id: rule,
-                    filter,
-                    through,
-                    ended,
-                    swept_before,
-                    reach: Reach::through_time(ended),
-                };
-                (seal.into(), Kinship::Restored)
+                let (swept_before, reach) = ((!is_shown).then_some(ended), Reach::through_time(ended));
+                let seal = PastSeal { id: rule, filter: filter.clone(), through, ended, swept_before, reach };
+                (vec![seal.into()], Kinship::Restored)
             }
-            None => {
-                let id = OrderId { rule, nonce: self.env().random_id() as u64 };
-                let binds_before = services.views.numbering().outer(Index::Keyword, now.commit);
-                let end = if is_swept { End::Swept(binds_before) } else { End::Recorded };
-                (EndedOrder { id, filter, through, binds_before, end }, Kinship::Related)
-            }
+            None if is_shown || is_swept => (vec![end_at(now.commit, is_swept)], Kinship::Related),
+            None => (vec![end_at(now.commit, false), end_at(looked_at, true)], Kinship::Related),
         };
-        let audit = Audit::of_facts(services.cluster, &[Fact::Ended(ended.clone())]);
-        let change = OrderChange::Record { standing: Vec::new(), ended: vec![ended], kinship };
+        let audit =
+            Audit::of_facts(services.cluster, &Vec::from_iter(ended.iter().cloned().map(Fact::Ended)));
+        let change = OrderChange::Record { standing: Vec::new(), ended, kinship };
         audit.around(self.change_orders(change), |()| "done".into()).await
     }
 

@@ -56,6 +56,14 @@ pub struct Swept {
     pub commits: PerIndex<Option<Commit>>,
     /// The next page begins after this key, if there is one.
     pub last: Option<DocKey>,
+    /// The index lags, so the page must be swept again. `last` is then the key that it began after.
+    pub is_partial: bool,
+}
+
+impl Swept {
+    pub fn is_last_page(&self) -> bool {
+        self.last.is_none() && !self.is_partial
+    }
 }
 
 pub fn lifted_meanwhile() -> ApiError {
@@ -146,8 +154,9 @@ impl Services {
     ) -> Result<bool, ApiError> {
         let mut after = None;
         while is_before(until) {
-            after = self.sweep_page(order, least, after).await?.last;
-            if after.is_none() {
+            let swept = self.sweep_page(order, least, after).await?;
+            after = swept.last;
+            if swept.is_last_page() {
                 return Ok(true);
             }
         }
@@ -166,21 +175,43 @@ impl Services {
         Ok(names.into_iter().map(|name| *targets.lock().entry(name).or_insert(now.commit)).collect())
     }
 
-    /// `least` is the order's own commit, or a later one.
+    /// `least` is the order's own commit, or a later one. It does not fail once it has sealed a filing, so that its caller
+    /// hears of that.
     pub(super) async fn sweep_page(
+        &self,
+        order: &StandingOrder,
+        least: Commit,
+        after: Option<DocKey>,
+    ) -> Result<Swept, ApiError> {
+        let mut swept = Swept::default();
+        if let Err(error) = self.try_page(order, least, after, &mut swept).await {
+            // The next attempt lists the others again.
+            swept.documents.retain(|it| it.revision <= order.order.extent.through());
+            if swept.documents.is_empty() {
+                return Err(error);
+            }
+            (swept.last, swept.is_partial) = (after, true);
+        }
+        let mut ids = BTreeSet::new();
+        swept.documents.retain(|it| ids.insert(it.id.clone()));
+        Ok(swept)
+    }
+
+    async fn try_page(
         &self,
         order: &StandingOrder,
         mut least: Commit,
         after: Option<DocKey>,
-    ) -> Result<Swept, ApiError> {
-        let (mut swept, until) = (Swept::default(), Instant::now() + CALL_TIME);
+        swept: &mut Swept,
+    ) -> Result<(), ApiError> {
+        let until = Instant::now() + CALL_TIME;
         loop {
             let page = self.list(listing(order, least), after).await;
             if page.is_err() && self.lags_behind(least) {
-                self.seal_applied(order, after, until).await?;
+                self.seal_applied(order, after, until, swept).await?;
             }
-            match self.seal_page(order, page?, &mut swept).await? {
-                None => return Ok(swept),
+            match self.seal_page(order, page?, swept).await? {
+                None => return Ok(()),
                 Some(through) if Instant::now() < until => least = through,
                 Some(_) => return Err(unavailable("its filings keep being put; try again")),
             }
@@ -193,12 +224,13 @@ impl Services {
         order: &StandingOrder,
         mut after: Option<DocKey>,
         until: Instant,
+        swept: &mut Swept,
     ) -> Result<(), ApiError> {
         let shown = Listing { past_revisions: false, ..listing(order, Commit::ZERO) };
         loop {
             let page = self.list(shown, after).await?;
             after = page.last;
-            self.seal_page(order, page, &mut Swept::default()).await?;
+            self.seal_page(order, page, swept).await?;
             if after.is_none() || Instant::now() >= until {
                 return Ok(());
             }

@@ -261,7 +261,11 @@ impl Report {
         // No answer names the filings of a page whose answer was lost, or that another gateway swept.
         let ids = BTreeSet::from_iter(swept.iter().map(|listed| &listed.id));
         self.documents.retain(|document| !ids.contains(&document.id));
-        if let Some(held) = self.held(client, None).await {
+        // An index that lags would not show their deletes yet.
+        if !self.is_empty()
+            && let Ok(now) = client.write(Index::Keyword, &WriteRequest::default()).await
+            && let Some(held) = self.held(client, Some(now.commit)).await
+        {
             let as_sealed = |(document, held): (Document, HeldDocument)| match held.deleted_revision {
                 Some(through) if through >= document.through => Some(Document { through, ..document }),
                 _ => document.is_veiled.then_some(document),

@@ -1,20 +1,48 @@
-//! A look-up at a lagging index leaves no false delete in the audit log, which may be imported after a loss.
+//! While the keyword index lags, the audit log and the command still say truly what was sealed.
 
 use serde_json::json;
+use tidemark_seals::{End, EndedOrder, ExportedFact, Fact};
 use tidemark_wire::map::Role;
 
 use super::SMALL;
 use crate::{
+    analyst::Desk,
     harness::*,
     seals::{FOREVER, audit_log, in_docket},
 };
 
+async fn lagging(seconds: u32) -> Cluster {
+    let delay = |node: &mut tidemark_local::Node| {
+        node.arguments
+            .extend((node.plan.role == Role::Shard).then(|| format!("--apply-delay=keyword={seconds}s")))
+    };
+    Cluster::start_with(SMALL, delay).await
+}
+
+#[tokio::test]
+async fn the_command_reports_the_filings_that_were_sealed_before_the_index_caught_up() {
+    let cluster = lagging(7).await;
+    cluster.write("keyword", [in_docket(0, 1, "sealed").put("keyword")]).await;
+    let said = Desk::new().run(&cluster, "seal --where docket=sealed --through 2").await.unwrap();
+    assert!(said.contains("Sealed 1 filing"), "{said}");
+}
+
+#[tokio::test]
+async fn a_call_to_withhold_binds_the_backups_that_the_index_can_vouch_for() {
+    let cluster = lagging(7).await;
+    cluster
+        .post("/v1/receipts/withhold", json!({"filter": {"docket": "sealed"}, "through": 1}))
+        .await
+        .unwrap();
+    let cursor = cluster.client.export_seals(None).await.unwrap().cursor;
+    let ends = cluster.client.export_seals(cursor.as_deref()).await.unwrap().past_seals;
+    let mut ends = ends.iter().map(|word| word.parse::<ExportedFact>().unwrap().fact);
+    assert!(ends.any(|fact| matches!(fact, Fact::Ended(EndedOrder { end: End::Swept(_), .. }))));
+}
+
 #[tokio::test]
 async fn no_delete_is_announced_for_a_put_that_a_confirmed_revision_has_replaced() {
-    let delay = |node: &mut tidemark_local::Node| {
-        node.arguments.extend((node.plan.role == Role::Shard).then(|| "--apply-delay=keyword=3s".into()))
-    };
-    let cluster = Cluster::start_with(SMALL, delay).await;
+    let cluster = lagging(3).await;
     cluster.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}, "sweep": "none"})).await.unwrap();
     for filing in [in_docket(0, 3, "open"), in_docket(0, 2, "sealed"), in_docket(1, 1, "sealed")] {
         cluster.write("keyword", [filing.put("keyword")]).await;

@@ -43,6 +43,14 @@ async fn seal(client: &Client, request: SealOrderRequest) -> Result<SealOrderReq
     Ok(SealOrderRequest { cursor: answer.cursor, ..request })
 }
 
+/// Follows the cursors until the seal holds.
+async fn finish(client: &Client, mut request: SealOrderRequest) -> Result<(), Failure> {
+    while request.cursor.is_some() {
+        request = seal(client, request).await?;
+    }
+    Ok(())
+}
+
 async fn place_rule(client: &Client, docket: &str) -> SealOrderRequest {
     seal(client, from_value(json!({"filter": {"docket": docket}, "forever": true})).unwrap()).await.unwrap()
 }
@@ -107,8 +115,7 @@ fn under_a_lag_of_a_minute_a_seal_hides_soon_ends_and_spares_a_correction() {
             sleep(seconds(20)).await;
             assert_eq!(count_held(&client, 1..5, Session::default()).await, 0, "{index}");
 
-            let ended = within(seconds(55), async || seal(&client, sweep.clone()).await).await;
-            assert_eq!(ended.unwrap().cursor, None);
+            within(seconds(55), async || finish(&client, sweep.clone()).await).await.unwrap();
             lag(&cluster, index, Duration::ZERO);
             sleep(seconds(65)).await;
             assert!(is_held(&client, 0).await && !is_held(&client, 5).await, "{index}");
@@ -210,12 +217,10 @@ async fn race(clients: &[Client], number: u64, delays: [Duration; 3]) -> bool {
     };
     let sweep = async {
         sleep(delays[0]).await;
-        let mut request: SealOrderRequest =
+        let order: SealOrderRequest =
             from_value(json!({"filter": {"docket": docket}, "forever": true})).unwrap();
-        for _ in ["place", "sweep"] {
-            request = within(patience, async || seal(&clients[0], request.clone()).await).await.unwrap();
-        }
-        assert_eq!(request.cursor, None);
+        let placed = within(patience, async || seal(&clients[0], order.clone()).await).await.unwrap();
+        within(patience, async || finish(&clients[0], placed.clone()).await).await.unwrap();
     };
     let misfile = async {
         sleep(delays[1]).await;
