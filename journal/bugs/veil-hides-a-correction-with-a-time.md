@@ -6,7 +6,7 @@
 
 **Cause.** A veil keeps the hash of the value that matched, and a day's hash stands for its times too.
 
-**Fix.** A day that meets a range with a time in a bound gets a hash that only the bare day has. Veils that 0.4.0 made stay as they are, since they don't say which filter made them. A higher revision passes those.
+**Fix.** A day that meets a range, though some of its times would not, gets a hash that only the bare day has. The first fix did so for any bound with a time, and a tester passed that veil by adding midnight to a draft in the middle of the range. On a day that a bound cuts, a put that adds any time counts as a correction. Veils that 0.4.0 made stay as they are, since they don't say which filter made them. A higher revision passes those.
 
 **Test.** `a_day_that_met_a_range_of_times_does_not_stand_for_its_times`.
 

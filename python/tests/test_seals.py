@@ -48,9 +48,9 @@ def test_a_seal_without_an_extent_is_refused(client):
         client.seal({"docket": "three"}, through=None)
 
 
-def test_a_writer_names_a_put_that_a_rule_may_mean_and_delivers_the_rest(client):
+def test_a_writer_names_a_put_that_a_rule_may_mean_and_saves_none_of_its_batch(client):
     client.seal({"docket": "24-cv-7"}, through="forever")
     doubtful, public = (Put(id, 1, text="x", fields={"docket": id}) for id in ("24-CV-7", "24-cv-8"))
-    with pytest.raises(TidemarkError, match="'24-CV-7'], 1 in all"):
+    with pytest.raises(ApiError, match='"24-CV-7"'):
         client.writer("keyword").write([doubtful, public])
-    assert readable(client, doubtful.id, public.id) == [public.id]
+    assert readable(client, doubtful.id, public.id) == []

@@ -172,7 +172,7 @@ class Delivery:
             if error.status in (429, 503) and any(isinstance(op, Put) for op in self._pending_ops()):
                 yield from self._send_deletes()
             raise
-        if saved.superseded:
+        if run.may_lose and saved.superseded:
             yield from self._note_lost(run, len(batch), set(saved.superseded))
         for _ in batch:
             run.ops.popleft()
@@ -339,10 +339,9 @@ def _part_from_highest_puts(ops: deque[Op]) -> tuple[deque[Op], deque[Op]]:
 
 def _lost_error(puts: list[Op]) -> NotSaved:
     return NotSaved(
-        f"these puts were not stored: {[put.id for put in puts[:10]]}, {len(puts)} in all. Either a seal "
-        "rule may mean one of their values, so spell that plainly. Or they were kept from a call that "
-        "failed, and have lost to a seal or to another put of their revision, which may be a later "
-        "correction. Write them again if they are still wanted",
+        "these puts were kept from a call that failed, and have lost to a seal or to another put of their "
+        f"revision, which may be a later correction: {[put.id for put in puts[:10]]}, {len(puts)} in all. "
+        "Write them again if they are still wanted",
         puts,
     )
 

@@ -18,7 +18,7 @@ pub enum ErrorCode {
     NotFound,
     /// `at` or `cursor` is older than `session`.
     SessionAhead,
-    /// A seal by filter holds, but has left filings that it might have meant.
+    /// A seal by filter holds, but has left filings that it might have meant. Or a rule might have meant a batch's put.
     ValuesInDoubt,
     /// The commit is no longer kept.
     ViewExpired,

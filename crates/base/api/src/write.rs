@@ -1,7 +1,5 @@
 //! `POST /v1/indexes/{index}/write`
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::value::RawValue;
 use tidemark_core::{Commit, Revision, Timestamp, limits::MAX_BATCH_OPS};
@@ -194,12 +192,8 @@ pub struct WriteResponse {
     pub commit_time: Timestamp,
     pub session: Session,
     /// The ids of puts that lost to a higher revision, a higher stamp or a seal. Without `"wait": "searchable"` it has only
-    /// those in `withheld`, and the corrections that came after an earlier release's erasure had deleted their veiled
-    /// filings. It is then left out if there are none.
+    /// the corrections that came after an earlier release's erasure had deleted their veiled filings, and is left out
+    /// if there are none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded: Option<Vec<String>>,
-    /// The ids of puts that were not stored, because a seal rule would match them by another reading of a value. Each has
-    /// that rule's id, up to any hyphen. Nothing was sealed for them.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub withheld: BTreeMap<String, String>,
 }

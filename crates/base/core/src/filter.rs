@@ -237,11 +237,6 @@ impl Scalar {
         self.text().is_some_and(|text| text.len() == DAY_BYTES && spelling::day(text).is_some())
     }
 
-    /// Whether it is an ISO day with a time.
-    pub(crate) fn is_time(&self) -> bool {
-        self.text().is_some_and(|text| text.len() > DAY_BYTES && spelling::day(text).is_some())
-    }
-
     /// Whether it has digits, and so may be a date, but is no ISO one. No list of dates' spellings is ever whole.
     pub fn may_be_any_date(&self) -> bool {
         self.spelled().contains(|next: char| next.is_ascii_digit()) && Period::of(self).is_none()

@@ -31,11 +31,9 @@ impl ValueHash {
         filter.0.iter().map(|(field, condition)| {
             let values = Scalar::all_of(fields.get(field)?);
             let value = condition.met_by(&values)?;
-            let is_bounded_by_time = || {
-                matches!(condition, Condition::Range(..))
-                    && condition.scalars().into_iter().any(Scalar::is_time)
-            };
-            let hash = if value.is_day() && is_bounded_by_time() { Self::of_bare_day } else { Self::of };
+            let has_time = |time| condition.met_by(&[Scalar::Text(value.spelled() + time)]).is_some();
+            let has_all_times = || ["T00:00:00+14:00", "T23:59:59.999999999-12:00"].into_iter().all(has_time);
+            let hash = if value.is_day() && !has_all_times() { Self::of_bare_day } else { Self::of };
             Some(hash(field, &value.spelled()))
         })
     }

@@ -179,6 +179,7 @@ mod tests {
         for (condition, expected) in [
             (before("2024-03-05T12:00:00Z"), [true, false]),
             (before("2024-03-06"), [true, true]),
+            (before("2024-04-01T00:00:00Z"), [true, true]),
             (Condition::AnyOf(vec![Scalar::Text("2024-03-05".into())]), [true, true]),
         ] {
             let matched = MatchedValues::of(&Filter(vec![("filed".into(), condition)]), &day);

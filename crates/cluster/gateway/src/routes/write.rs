@@ -22,7 +22,6 @@ use crate::{
         Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Unsaved, Upload, apply_stamp, look_for_rivals,
         with_other_content,
     },
-    seals::Unstored,
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -41,7 +40,6 @@ fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> W
         commit_time: stamp.time,
         session: session_after(session, index, commit),
         superseded: None,
-        withheld: BTreeMap::new(),
     }
 }
 
@@ -107,8 +105,7 @@ impl Gateway {
         let counts = (submission.puts.len(), submission.deletes.len());
         let mut batch = Arc::new(submission);
         let outcome = save_unless_rivalled(services, index, &mut batch, deletes).await;
-        let (stamp, Unstored { erased, withheld }) =
-            outcome.map_err(|error| landing::with_session_advice(landing, error))?;
+        let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit, head).await;
         self.counters().count_saved(index, counts);
         // Such a stamp may be from before a restore, whose puts then beat it however old they are.
@@ -125,16 +122,9 @@ impl Gateway {
                     ))
                 })?)
             }
-            None => {
-                let ids = BTreeSet::from_iter(erased.into_iter().chain(withheld.keys().cloned()));
-                Some(Vec::from_iter(ids)).filter(|ids| !ids.is_empty())
-            }
+            None => Some(erased).filter(|ids| !ids.is_empty()),
         };
-        Ok(WriteResponse {
-            superseded,
-            withheld,
-            ..saved(views, index, stamp, landing.session.unwrap_or_default().0)
-        })
+        Ok(WriteResponse { superseded, ..saved(views, index, stamp, landing.session.unwrap_or_default().0) })
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
@@ -157,12 +147,13 @@ impl Gateway {
     }
 }
 
+/// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
 async fn save_unless_rivalled(
     services: &Services,
     index: Index,
     batch: &mut Arc<Submission>,
     deletes: DeleteList,
-) -> Result<(CommitStamp, Unstored), ApiError> {
+) -> Result<(CommitStamp, Vec<String>), ApiError> {
     for attempt in 1.. {
         let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
             services.save_screened(batch, &deletes).await
@@ -171,7 +162,7 @@ async fn save_unless_rivalled(
                 .ingest
                 .save(index, Submission::clone(batch), deletes.clone())
                 .await
-                .map(|it| (it, Unstored::default()))
+                .map(|it| (it, Vec::new()))
         };
         let is_suspect = match outcome {
             Err(Unsaved::TurnedAway { is_suspect }) if attempt < MOST_ATTEMPTS => is_suspect,

@@ -1,6 +1,6 @@
 //! Values that a seal's filter does not match, but might have meant. No seal may destroy such a filing, or pass over it in silence.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, Filter};
@@ -8,7 +8,7 @@ use tidemark_log::Submission;
 use tidemark_seals::StandingOrders;
 
 use super::{listing::Listing, screen::row};
-use crate::services::Services;
+use crate::{ingest::Unsaved, services::Services};
 
 /// Keeps an error's message under 26 kB.
 const NAMED_FILINGS: usize = 50;
@@ -27,25 +27,31 @@ impl Services {
         if ids.is_empty() { Ok(()) } else { Err(ApiError::new(ErrorCode::ValuesInDoubt, message)) }
     }
 
-    /// The batch without the puts that a rule might have meant, and their ids, each with its rule.
-    pub(super) async fn hold_back_doubts(
+    /// Refuses a batch with a put that a rule might have meant. Saving the rest alone could show a draft without its
+    /// redaction, or a delete without its put.
+    pub(super) async fn refuse_doubts(
         &self,
         orders: Arc<StandingOrders>,
         batch: &Arc<Submission>,
-    ) -> (Arc<Submission>, BTreeMap<String, String>) {
-        let tests = batch.puts.len() * orders.iter().len();
+    ) -> Result<(), Unsaved> {
+        let (version, tests) = (orders.version, batch.puts.len() * orders.iter().len());
         let find = move |batch: &Submission| {
-            let rules = batch.puts.iter().map(|put| orders.doubting(row(put).fields));
-            BTreeMap::from_iter(rules.enumerate().filter_map(|(place, rule)| Some((place, rule?))))
+            let named = |put| Some((put, orders.doubting(row(put).fields)?));
+            let doubted = batch.puts.iter().filter_map(named).take(NAMED_FILINGS);
+            Vec::from_iter(doubted.map(|(put, rule)| format!("{:?} (rule {rule})", put.id)))
         };
-        let doubted = if tests == 0 { BTreeMap::new() } else { self.run_tests(tests, batch, find).await };
-        let withheld = doubted.iter().map(|(&place, rule)| (batch.puts[place].id.clone(), rule.to_string()));
-        let (mut rest, mut places) = (batch.clone(), 0..);
-        if !doubted.is_empty() {
-            Arc::make_mut(&mut rest)
-                .puts
-                .retain(|_| places.next().is_some_and(|it| !doubted.contains_key(&it)));
+        let doubted = if tests == 0 { Vec::new() } else { self.run_tests(tests, batch, find).await };
+        if doubted.is_empty() {
+            return Ok(());
         }
-        (rest, withheld.collect())
+        if self.standing_orders().await?.version != version {
+            return Err(Unsaved::RulesChanged);
+        }
+        let message = format!(
+            "a seal rule would match these puts by another reading of a value: {}. Nothing was saved. Send the batch \
+             without them, or spell those values as the rule does if they are sealed, and plainly otherwise if not",
+            doubted.join(", ")
+        );
+        Err(ApiError::new(ErrorCode::ValuesInDoubt, message).into())
     }
 }

@@ -35,15 +35,6 @@ const LAG_PATIENCE: Duration = Duration::from_secs(1);
 /// Longer than the index may lag before its puts are throttled.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// The puts of a saved batch that their writer is told of, even if it does not wait.
-#[derive(Default)]
-pub struct Unstored {
-    /// The ids of those that came after an erasure had deleted their veiled revisions.
-    pub erased: Vec<String>,
-    /// The ids of those that a rule might have meant, each with that rule.
-    pub withheld: BTreeMap<String, String>,
-}
-
 pub(super) fn row(put: &Put) -> Row<'_> {
     let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
     Row { key: put.key, version: put.version(), fields }
@@ -134,18 +125,19 @@ fn look_behind(
 }
 
 impl Services {
+    /// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
     pub async fn save_screened(
         &self,
         batch: &Arc<Submission>,
         listed: &DeleteList,
-    ) -> Result<(CommitStamp, Unstored), Unsaved> {
+    ) -> Result<(CommitStamp, Vec<String>), Unsaved> {
         let deadline = soon();
         let mut standing = self.log.last_standing_orders();
         let mut least = Commit::ZERO;
         loop {
             let conversions = standing.conversions.clone();
-            let (ref batch, withheld) = self.hold_back_doubts(standing.clone(), batch).await;
             let save = async {
+                self.refuse_doubts(standing.clone(), batch).await?;
                 let mut listed = listed.clone();
                 let screened = self.screen(standing, batch, least, &mut listed).await?;
                 Box::pin(self.close_for_replay(&screened)).await?;
@@ -161,7 +153,7 @@ impl Services {
                 outcome => {
                     let late = batch.puts.iter().filter(|put| conversions.has_deleted(put.key, put.revision));
                     let ids = BTreeSet::from_iter(late.map(|put| put.id.clone()));
-                    return Ok((outcome?, Unstored { erased: Vec::from_iter(ids), withheld }));
+                    return Ok((outcome?, Vec::from_iter(ids)));
                 }
             }
         }

@@ -13,7 +13,7 @@ use crate::{
 };
 
 #[tokio::test]
-async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_withholds_such_puts() {
+async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_refuses_such_puts() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     cluster.load(&[in_docket(0, 1, "24-cv-7"), in_docket(1, 1, "24-CV-7")]).await;
     let filter = json!({"filter": {"docket": "24-cv-7"}});
@@ -32,12 +32,16 @@ async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_withholds_such_
     cluster.post("/v1/seal-rules", filter).await.unwrap_err().assert(409, "values_in_doubt", &name(1));
 
     let arrivals = [in_docket(2, 1, "24–cv–7"), in_docket(3, 1, "24-cv-70")];
-    let saved = cluster.write("keyword", Vec::from_iter(arrivals.iter().map(|it| it.put("keyword")))).await;
-    assert_eq!(saved["withheld"], json!({name(2): cluster.client.seal_rules().await.unwrap()[0].id}));
-    assert_eq!(saved["superseded"], json!([name(2)]));
+    let ops = Vec::from_iter(arrivals.iter().map(|it| it.put("keyword")));
+    cluster.try_write("keyword", json!({"ops": ops})).await.unwrap_err().assert(
+        409,
+        "values_in_doubt",
+        &name(2),
+    );
+    cluster.load_into(&["dense", "token"], &arrivals).await;
+    assert_eq!(shown(&cluster).await, names([1]));
+    cluster.client.lift_seal_rule(&cluster.client.seal_rules().await.unwrap()[0].id).await.unwrap();
     cluster.load(&arrivals).await;
-    assert_eq!(shown(&cluster).await, names([1, 3]));
-    cluster.load(&[in_docket(2, 1, "24-cv-8")]).await;
     assert_eq!(shown(&cluster).await, names([1, 2, 3]));
 }
 
