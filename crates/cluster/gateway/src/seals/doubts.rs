@@ -16,6 +16,7 @@ const NAMED_FILINGS: usize = 50;
 impl Services {
     /// Fails if an unsealed filing has a value in doubt, at the keyword commit `least` or a later one.
     pub(super) async fn check_doubts(&self, filter: &Filter, least: Commit) -> Result<(), ApiError> {
+        let least = self.unless_lost(least);
         let found =
             self.list(Listing { filter, past_revisions: true, in_doubt: true, least }, None).await?.found;
         let ids = Vec::from_iter(found.iter().take(NAMED_FILINGS).map(|listed| &listed.id));

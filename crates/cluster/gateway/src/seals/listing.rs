@@ -6,7 +6,7 @@
 //! moves nothing in the next.
 
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
-use tidemark_core::{Commit, DocKey, Filter};
+use tidemark_core::{Commit, DocKey, Filter, Index};
 use tidemark_wire::shard::{List, Listed};
 
 use super::soon;
@@ -83,6 +83,18 @@ impl Gateway {
 }
 
 impl Services {
+    /// A keyword commit that was noted to wait for, or if it has been lost since, the one at which the index resumed.
+    pub(super) fn unless_lost(&self, mut commit: Commit) -> Commit {
+        let Some(seen) = self.views.barriers.seen() else { return commit };
+        let gaps = || seen.terms.lost.iter().chain(&seen.terms.skipped);
+        while let Some((_, gap)) =
+            gaps().find(|(index, gap)| *index == Index::Keyword && gap.contains(&commit))
+        {
+            commit = gap.end;
+        }
+        commit
+    }
+
     /// Whether every partition answers, but not all have applied this keyword commit.
     pub(super) fn lags_behind(&self, commit: Commit) -> bool {
         let wave = self.views.waves.latest();

@@ -206,6 +206,7 @@ impl Services {
     ) -> Result<(), ApiError> {
         let until = Instant::now() + CALL_TIME;
         loop {
+            least = self.unless_lost(least);
             let page = self.list(listing(order, least), after).await;
             if page.is_err() && self.lags_behind(least) {
                 self.seal_applied(order, after, until, swept).await?;
