@@ -1,0 +1,30 @@
+"""After a move, a rule is made again on the new cluster. A lift that is imported later does not end it, so a public filing is
+deleted for ever. With --control the rule is not made again."""
+
+from tools_lib import CONTROL, Cluster, carry_seals, main, restored
+
+SEAL = ("seal", "--where", "docket=24-1138", "--forever", "--yes")
+
+
+def case():
+    old = Cluster()
+    old.file("first", 1, "motion", "24-1138")
+    old.client(*SEAL)
+    new = restored(old)
+    assert carry_seals(old, new)
+    if not CONTROL:
+        new.client(*SEAL)
+    old.client("seals", "lift", old.must("GET", "/v1/seal-rules")["rules"][0]["id"])
+    if not carry_seals(old, new):
+        assert not CONTROL
+        return False
+    new.client("staleness", "accept-backup")
+    new.client("open")
+    for cluster in old, new:
+        cluster.file("later", 1, "public", "24-1138")
+    assert old.ids("public") == ["later"]
+    print(new.read("later"))
+    return new.ids("public") != ["later"]
+
+
+main(case)
