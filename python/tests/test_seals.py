@@ -1,7 +1,7 @@
 import pytest
 from conftest import running_cluster
 
-from tidemark import ApiError, Client, Put, TidemarkError
+from tidemark import ApiError, Client, Delete, Put, TidemarkError
 
 
 @pytest.fixture(scope="module")
@@ -54,3 +54,15 @@ def test_a_writer_names_a_put_that_a_rule_may_mean_and_saves_none_of_its_batch(c
     with pytest.raises(ApiError, match='"24-CV-7"'):
         client.writer("keyword").write([doubtful, public])
     assert readable(client, doubtful.id, public.id) == []
+
+
+def test_a_put_in_doubt_holds_up_no_delete(client):
+    writer, ids = client.writer("keyword"), ["beside-doubt", "after-doubt"]
+    writer.write(Put(id, 1, text="x") for id in ids)
+    client.seal({"docket": "24-cv-70"}, through="forever")
+    doubtful = Put("24-CV-70", 1, text="x", fields={"docket": "24-CV-70"})
+    for ops in ([Delete(ids[0], 1), doubtful], [Delete(ids[1], 1)]):
+        with pytest.raises(ApiError, match="values_in_doubt"):
+            writer.write(ops)
+    assert readable(client, *ids) == []
+    assert writer.discard() == [doubtful]

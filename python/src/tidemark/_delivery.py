@@ -169,7 +169,8 @@ class Delivery:
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
-            if error.status in (429, 503) and any(isinstance(op, Put) for op in self._pending_ops()):
+            spares_deletes = error.status in (429, 503) or error.code == "values_in_doubt"
+            if spares_deletes and any(isinstance(op, Put) for op in self._pending_ops()):
                 yield from self._send_deletes()
             raise
         if run.may_lose and saved.superseded:

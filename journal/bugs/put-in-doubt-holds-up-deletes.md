@@ -1,0 +1,13 @@
+# A put in doubt held up a Python writer's deletes
+
+**Found by** the tester, a model, of the fix that refuses such a put. It was never released.
+
+**How it showed.** After the 409, every call raised and no delete was sent, so other filings stayed public.
+
+**Cause.** The writer sent its deletes alone only after a 429 or 503.
+
+**Fix.** It does so after this refusal too.
+
+**Test.** `test_a_put_in_doubt_holds_up_no_delete`.
+
+**Cost.** None.
