@@ -6,7 +6,7 @@
 
 **Cause.** The line ends before and after the tag were both kept.
 
-**Fix.** They count as one.
+**Fix.** Around an inline tag they count as one. The first version joined them around any tag, and a second tester showed that sibling elements then lost their paragraphs.
 
 **Test.** `an_element_on_lines_of_its_own_makes_no_paragraph`.
 

@@ -170,3 +170,11 @@ fn an_element_on_lines_of_its_own_makes_no_paragraph() {
         "of\n MacDonald\n applies",
     )]);
 }
+
+#[test]
+fn indented_siblings_stay_paragraphs() {
+    assert_converted(&[(
+        "<opinion><item>\nOne.\n</item>\n<item>\nTwo.\n</item></opinion>",
+        "One.\n\n\nTwo.",
+    )]);
+}

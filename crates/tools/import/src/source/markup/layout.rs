@@ -141,10 +141,11 @@ impl Layout {
         if let Some(mark) = &mut self.mark {
             return mark.label.push_str(text);
         }
-        // The line ends on the two sides of a tag make no blank line.
+        // The line ends on the two sides of an inline tag make no blank line.
         let is_on_new_line = || self.writer.text.trim_end_matches([' ', '\t']).ends_with('\n');
         let line_ends = text.chars().take_while(|it| it.is_whitespace()).filter(|&it| it == '\n').count();
-        let is_indented = line_ends == 1 && self.preformatted.is_none() && is_on_new_line();
+        let is_indented =
+            line_ends == 1 && self.writer.gap == Gap::None && self.preformatted.is_none() && is_on_new_line();
         let text = if is_indented { text.trim_start() } else { text };
         for character in text.chars().map(|it| if it == '\u{a0}' { ' ' } else { it }) {
             let is_laid_out = self.open_paragraphs > 0 || self.writer.gap >= Gap::Line;
