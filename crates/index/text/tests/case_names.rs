@@ -188,6 +188,15 @@ fn an_ampersand_before_a_companys_name_is_not_lost() {
     assert!(query.matches("libel in New York Times Co. v. Sullivan") && !query.matches("Arden v. Bell"));
 }
 
+/// A known issue. This has the shape of `Baltimore & Ohio R. Co. v. United States`, which is one name.
+#[test]
+#[should_panic(expected = "the ampersand is lost")]
+fn an_ampersand_between_a_capitalised_word_and_a_companys_name_is_not_lost() {
+    let query = parse("Libel & New York Times Co. v. Sullivan");
+    assert!(query.matches("libel in New York Times Co. v. Sullivan"));
+    assert!(!query.matches("Arden v. Bell"), "the ampersand is lost");
+}
+
 #[test]
 fn an_amendment_or_a_numbered_paper_is_one_item() {
     for name in [
