@@ -49,3 +49,15 @@ The verdicts come from reading alone. [Earlier changes](changed-tests.md) have t
 | `fixed/stalled_audit_log_loses_seal.py` | As strict. The deletes that fill the pipe may be refused, but only for the audit log, and never under `--control`. A confirmed seal that is lost still fails it |
 | `fixed/restore_beats_early_stamp.py`, `lib/sealing_lib.py`, `lib/tools_lib.py`, and the first 15 new scripts in `open` | Only layout and imports differ |
 | `open/imported_rule_passes_doubts.py` | It no longer files the doubtful put on the old cluster, whose rule refuses it. Its verdict is the same |
+
+## Tests of two fixes that were undone
+
+Both fixes told something of sealed filings. None of these assertions was in 0.4.0.
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_seal_between_pages_takes_no_other_filing_of_its_docket` | Rightly expected to fail. It asks for [the missing filing](bugs/collapse-joins-other-cases.md), where it had asked only for a warning. `test_hits.py` requires that no warning comes, but still asserts the gap, so a fix must change it |
+| `test_unrelated_filings_are_not_new` | Rightly expected to fail, with [the same list](bugs/what-is-new-lists-everything.md) as before. Its part on repeated imports is a test of its own, which must pass |
+| `test_plain_words_list_only_what_is_relevant_if_asked_to` | Removed with the option that it tested |
+
+The first two accept any failed assertion, so a fault in their set-up would pass for the bug.
