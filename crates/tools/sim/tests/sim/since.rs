@@ -1,6 +1,7 @@
 //! A chain of searches with `since` lists exactly what a model says is new.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -51,11 +52,12 @@ struct Filing {
 }
 
 impl Filing {
-    /// The puts that the indexes hold, if the filing is eligible. Of two with one revision, the later wins.
+    /// The revision that each index holds and the commit that brought it, if the filing is eligible. Here a revision always
+    /// has the same content, so only its first put is new.
     fn held(&self, at: Commits) -> Option<PerIndex<(Commit, u64)>> {
         let held = |index| {
             let puts: &Vec<(Commit, u64)> = &self.puts[index];
-            let held = puts.iter().filter(|put| put.0 <= at[index]).max_by_key(|put| put.1);
+            let held = puts.iter().filter(|put| put.0 <= at[index]).max_by_key(|put| (put.1, Reverse(put.0)));
             held.copied().filter(|put| put.1 > self.sealed).ok_or(())
         };
         PerIndex::try_from_fn(held).ok()
