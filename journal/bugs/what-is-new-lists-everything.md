@@ -6,7 +6,9 @@
 
 **Cause.** Plain words match a filing that has any of them. A ranking buries such matches, and a list by date does not.
 
-**Fix.** A search with `since` takes `relevant`, which the console sends. The page links to the rest. Programs keep the documented default, since a chain of theirs must miss no match.
+**Still open.** One fix was tried and undone.
+
+**Tried.** A search with `since` took an option, `relevant`, which the console sent. For a name, a filing needed each party's rarest word within 8 words of a `v.` For other words, it needed a share of their weight in one passage.
 
 These are the opinions, of 2,000, that have a share of a query's weight in one passage. A script apart from the product counted them, and nobody judged their relevance.
 
@@ -17,10 +19,15 @@ These are the opinions, of 2,000, that have a share of a query's weight in one p
 | `what is the standard for summary judgment` | 1,973 | 145 | 25 | 18 |
 | `ineffective assistance of counsel at sentencing` | 2,000 | 31 | 26 | 7 |
 
-At a half, one word of two is enough. At three quarters, a lesser word of four is required. So the share is two thirds.
+At a half, one word of two is enough. At three quarters, a lesser word of four is required. So the share was two thirds.
+
+**Why it was undone.** A model that tested it found two faults, each worse than a list that is too long.
+
+- It told whether a word was only in sealed filings. Words that no filing has were dropped from the share, and frequencies count sealed rows.
+- It missed filings that cite the case. The rule for names knew no abbreviations or long parties, and took a subject after the name for a party.
+
+Another try must not let frequencies decide what is listed.
 
 **Rejected.** Listing what now ranks among the first hits would miss nearly every new filing that cites a famous case.
 
-**Test.** `test_since.py` and `test_console_models.py`.
-
-**Cost.** The positions of up to 16 words are read in each new match, and the page makes two counts.
+**Test.** `test_unrelated_filings_are_not_new` in `test_console_models.py`, which is expected to fail.

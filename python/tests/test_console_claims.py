@@ -61,7 +61,8 @@ def test_a_docket_is_one_courts_and_the_count_says_how_many_are_folded(url, page
     expect(page.locator("#notices")).to_contain_text("3 are folded away, which leaves 4")
 
 
-def test_a_docket_that_a_seal_takes_from_a_later_page_is_told_of(url, page):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="groups go by the first page's seals")
+def test_a_seal_between_pages_takes_no_other_filing_of_its_docket(url, page):
     filings = cases("mortmain", 13)
     for number, filing in enumerate(filings, 1):
         filing["fields"] |= {"court": "ca1", "docket": min(number, 12)}
@@ -70,7 +71,7 @@ def test_a_docket_that_a_seal_takes_from_a_later_page_is_told_of(url, page):
     expect(titles(page)).to_have_count(10)
     seal(url, "mortmain-12")
     page.get_by_role("button", name="More results").click()
-    expect(page.locator("#hits .warning")).to_contain_text("Search again for a whole list")
+    expect(titles(page)).to_have_text([f"Case {number}" for number in [*range(1, 12), 13]])
 
 
 def test_a_citation_names_its_phrase_passages_and_the_time_to_place_a_hold(url, page):

@@ -75,7 +75,7 @@ def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
             seal(url, hit.id)
         pages = list(pages)
         assert [hit for page in pages for hit in page.hits] == expected[8:]
-        assert [warning.code for page in pages for warning in page.warnings] == ["group_left_out"]
+        assert not any(page.warnings for page in pages), "a warning would tell that a sealed filing matched"
         unsealed = client.search(word, limit=100, at=whole.at, **order).hits
         assert client.search(word, limit=100, **query).hits == firsts(unsealed, groups) != expected[8:]
 

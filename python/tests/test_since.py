@@ -58,35 +58,6 @@ def test_only_a_put_that_changes_something_is_new(url):
         assert sorted(hit.id[-1] for hit in client.search("seisin", since=since).hits) == list("1234")
 
 
-@pytest.mark.parametrize(
-    ("text", "expected"),
-    [
-        ("Fernandez v. California", {"cites", "order"}),
-        ("what did Fernandez v. California (2014) hold", {"cites", "order"}),
-        ("In re Gault", {"juvenile"}),
-        ("may an occupant object to a search", {"topic"}),
-        ("occupant objects 571 U.S. 292", {"cites"}),
-        ("trout OR occupant", {"topic", "scattered"}),
-    ],
-)
-def test_plain_words_list_only_what_is_relevant_if_asked_to(url, text, expected):
-    filler = "The court may go on to an end. " * 20
-    texts = {
-        "cites": "See Fernandez vs. State of California, 571 U. S. 292.",
-        "topic": "The occupant was there to object to the search.",
-        "juvenile": "In re Gault was decided.",
-        "scattered": f"Mr. Fernandez is an occupant. {filler}California v. Trout. {filler}No search.",
-    }
-    order = {"id": "order", "text": "Denied.", "fields": {"title": "Fernandez v. California"}}
-    others = [{"id": f"other-{n}", "text": f"Doe v. Roe. In re Poe. A cause. {filler}"} for n in range(60)]
-    load(url, [order, *others, *({"id": id, "text": text} for id, text in texts.items())])
-    with Client(url) as client:
-        page = client.search(text, since="0.0.0", relevant=True, ranking="legal", total=True)
-        assert ({hit.id for hit in page.hits}, page.total) == (expected, len(expected))
-        with pytest.raises(ApiError, match="needs `since`"):
-            client.search(text, relevant=True)
-
-
 def test_a_later_pages_receipt_withholds_the_cursor_which_names_a_hit(url):
     load(url, cases("trover", 2))
     with Client(url) as client:

@@ -67,7 +67,6 @@ class Query(TypedDict, total=False):
     facets: list[str]
     sort: Mapping[str, Literal["asc", "desc"]]
     since: Commits | str
-    relevant: bool
 
 
 def copied(op: Op) -> Op:

@@ -156,9 +156,6 @@ pub struct SearchRequest {
     /// commits. The first page's `session` is the next search's `since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since: Option<Session>,
-    /// With `since`: plain words match only a filing that has their case's name, or most of them in one passage.
-    #[serde(skip_serializing_if = "Not::not")]
-    pub relevant: bool,
 }
 
 impl SearchRequest {
@@ -252,8 +249,6 @@ pub enum WarningCode {
     UnknownSince,
     /// This cluster did not sign `cursor`, so a seal since the first page may have shifted the list.
     UnsignedCursor,
-    /// A group's first hit was sealed after the first page, so the list lacks that group, though it has other hits.
-    GroupLeftOut,
 }
 
 impl SearchResponse {

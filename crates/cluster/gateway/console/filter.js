@@ -148,7 +148,6 @@ export function describeOptions(request, earlier) {
     request.keyword_only && "keywords only",
     request.same_revision && "one revision in all indexes",
     request.since && `only what was new since ${earlier ? `the search of ${timeOf(earlier)}` : `an earlier search, at commits ${request.since}`}`,
-    request.relevant && "not filings that have only a few of the words",
     request.text && request.plurals === false && "exact words, no plurals",
     request.exact && "every vector scanned",
   ];

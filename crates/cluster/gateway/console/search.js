@@ -149,8 +149,6 @@ class Search {
   #add(answer) {
     this.#last = answer;
     const items = this.#listing.add(answer.receipt, { ...answer, request: { ...this.#request, ...this.#staleness } });
-    const lack = answer.warnings?.find(({ code }) => code === "group_left_out");
-    if (lack) this.#listing.part("hits").insertBefore(notice("warning", lack.message), items[0] ?? null);
     this.#listing.part("more").hidden = !answer.cursor;
     this.#listing.part("end").replaceChildren(...this.#ending());
     return items;

@@ -25,16 +25,6 @@ pub struct Since {
     pub commits: Commits,
     /// So is one of any age that matches only by this part of [`Selection::further`], since it may not have matched then.
     pub renewed: Further,
-    /// What a new document needs, beside a word of [`Selection::keyword`], to match by it.
-    pub cover: Option<LeastCover>,
-}
-
-/// One passage must have this `share` of the words.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LeastCover {
-    /// As in [`ReadPassages`](crate::ReadPassages).
-    pub words: Vec<(String, f32)>,
-    pub share: f32,
 }
 
 /// What counts as matching a text that it lacks, because the legal ranking finds it. The filter binds it too.

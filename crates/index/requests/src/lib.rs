@@ -27,8 +27,8 @@ pub use documents::{
 pub use erasure::{FindSealed, Removal, Removals, SealedFound};
 pub use error::ReadError;
 pub use exhaustive::{
-    Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, Grouping, LeastCover, ListGroups,
-    ListedGroups, PageWanted, Selection, Since, SortPlace,
+    Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, Grouping, ListGroups, ListedGroups,
+    PageWanted, Selection, Since, SortPlace,
 };
 pub use export::{ExportPuts, Inventory, Stocked};
 pub use facts::{Facts, year_of};

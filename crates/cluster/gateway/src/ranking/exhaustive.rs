@@ -7,7 +7,6 @@ use tidemark_core::{
     Commits,
     limits::{MAX_FIELDS_BYTES, MAX_VALUE_BYTES},
 };
-use tidemark_text::CaseName;
 use tidemark_wire::shard::{FacetPart, Grouping, SortPlace};
 
 use crate::error::check_at_most;
@@ -27,15 +26,8 @@ pub struct Exhaustive {
     pub sort: Option<(String, Direction)>,
     /// Only what is new since these commits is counted and listed.
     pub since: Option<Commits>,
-    /// What a new filing must have of a text of plain words, if one of them is not enough.
-    pub relevance: Option<Relevance>,
     /// The last hit of the previous sorted page.
     pub after: Option<SortPlace>,
-}
-
-pub enum Relevance {
-    Name(CaseName),
-    Passage,
 }
 
 pub fn fields_to_collapse(collapse: CollapseBy) -> Result<Vec<String>, ApiError> {
@@ -56,9 +48,6 @@ impl Exhaustive {
         lists_by_filter: bool,
     ) -> Result<Option<Box<Self>>, ApiError> {
         let since = request.since.map(|since| since.0);
-        if request.relevant && since.is_none() {
-            return Err(ApiError::invalid("`relevant` needs `since`; other searches rank their matches"));
-        }
         if request.folded && request.collapse.is_none() {
             return Err(ApiError::invalid("`folded` needs `collapse`"));
         }
@@ -78,13 +67,8 @@ impl Exhaustive {
             return Err(ApiError::invalid(r#"`sort` must name exactly one field, as in {"filed": "desc"}"#));
         }
         let sort = request.sort.take().and_then(|mut fields| fields.pop_first());
-        let relevance = request.text.as_deref().filter(|_| request.relevant).map(|text| {
-            CaseName::find(text, None)
-                .filter(|name| name.is_marked)
-                .map_or(Relevance::Passage, Relevance::Name)
-        });
         let SearchRequest { total, folded, .. } = *request;
-        Ok(Some(Box::new(Self { total, folded, facets, sort, since, relevance, after: None })))
+        Ok(Some(Box::new(Self { total, folded, facets, sort, since, after: None })))
     }
 }
 

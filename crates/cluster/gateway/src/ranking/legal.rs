@@ -23,7 +23,7 @@ const MOST_PARALLEL_CITATIONS: usize = 8;
 
 const MOST_NAMED: usize = 5;
 /// A title may lack a small word of the name, or abbreviate one.
-pub const LIKENESS_OF_THE_NAME: f32 = 0.8;
+const LIKENESS_OF_THE_NAME: f32 = 0.8;
 /// A title that is further behind is not listed.
 const LIKENESS_BEHIND_THE_BEST: f32 = 0.25;
 

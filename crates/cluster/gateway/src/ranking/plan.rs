@@ -29,8 +29,6 @@ const MAX_FILTER_BYTES: usize = 1 << 20;
 pub struct Plan {
     pub wanted: Wanted,
     pub query: Option<Arc<Query>>,
-    /// The text, apart from its fields, matches a filing that has any of its words.
-    pub has_plain_words: bool,
     /// If the search asks for the legal ranking, and has words to rank by.
     pub legal: Option<Box<Legal>>,
     /// The conditions on fields that the text had. `query` is the rest of it.
@@ -261,7 +259,7 @@ impl Plan {
                 "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
             ))
         })?;
-        let SearchRequest { same_revision, exact, plurals, relevant, .. } = request;
+        let SearchRequest { same_revision, exact, plurals, .. } = request;
         let passages =
             request.passages.map(|count| check_range("passages", count, MAX_PASSAGES.into())).transpose()?;
         let shows_snippets = request.snippets || request.elsewhere;
@@ -270,7 +268,6 @@ impl Plan {
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
         let syntax = text_syntax(request.syntax);
         let read = request.text.as_deref().map(|text| Query::understand_as(text, syntax, manner)).transpose();
-        let has_plain_words = matches!(&read, Ok(Some((query, _))) if !query.binds());
         let may_be_encoded = settings.models.is_some() && request.vector.is_some();
         let read = read.map(|read| {
             read.map(|(query, rest)| match &fielded {
@@ -307,7 +304,6 @@ impl Plan {
             // A later page must be ranked and quoted as the first was, though two releases parse the text alike.
             let cursors = if release.is_none() { cursors.within("0.5.0") } else { cursors };
             let cursors = if is_legal { cursors.within("legal") } else { cursors };
-            let cursors = if relevant { cursors.within("relevant") } else { cursors };
             let cursors = if plurals { cursors.within("plurals") } else { cursors };
             let cursors =
                 since.iter().fold(cursors, |cursors, since| cursors.within(&format!("since {since}")));
@@ -387,7 +383,6 @@ impl Plan {
             shows_snippets,
             collapse,
             query,
-            has_plain_words,
             legal,
             field_queries: fielded.map(|fielded| fielded.fields).unwrap_or_default(),
             understood,

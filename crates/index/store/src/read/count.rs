@@ -10,7 +10,7 @@ use tidemark_core::{DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{
     Collapse, Count, Counted, FacetPart, FacetWanted, Group, ListGroups, ListedGroups, PageWanted, ReadError,
-    ReadPassages, Selection, SortPlace,
+    Selection, SortPlace,
 };
 use tidemark_segment::Stopped;
 
@@ -120,10 +120,7 @@ impl Store {
 fn check_sizes(Selection { keyword, further, since, .. }: &Selection) -> Result<(), ReadError> {
     let renewed = since.iter().flat_map(|since| &since.renewed.keyword);
     let mut stages = keyword.iter().chain(&further.keyword).chain(renewed);
-    let mut covers = since.iter().flat_map(|since| &since.cover);
-    if stages.any(|stage| stage.statistics.frequencies.len() != stage.query.terms().len())
-        || covers.any(|cover| cover.words.len() > ReadPassages::MOST_WORDS)
-    {
+    if stages.any(|stage| stage.statistics.frequencies.len() != stage.query.terms().len()) {
         return Err(ReadError::Invalid("the query's statistics have the wrong size".into()));
     }
     Ok(())

@@ -4,17 +4,12 @@
 
 use std::borrow::Cow;
 
-use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use tidemark_keyword::{KeywordSegment, Probe};
-use tidemark_requests::{Describe, Facts, LeastCover, Passages, ReadError, ReadPassages};
+use tidemark_requests::{Describe, Facts, Passages, ReadError, ReadPassages};
 use tidemark_segment::Stopped;
 
-use crate::{
-    Store,
-    segment::Location,
-    view::{Reader, check},
-};
+use crate::{Store, segment::Location, view::check};
 
 const BLOCK_WORDS: u32 = 16;
 const PASSAGE_BLOCKS: usize = 4;
@@ -85,29 +80,6 @@ impl Store {
             }
             Ok(all)
         })
-    }
-}
-
-impl Reader<'_> {
-    /// Keeps those of each segment's `rows` that have such a passage.
-    pub fn keep_covered(
-        &self,
-        rows: &mut [FixedBitSet],
-        least: &LeastCover,
-        stop: &dyn Fn() -> bool,
-    ) -> Result<(), Stopped> {
-        let shares = Shares::new(&least.words);
-        for (segment, rows) in self.keyword.snapshot.segments.iter().zip(rows) {
-            for some in Vec::from_iter(rows.ones().map(|row| row as u32)).chunks(FILINGS_AT_ONCE) {
-                let mut filings =
-                    Vec::from_iter(some.iter().map(|&row| Filing::new(&segment.format.text, row)));
-                mark_words(&mut filings, &least.words, stop)?;
-                for filing in filings {
-                    rows.set(filing.row as usize, filing.best_cover(&shares) >= least.share);
-                }
-            }
-        }
-        Ok(())
     }
 }
 

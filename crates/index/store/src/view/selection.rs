@@ -64,11 +64,11 @@ impl Reader<'_> {
         ordinals: &mut FixedBitSet,
         stop: &dyn Fn() -> bool,
     ) -> Result<(), Stopped> {
+        let Some(stage) = &selection.keyword else { return Ok(()) };
         let held = self.held_rows();
         let mut found = Vec::from_iter(held.iter().map(|rows| FixedBitSet::with_capacity(rows.len())));
         self.add_further(&held, renewed, &mut found, stop)?;
-        let text_alone = Selection { further: Further::default(), ..selection.clone() };
-        let by_text = self.matching(found.clone(), &text_alone, stop)?;
+        let by_text = self.with_text(&found, stage, stop)?;
         for (segment, (found, by_text)) in
             self.keyword.snapshot.segments.iter().zip(found.iter().zip(&by_text))
         {
@@ -182,9 +182,6 @@ impl Reader<'_> {
         }
         let Some(stage) = &selection.keyword else { return Ok(passing) };
         let mut found = self.with_text(&passing, stage, stop)?;
-        if let Some(least) = selection.since.as_ref().and_then(|since| since.cover.as_ref()) {
-            self.keep_covered(&mut found, least, stop)?;
-        }
         self.add_further(&passing, &selection.further, &mut found, stop)?;
         Ok(found)
     }

@@ -53,9 +53,6 @@ pub struct Args {
     /// List only the matches that became eligible, or were changed, after these commits
     #[arg(long, value_name = "K.D.T")]
     since: Option<Commits>,
-    /// Of what is new, list only filings that have the text's case name, or most of its words in one passage
-    #[arg(long)]
-    relevant: bool,
     #[command(flatten)]
     follow: FollowArgs,
     /// Take the text as words alone, with no operators or quotes
@@ -129,7 +126,6 @@ pub async fn run(args: Args) -> Result<()> {
         timeout_ms: Some(milliseconds(args.timeout)),
         plurals: args.plurals,
         collapse: (!args.collapse.is_empty()).then_some(CollapseBy::Fields(args.collapse)),
-        relevant: args.relevant,
         passages: args.passages,
         snippets: !args.no_snippets,
         receipt: args.receipt.is_some(),

@@ -107,15 +107,15 @@ impl Attempt<'_> {
         evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
         pin.stages(&evidence, &Index::ALL).await?;
 
-        let ((hits, offset), lacking) = match self.grouping() {
-            None => (self.page(view, &ranking, start, at_hand).await?, None),
+        let (hits, offset) = match self.grouping() {
+            None => self.page(view, &ranking, start, at_hand).await?,
             Some(grouping) => {
                 Box::pin(self.best_of_groups(view, &ranking, start, at_hand, &grouping)).await?
             }
         };
         end_step("fetch");
         let mut warnings = self.warnings(view, &filter, &hits).await;
-        warnings.extend(warning.into_iter().chain(lacking));
+        warnings.extend(warning);
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));

@@ -1,11 +1,11 @@
 //! Keeps only the first hit of each group.
 //!
 //! Every page chooses under the first page's seals. So if a group's hit is sealed between two pages, no other takes its
-//! place: that one might belong on a page that has been shown. The page that lacks the group says so.
+//! place: that one might belong on a page that has been shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_api::{Hit, Warning, WarningCode};
+use tidemark_api::Hit;
 use tidemark_core::{DocKey, Filter, Scalar, View, limits::MAX_HITS};
 use tidemark_wire::shard::{
     Collapse, Count, Fetch, Fetched, GapsWanted, Group, Grouping, ListGroups, PageWanted, Selection,
@@ -23,7 +23,7 @@ impl Attempt<'_> {
         Some(Grouping { fields: self.plan.collapse.clone()?, groups_blanks: self.is_of_earlier_release() })
     }
 
-    /// As [`Self::page`], of the candidates that come first in their groups. It warns of a group that the page passes over.
+    /// As [`Self::page`], of the candidates that come first in their groups.
     pub(super) async fn best_of_groups(
         &self,
         view: View,
@@ -31,7 +31,7 @@ impl Attempt<'_> {
         start: usize,
         at_hand: AtHand,
         grouping: &Grouping,
-    ) -> Result<((Vec<Hit>, usize), Option<Warning>), Failure> {
+    ) -> Result<(Vec<Hit>, usize), Failure> {
         let keys = Vec::from_iter(ranking.iter().map(|ranked| ranked.key));
         let read = |fetched: Option<Fetched>| group_of(&fetched?.fields, grouping);
         let groups = self.read_each(self.first_view(view), &keys, read).await?;
@@ -40,16 +40,7 @@ impl Attempt<'_> {
         let kept = Vec::from_iter(kept.filter(|&place| place >= start));
         let rest = Vec::from_iter(kept.iter().map(|&place| ranking[place]));
         let (hits, passed) = self.page(view, &rest, 0, at_hand).await?;
-
-        let shown = BTreeSet::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
-        let sealed = kept[..passed].iter().filter(|&&place| !shown.contains(&keys[place]));
-        let bereft = BTreeSet::from_iter(sealed.filter_map(|&place| groups[place]));
-        let members =
-            keys.iter().zip(&groups).filter(|(_, group)| group.is_some_and(|it| bereft.contains(&it)));
-        let members = Vec::from_iter(members.map(|(&key, _)| key));
-        let lacks_a_group =
-            self.read_each(view, &members, |fetched| fetched.is_some()).await?.contains(&true);
-        Ok(((hits, kept.get(passed).copied().unwrap_or(ranking.len())), lacks_a_group.then(group_left_out)))
+        Ok((hits, kept.get(passed).copied().unwrap_or(ranking.len())))
     }
 
     /// How many of the selected documents are not the first of their group.
@@ -86,9 +77,8 @@ impl Attempt<'_> {
         view: View,
         mut page: PageWanted,
         grouping: &Grouping,
-    ) -> Result<(Vec<SortPlace>, Option<Warning>), Failure> {
+    ) -> Result<Vec<SortPlace>, Failure> {
         let collapse = |only| Some(Collapse { grouping: grouping.clone(), only });
-        let mut lacks_a_group = false;
         let wanted = page.limit as usize;
         let mut kept = Vec::new();
         page.collapse = collapse(None);
@@ -112,17 +102,11 @@ impl Attempt<'_> {
                 let keys = Vec::from_iter(next.iter().map(|&((_, key), _)| key));
                 let mut unsealed =
                     self.read_each(view, &keys, |fetched| fetched.is_some()).await?.into_iter();
-                let sealed = next.extract_if(.., |_| unsealed.next() != Some(true));
-                let bereft = BTreeSet::from_iter(sealed.filter_map(|(_, group)| group));
-                if !lacks_a_group && !bereft.is_empty() {
-                    let others = PageWanted { after: None, collapse: collapse(Some(bereft)), ..page.clone() };
-                    let now = Selection { view, ..selection.clone() };
-                    lacks_a_group = !self.firsts_of_partitions(&now, others).await?.is_empty();
-                }
+                next.retain(|_| unsealed.next() == Some(true));
             }
             kept.extend(next.into_iter().map(|(place, _)| place));
             if is_last || kept.len() >= wanted {
-                return Ok((kept, lacks_a_group.then(group_left_out)));
+                return Ok(kept);
             }
             page.limit = (4 * page.limit).min(MAX_HITS as u32);
         }
@@ -171,10 +155,4 @@ fn group_of(fields: &str, grouping: &Grouping) -> Option<Group> {
     let least = |field| Scalar::all_of(fields.get(field)?).iter().map(Scalar::spelled).min();
     let values = Vec::from_iter(grouping.fields.iter().map(least));
     grouping.group_of(values.iter().map(Option::as_deref))
-}
-
-fn group_left_out() -> Warning {
-    let message = "A seal since the first page has removed a result that stood for other filings, so this list lacks \
-                   them too. Search again for a whole list.";
-    Warning { code: WarningCode::GroupLeftOut, field: None, message: message.into() }
 }

@@ -60,7 +60,7 @@ impl Attempt<'_> {
             let first = self.selection(wanted, &applied, &Gather { view: listed_in, ..gather }).await?;
             listed = Selection { view, ..first };
         }
-        let (mut places, mut lacking, mut folded) = (Vec::new(), None, None);
+        let (mut places, mut folded) = (Vec::new(), None);
         if let Some(grouping) = self.grouping().filter(|_| wanted.folded) {
             folded = Some(Box::pin(self.count_folded(count.selection.clone(), grouping)).await?);
         }
@@ -68,7 +68,7 @@ impl Attempt<'_> {
             && let Some(page) = count.page.take()
         {
             let selection = Selection { view: listed_in, ..listed };
-            (places, lacking) = Box::pin(self.first_of_groups(&selection, view, page, &grouping)).await?;
+            places = Box::pin(self.first_of_groups(&selection, view, page, &grouping)).await?;
         } else if listed != count.selection {
             let list = Count { selection: listed, facets: Vec::new(), page: count.page.take(), ..count };
             places.extend(pin.ask_all(&list).await?.into_iter().flat_map(|reply| reply.page));
@@ -82,7 +82,6 @@ impl Attempt<'_> {
             None => self.run().await?,
         };
         (response.total, response.folded) = (total, folded);
-        response.warnings.extend(lacking);
         response.warnings.extend(applied.warning.filter(voids_since));
         if wanted.facets.is_some() {
             let cut = facets.iter().filter(|(_, values)| values.has_more);
@@ -115,11 +114,7 @@ impl Attempt<'_> {
         let Gather { view, keyword, filter, same_revision, .. } = gather.clone();
         // The plan has refused any text without words but one that asks for everything.
         let keyword = keyword.filter(|stage| !stage.query.terms().is_empty());
-        let mut selection = Selection { view, keyword, further, filter, same_revision, since };
-        if let Some(relevance) = &wanted.relevance {
-            Box::pin(self.keep_relevant(relevance, &mut selection)).await?;
-        }
-        Ok(selection)
+        Ok(Selection { view, keyword, further, filter, same_revision, since })
     }
 
     /// Merges each partition's `runs` for `count`, and asks for the rest of any facet that they left unfinished.

@@ -15,7 +15,7 @@ use tidemark_text::Citing;
 use tidemark_wire::shard::{Case, Further, Gather, KeywordStage, LookUp};
 
 use super::legal::LegalAttempt;
-use crate::{ranking::LIKENESS_OF_THE_NAME, view::Failure};
+use crate::view::Failure;
 
 /// Each has up to eight parallel citations, and takes a round of calls. The orders that share a page have a few hundred.
 const MOST_PARALLEL_QUERIES: usize = 128;
@@ -38,10 +38,6 @@ impl LegalAttempt<'_> {
             // These have the old cases that an index still lacks, which count as left out.
             further.keys = self.further_matches(gather).await?.keys;
             cases = self.look_up(&call, &mut left_out).await?;
-            if self.attempt.plan.exhaustive.as_ref().is_some_and(|wanted| wanted.relevance.is_some()) {
-                further.keys.retain(|key| cases.iter().all(|case| case.key != *key));
-                cases.retain(|case| case.likeness.on_same_side >= LIKENESS_OF_THE_NAME);
-            }
         }
         if let Citing::Reworded(query) = &self.legal.citing {
             further.keyword.push(self.attempt.stage_of(query.clone()).await?);

@@ -6,7 +6,6 @@ mod earlier_holds;
 mod exhaustive;
 mod legal;
 mod legal_news;
-mod relevance;
 mod roles;
 mod signature;
 mod since;
