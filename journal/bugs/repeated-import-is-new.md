@@ -9,6 +9,8 @@
 **Fix.** When a put replaces a row of its own revision, the store compares their contents. If they are the same, the new row keeps the old one's commit, as a moved row does.
 A veil can tell two such puts apart, so a filing that has one is new whenever its text is put.
 
+The first comparison of dense rows took in their sketches, which depend on the cell. So once a codebook was trained, an unchanged vector was still new. The simulation of a chain of searches showed it.
+
 **Rejected.** Import could skip what the cluster holds. But the put's stamp must still be saved, or a late copy of an earlier correction would win.
 
 **Test.** `test_only_a_put_that_changes_something_is_new`, and the store's random histories, whose model now compares contents. The outside check no longer demands that such a put is listed.

@@ -103,7 +103,10 @@ pub(crate) struct Header {
 /// Whether two encoded rows have one vector, whichever cells they are filed under.
 pub fn is_same_dense(one: &[u8], other: &[u8]) -> bool {
     let after_places = std::mem::offset_of!(Header, dims);
-    one.get(after_places..) == other.get(after_places..)
+    let (Some(one), Some(other)) = (Row::read(one), Row::read(other)) else { return false };
+    // A sketch depends on the cell, so it takes no part.
+    one.header.as_bytes()[after_places..] == other.header.as_bytes()[after_places..]
+        && (one.coarse, one.fine) == (other.coarse, other.fine)
 }
 
 #[derive(Clone, Copy)]
