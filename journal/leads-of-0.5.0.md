@@ -37,6 +37,8 @@ Follow them soon: most earlier leads were real. For the open bugs of seals, star
 - A paused gateway may store a batch only on log nodes that already show as `drained`.
 - A child with a stale map may offer a basis after a recovery that forgets its split, and block the running parent. Two runs switched after about a minute with a parent up.
 - A child on a full disk can't write `store/served`, so its split may stay in `retiring`.
+- Seen: `admin forget` refuses the shards of a lost child while its split is `retiring`.
+- Seen: before `staleness accept-loss`, the status misstates the lag and names no remedy.
 - A draining shard that was traded into a filling child may show as `drained` after a cancel, while it keeps a needed copy (`set_splits`).
 - An undrained spare claims its partition only at a restart, even if no other replica is left.
 - `export_for` takes the three manifests in turn, so they may not be a state that a crash could leave.
@@ -60,6 +62,7 @@ Follow them soon: most earlier leads were real. For the open bugs of seals, star
 - Python's `seal(through=N)` returns nothing when nothing matches, where the command fails.
 - `seals rules --json` may [name a field twice](bugs/receipt-drops-a-condition.md). It does not for the two ends of a range.
 - Seen: import does not retry its first call for the status, whatever `--patience` is.
+- Seen: after a put in doubt, import advises running it again to resume, which fails alike.
 - The CourtListener command in the docs omits some columns of text, so an opinion may be imported empty.
 - Seen in dry runs: footnote marks such as `3, 4` become words, and a picked list of two numbers is refused.
 - Seen once: `.GZ` stays in an id, gzip that is padded with zeros is called damaged, and `--ignore html` does nothing beside `--text-column 'html|plain'`.
