@@ -15,12 +15,12 @@ All of this ran once, on a release build of a172a89d unless it says otherwise. L
 
 ## A record of clients under faults
 
-A tester, a model, wrote a recorder and checker for 146 of the 287 promises. Seven of its ten scenarios had ended when this was written: 2.8 million checks, under 106 faults.
+A tester, a model, wrote a recorder and checker for 146 of the 287 promises. Its ten scenarios made 4.8 million checks, under 172 faults.
 
 | Flags | What they were |
 | --- | --- |
-| 972 | Searches with `since` that listed older filings, or folded a new one behind them. The legal ranking and `ti()` now do so after a change of roles or of a cited case. A copy of the checker that allows older matches of such queries flags none. That copy is looser, and had no second reader |
-| 27 | **Not explained.** Just after a forced recovery, nine stages of answers had a `missing_since` that was too late, by about 3 s in those that were read. Whether 0.4.0 does so is unknown |
+| 10,647 | Searches with `since` that listed older filings, or folded a new one behind them. The legal ranking and `ti()` now do so after a change of roles or of a cited case. A copy of the checker that allows older matches of such queries flags none. That copy is looser, and had no second reader |
+| 27 | **An open bug.** After a forced recovery, nine stages of answers had a `missing_since` 23 s after the confirmed put, which no client had sent again. Probably a shard handed the row over, and it took that commit's time. It was seen in one run, and not tried on 0.4.0 |
 | 2 | A seal's cursor of 0.4.0 was refused after the upgrade |
 
 It also counted 16 cases of known bugs: a late unstamped copy, and 15 of `superseded` omitting a put, in the scenario that starts on 0.4.0.
