@@ -2,6 +2,7 @@
 
 mod allowance;
 mod commit;
+mod digest;
 mod document;
 mod filter;
 mod hashed_filter;
@@ -27,6 +28,7 @@ mod waiver;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
+pub use digest::Digest;
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
 pub use filter::{Between, Condition, Dates, Filter, Point, Scalar};
 pub use hashed_filter::{HashedFilter, ValueHash};
