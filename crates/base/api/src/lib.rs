@@ -24,7 +24,7 @@ mod vector;
 mod waiver;
 mod write;
 
-pub use closure::{Closed, OpenRequest};
+pub use closure::{Closed, OpenRequest, Refill};
 pub use commit_fault::{CommitFault, CommitFaultKind};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState, HoldsToErase};
 pub use error::{ApiError, ErrorBody, ErrorCode};

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, DocKey, Filter, Timestamp, record::Delete};
 
 use crate::{
-    Conversions, Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, SealOrder,
-    StandingOrder, StandingOrders,
+    Conversions, Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, Screen, SealOrder,
+    StandingOrder,
 };
 
 /// A cluster that takes over another's rules sweeps for each of them.
@@ -26,7 +26,7 @@ const MAX_ENDED_BYTES: usize = 32 << 20;
 /// Names the set of filters that puts must be tested against. It depends only on that set and on the random ids of
 /// imports and of erasures' reservations, so it keeps its meaning even if a forced recovery takes the log back. The default is that of no orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RulesVersion(u64);
+pub struct RulesVersion(pub(crate) u64);
 
 /// Part of the log's format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,10 +93,10 @@ pub struct OrderBook {
     pub(crate) ended: BTreeMap<OrderId, EndedOrder>,
     version: RulesVersion,
     pub(crate) standing_edition: Edition,
-    ended_edition: Edition,
+    pub(crate) ended_edition: Edition,
     standing_bytes: usize,
     ended_bytes: usize,
-    conversions: Arc<Conversions>,
+    pub(crate) conversions: Arc<Conversions>,
     /// Some `swept_at` is [`Commit::NEVER`], because earlier releases noted none.
     pub(crate) has_undated_sweeps: bool,
 }
@@ -166,13 +166,6 @@ impl OrderBook {
         self.standing.get(&id).is_some_and(|it| !it.is_swept)
     }
 
-    /// A copy of the standing orders, unless the caller has their edition.
-    pub fn standing_unless(&self, known: Edition) -> Option<Arc<StandingOrders>> {
-        let copy =
-            || StandingOrders::new(self.version, self.standing_edition, self.standing().cloned().collect());
-        (known != self.standing_edition).then(|| Arc::new(copy().with(self.conversions.clone())))
-    }
-
     /// A copy of the ended orders, unless the caller has their edition.
     pub fn ended_unless(&self, known: Edition) -> Option<Arc<EndedOrders>> {
         let copy = || EndedOrders::new(self.ended_edition, self.ended.values().cloned().collect());
@@ -180,20 +173,7 @@ impl OrderBook {
     }
 
     pub fn orders(&self) -> Orders {
-        Orders {
-            standing: self.standing_unless(0).unwrap_or_default(),
-            ended: self.ended_unless(0).unwrap_or_default(),
-        }
-    }
-
-    /// The orders with one filter. Their version is that of the whole book.
-    pub fn orders_of(&self, rule: RuleId) -> Orders {
-        let standing = self.standing_of(rule).cloned().collect();
-        let ended = self.ended_of(rule).cloned().collect();
-        Orders {
-            standing: Arc::new(StandingOrders::new(self.version, self.standing_edition, standing)),
-            ended: Arc::new(EndedOrders::new(self.ended_edition, ended)),
-        }
+        Screen { book: self, refilling_since: None }.orders()
     }
 
     pub fn change(&mut self, change: &OrderChange, now: Moment) -> Result<(), Refused> {
@@ -399,7 +379,7 @@ impl OrderBook {
         self.standing.contains_key(&id) || self.ended.contains_key(&id)
     }
 
-    fn standing_of(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
+    pub(crate) fn standing_of(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
         self.standing.range(rule.orders()).map(|(_, order)| order)
     }
 

@@ -21,6 +21,7 @@ mod fact;
 mod filter_index;
 mod order;
 mod orders;
+mod screen;
 mod transfer;
 mod verdict;
 
@@ -29,6 +30,7 @@ pub use conversions::Conversions;
 pub use fact::{Fact, InvalidFact};
 pub use order::{End, EndedOrder, Extent, OrderId, RuleId, SealOrder, StandingOrder};
 pub use orders::{Edition, EndedOrders, Orders, StandingOrders};
+pub use screen::Screen;
 pub use tidemark_core::{MatchedValues, Seals, Veil};
 pub use transfer::ExportedFact;
 pub use verdict::{Citation, Filing, OldCluster, Replay, Row, Source, Verdict};

@@ -51,6 +51,8 @@ impl Orders {
 pub struct StandingOrders {
     pub version: RulesVersion,
     pub edition: Edition,
+    /// See [`Screen`](crate::Screen).
+    pub is_refilling: bool,
     /// Puts are tested against these too.
     pub conversions: Arc<Conversions>,
     /// By id.
@@ -70,7 +72,14 @@ struct StandingIndex {
 
 impl StandingOrders {
     pub(crate) fn new(version: RulesVersion, edition: Edition, orders: Vec<StandingOrder>) -> Self {
-        Self { version, edition, conversions: Arc::default(), orders, index: OnceLock::new() }
+        Self {
+            version,
+            edition,
+            is_refilling: false,
+            conversions: Arc::default(),
+            orders,
+            index: OnceLock::new(),
+        }
     }
 
     pub(crate) fn with(self, conversions: Arc<Conversions>) -> Self {

@@ -181,6 +181,10 @@ pub enum Action {
     ChangeRoles(RoleChange),
     /// A partition's last replica lacks these commits. The next forced recovery counts them as lost.
     NoteLack(crate::recovery::Lack),
+    /// See [`tidemark_seals::Screen`].
+    BeginRefill,
+    /// Ends the refill, unless it has begun anew after this commit time.
+    EndRefill(Timestamp),
 }
 
 /// What an index must know of the backup that it is restored from.

@@ -252,7 +252,7 @@ impl Sequencer {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(|state| ChangedOrders {
-            standing: state.seal_orders().standing_unless(known.standing),
+            standing: state.screen().standing_unless(known.standing),
             ended: known.ended.and_then(|known| state.seal_orders().ended_unless(known)),
         }))
     }
@@ -261,7 +261,7 @@ impl Sequencer {
     pub async fn orders_of(&self, rule: RuleId) -> Result<Orders, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| state.seal_orders().orders_of(rule)))
+        Ok(self.group.read(|state| state.screen().orders_of(rule)))
     }
 
     /// Reflects every order that has been acknowledged.

@@ -185,6 +185,16 @@ impl Client {
         self.send(&Request::post("/v1/seal-rules/confirm", request)).await.map(drop)
     }
 
+    /// Says that writers will deliver history again.
+    pub async fn begin_refill(&self) -> Result<tidemark_api::Refill, Error> {
+        self.call(&Request::post("/v1/refill", &serde_json::json!({}))).await
+    }
+
+    /// Says that they have delivered it all.
+    pub async fn end_refill(&self, refill: &tidemark_api::Refill) -> Result<(), Error> {
+        self.send(&Request::post("/v1/refill/end", refill)).await.map(drop)
+    }
+
     pub async fn field_roles(&self) -> Result<FieldRoles, Error> {
         self.get("/v1/fields").await
     }

@@ -22,6 +22,8 @@ pub fn routes() -> Router<Arc<Service>> {
         .route("/v1/seal-rules", get(seal_rules).post(add_seal_rule))
         .route("/v1/seal-rules/{id}", delete(lift_seal_rule))
         .route("/v1/receipts/withhold", post(withhold))
+        .route("/v1/refill", post(begin_refill))
+        .route("/v1/refill/end", post(end_refill))
         .route("/v1/seals", get(export_seals).post(import_seals))
 }
 
@@ -102,6 +104,23 @@ async fn withhold(State(service): Shared, request: Request) -> Answer {
     let withhold =
         service.gateway.within(Index::Keyword, landing, async |gateway| gateway.withhold(seal).await);
     withhold.instrument(caller(&key)).await?;
+    done(&json!({}))
+}
+
+/// Says that writers will deliver history again. Until that ends, a put that a seal may have covered is withheld.
+#[utoipa::path(post, path = "/v1/refill", responses((status = 200, description = "It has begun", body = api::Refill)))]
+async fn begin_refill(State(service): Shared, request: Request) -> Answer {
+    let key = service.allow(&request, &[Role::Admin])?;
+    done(&service.gateway.begin_refill().instrument(caller(&key)).await?)
+}
+
+/// Says that the writers have delivered all their history.
+#[utoipa::path(
+    post, path = "/v1/refill/end", request_body = api::Refill, responses((status = 200, description = "It has ended"))
+)]
+async fn end_refill(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Admin).await?;
+    service.gateway.end_refill(service.parse(body).await?).instrument(caller(&key)).await?;
     done(&json!({}))
 }
 

@@ -5,6 +5,7 @@ mod doubts;
 mod listing;
 mod orders;
 pub mod receipts;
+mod refill;
 mod reopening;
 mod replays;
 mod screen;

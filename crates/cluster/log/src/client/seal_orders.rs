@@ -58,6 +58,16 @@ impl LogClient {
         self.order(Index::Keyword, Action::PlaceFence, deadline).await
     }
 
+    /// See [`tidemark_seals::Screen`].
+    pub async fn begin_refill(&self, deadline: Instant) -> Result<CommitStamp, LogError> {
+        self.order(Index::Keyword, Action::BeginRefill, deadline).await
+    }
+
+    /// Ends a refill that began at this commit time or earlier.
+    pub async fn end_refill(&self, through: Timestamp, deadline: Instant) -> Result<CommitStamp, LogError> {
+        self.order(Index::Keyword, Action::EndRefill(through), deadline).await
+    }
+
     pub async fn change_orders(
         &self,
         change: OrderChange,

@@ -312,7 +312,7 @@ impl State {
             Action::RemoveWriter(name) => {
                 self.clocks.remove_writer(name);
                 let is_found = StandIn::named(name)
-                    .is_some_and(|it| self.provenance.end(&it, index, &record.stamp))
+                    .is_some_and(|it| self.provenance.end(rules, &it, index, &record.stamp))
                     || self.writers.remove(name).is_some();
                 if is_found { Ok(()) } else { Err(Rejection::NotFound) }
             }
@@ -412,6 +412,14 @@ impl State {
                 self.provenance.door.catching_up_to = Some(record.stamp.time);
                 Ok(())
             }
+            Action::BeginRefill => {
+                self.provenance.door.refilled_since = Some(record.stamp.time);
+                Ok(())
+            }
+            Action::EndRefill(through) => {
+                self.provenance.door.refilled_since.take_if(|since| *since <= *through);
+                Ok(())
+            }
             Action::NoteLoss(of, seen) => {
                 self.recoveries.note_loss(*of, *seen);
                 Ok(())
@@ -459,7 +467,7 @@ impl State {
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
     ) -> Result<(), Rejection> {
-        self.check_screening(write)?;
+        self.check_screening(rules, write)?;
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
         if self.writers.len() + self.provenance.stand_ins().count() + newcomers.len() > MAX_WRITERS {

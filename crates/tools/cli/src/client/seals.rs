@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{SealRule, SealRuleList},
+    api::{Refill, SealRule, SealRuleList},
 };
 
 use super::{
@@ -30,6 +30,10 @@ pub enum Command {
     },
     /// After a forced recovery, let the rules that stand act again. Lift the others first
     Confirm,
+    /// Before writers deliver history again: withhold, and don't delete or show, the puts that a seal may have covered
+    Refill,
+    /// End a refill, once the writers have delivered all their history. A restore, a forced recovery or an import begins one too
+    CaughtUp,
     /// Write every delete, veil, rule and lift to a file
     Export { file: PathBuf },
     /// Add the seals of such a file, or of audit logs, to this cluster. Running it again changes nothing
@@ -56,6 +60,17 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             patiently(async || client.confirm_rules(&request).await).await?;
             format.print(&SealRuleList { rules: client.seal_rules().await? }, |list| {
                 format!("Confirmed {}.", count(list.rules.len() as u64, "rule"))
+            })
+        }
+        Command::Refill => format.print(&patiently(async || client.begin_refill().await).await?, |_| {
+            "The cluster is refilling. Run `tidemark seals caught-up` once the writers have finished.".into()
+        }),
+        Command::CaughtUp => {
+            // A gateway that can't reach the log may know of no refill. The call then fails, as it names none.
+            let since = patiently(async || client.status().await).await?.refilling_since.unwrap_or_default();
+            patiently(async || client.end_refill(&Refill { since }).await).await?;
+            format.print(&serde_json::json!({}), |_| {
+                "The cluster is not refilling. `tidemark seals doubts` lists the filings that it withholds.".into()
             })
         }
         Command::Export { file } => {

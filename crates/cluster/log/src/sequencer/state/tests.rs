@@ -569,3 +569,4 @@ fn one_step_serves_every_lift_that_it_is_long_enough_for() {
 }
 
 mod recoveries;
+mod refills;

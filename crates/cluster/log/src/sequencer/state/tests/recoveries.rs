@@ -3,7 +3,7 @@
 use super::*;
 
 impl Log {
-    fn run_now(&mut self, action: Action) -> Outcome {
+    pub(super) fn run_now(&mut self, action: Action) -> Outcome {
         let order = self.order(action);
         let tick = self.next_tick(20, &[order]);
         let leads = vec![("fast".into(), 60_000)];
@@ -20,7 +20,7 @@ impl Log {
     }
 
     /// Returns the time from which writers are told to deliver again.
-    fn force_recovery(&mut self) -> Timestamp {
+    pub(super) fn force_recovery(&mut self) -> Timestamp {
         self.state.tick(Tick::interruption(INDEX, BTreeSet::new()));
         let (commit, lost_batches) = (Commit(self.state.newest().commit.0 + 5), BTreeSet::new());
         let writes_through = self.state.writes_whole_through(&lost_batches);
