@@ -33,7 +33,7 @@ pub struct RulesVersion(pub(crate) u64);
 pub enum OrderChange {
     /// An operator's order. If the same one stands already, this changes nothing.
     Place { filter: Arc<Filter>, extent: Extent, nonce: u64 },
-    /// Ends the sweeps of those of these orders that still stand.
+    /// Ends the sweeps of those of these orders that still stand, or are [`End::Imported`].
     NoteSwept(Vec<OrderId>),
     /// Ends every order that makes up a rule. Only in the logs of earlier releases.
     Lift(RuleId),
@@ -229,9 +229,9 @@ impl OrderBook {
         for order in self.ended.values_mut() {
             raise(&mut order.binds_before);
             match &mut order.end {
-                End::Swept(commit) => raise(commit),
+                End::Swept(commit) | End::Imported(Some(commit)) => raise(commit),
                 End::Earlier(past) => past.reach.commit.iter_mut().for_each(raise),
-                End::Withdrawn | End::Unswept | End::Recorded => {}
+                End::Withdrawn | End::Unswept | End::Recorded | End::Imported(None) => {}
             }
             self.ended_edition = edition;
         }
@@ -257,6 +257,12 @@ impl OrderBook {
     }
 
     pub(crate) fn note_swept(&mut self, id: OrderId, now: Moment) {
+        if let Some(ended) = self.ended.get_mut(&id)
+            && let End::Imported(swept_at) = ended.end
+        {
+            ended.end = swept_at.map_or(End::Unswept, End::Swept);
+            self.ended_edition = now.edition;
+        }
         let Some(standing) = self.standing.get_mut(&id).filter(|it| !it.is_swept) else { return };
         standing.is_swept = true;
         standing.swept_at.get_or_insert(now.commit);
@@ -311,6 +317,8 @@ impl OrderBook {
         }
         let end = match (theirs.end, kinship) {
             (end @ (End::Withdrawn | End::Recorded), _) => end,
+            (End::Imported(_), Kinship::Stranger) => End::Imported(None),
+            (End::Imported(swept_at), _) => End::Imported(swept_at.map(|at| at.min(now.commit))),
             (End::Unswept, _) | (_, Kinship::Stranger) => End::Unswept,
             (End::Swept(commit), _) => End::Swept(commit.min(now.commit)),
             (End::Earlier(past), Kinship::Restored) => End::Earlier(past),

@@ -133,8 +133,10 @@ impl StandingOrders {
 
     fn build_index(&self) -> StandingIndex {
         let filters = self.iter().map(|it| &*it.order.filter).enumerate();
-        let may_be_old =
-            |it: &StandingOrder| it.order.is_rule() && (!it.is_own || it.order.is_earlier_rule());
+        let may_be_old = |it: &StandingOrder| {
+            let hides_its_age = !it.is_own && !it.order.id.has_new_nonce();
+            it.order.is_rule() && (hides_its_age || it.order.is_earlier_rule())
+        };
         let rounded =
             filters.clone().filter(|&(place, _)| may_be_old(&self.orders[place])).map(|(place, filter)| {
                 let long =
@@ -233,6 +235,15 @@ mod tests {
         assert_eq!(matches(Scalar::Float(case.parse().unwrap()), case), 1);
         assert_eq!(matches(Scalar::Text(case.into()), case), 1);
         assert_eq!(matches(Scalar::Text(case.into()), "9400111899223197428491"), 0);
+    }
+
+    #[test]
+    fn an_imported_rule_of_this_release_rounds_nothing() {
+        let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Float(2f64.powi(64))]))]);
+        let order =
+            SealOrder::new(filter.into(), Extent::Forever, Timestamp(5), OrderId::new_nonce(u64::MAX));
+        let orders = StandingOrders::new(RulesVersion::default(), 1, vec![StandingOrder::foreign(order)]);
+        assert!(orders.matching(r#"{"case": 18446744073709551617}"#).is_empty());
     }
 
     #[test]

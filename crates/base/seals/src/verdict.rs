@@ -248,7 +248,7 @@ impl EndedOrder {
         at.commit < self.binds_before
             && match self.end {
                 End::Withdrawn => false,
-                End::Swept(_) | End::Unswept | End::Recorded => true,
+                End::Swept(_) | End::Unswept | End::Recorded | End::Imported(_) => true,
                 End::Earlier(past) => past.reach.includes(at.commit, at.time),
             }
     }
@@ -256,8 +256,10 @@ impl EndedOrder {
     /// Whether its sweep may have come after a receipt, in a history that had the receipt's rows.
     fn has_swept_history(&self, at: CommitStamp, parted_at: Option<Commit>) -> bool {
         match self.end {
-            End::Swept(swept) => at.commit < swept && parted_at.is_none_or(|parted_at| swept < parted_at),
-            End::Withdrawn | End::Unswept => false,
+            End::Swept(swept) | End::Imported(Some(swept)) => {
+                at.commit < swept && parted_at.is_none_or(|parted_at| swept < parted_at)
+            }
+            End::Withdrawn | End::Unswept | End::Imported(None) => false,
             End::Earlier(_) | End::Recorded => true,
         }
     }
@@ -280,8 +282,8 @@ impl EndedOrder {
         let (was_swept, was_learnt) = match self.end {
             _ if at.commit >= self.binds_before => return false,
             End::Withdrawn => return false,
-            End::Swept(swept) => (at.commit < swept, true),
-            End::Unswept | End::Recorded => (false, true),
+            End::Swept(swept) | End::Imported(Some(swept)) => (at.commit < swept, true),
+            End::Unswept | End::Recorded | End::Imported(None) => (false, true),
             End::Earlier(past) => (past.swept_after(at), past.used_after(at, self.through)),
         };
         match old_cluster {
@@ -294,8 +296,8 @@ impl EndedOrder {
 
     fn binds_lost_commit(&self, last: CommitStamp) -> bool {
         match self.end {
-            End::Withdrawn | End::Unswept | End::Recorded => false,
-            End::Swept(swept) => last.commit < swept,
+            End::Withdrawn | End::Unswept | End::Recorded | End::Imported(None) => false,
+            End::Swept(swept) | End::Imported(Some(swept)) => last.commit < swept,
             End::Earlier(past) => last.commit < self.binds_before && past.may_follow_loss(last, self.through),
         }
     }

@@ -224,7 +224,7 @@ impl Gateway {
 
     /// Returns the operator's order, unless it has ended already.
     async fn place(&self, filter: Arc<Filter>, extent: Extent) -> Result<Option<StandingOrder>, ApiError> {
-        let nonce = self.env().random_id() as u64;
+        let nonce = OrderId::new_nonce(self.env().random_id() as u64);
         let change = OrderChange::Place { filter: filter.clone(), extent, nonce };
         self.add_order(&filter, extent, change, |it| it.is_own).await
     }
