@@ -2,14 +2,15 @@
 
 mod arrival;
 mod look;
+mod put_check;
 
 use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, Lift, Partition, PerIndex, PutVersion, RoleChange,
-    SlotRange, Timestamp, Veil, Waiver,
+    Commit, CommitStamp, Commits, DocKey, Index, Lift, Partition, PerIndex, RoleChange, SlotRange, Timestamp,
+    Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
@@ -17,6 +18,7 @@ use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
 pub use self::{
     arrival::{Arrival, RevisionHashes},
     look::Look,
+    put_check::{Findings, PutCheck, PutMark},
 };
 use crate::{Address, Call, Link, batch::Slice};
 
@@ -66,8 +68,9 @@ pub struct Submit {
     pub order: Arc<Order>,
     pub leads: Leads,
     pub arrivals: Vec<Arrival>,
-    /// The filings that a keyword batch puts, against which later looks are checked.
-    pub put_versions: Vec<(DocKey, PutVersion)>,
+    /// The puts in its batch, against which later orders are checked.
+    pub puts: Vec<PutMark>,
+    pub checks: Vec<PutCheck>,
     pub look: Option<Look>,
     /// The order is turned away if the index has taken a later [step](tidemark_core::Steps) than this one.
     pub known_step: Option<Commit>,
@@ -332,6 +335,9 @@ pub enum Rejection {
     /// These filings of [`Submit::look`] may have changed in the commits up to `through`. No state stores this either.
     #[error("a filing that it would seal has changed since it was looked up")]
     Overtaken { keys: BTreeSet<DocKey>, through: Commit },
+    /// One for each of [`Submit::checks`]. No state stores this either.
+    #[error("other puts of the same revisions may have landed")]
+    MetOtherPuts(Vec<Findings>),
 }
 
 /// Keeps one commit of each index readable past the retention floor.

@@ -12,7 +12,7 @@ use tidemark_seals::RulesVersion;
 use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
-    log::{Action, Arrival, Leads, Look, Order, Screening, StoreBatch, Submit, Write},
+    log::{Action, Arrival, Leads, Look, Order, PutCheck, PutMark, Screening, StoreBatch, Submit, Write},
 };
 use tokio::time::Instant;
 
@@ -42,6 +42,7 @@ pub struct Submission {
     /// The last commit that they may land in, if their writer names one.
     pub last_commit: Option<LastCommit>,
     /// One for each writer's batch that the puts come from.
+    pub checks: Vec<PutCheck>,
     pub arrivals: Vec<Arrival>,
     /// How often the leader has suspected it of a rival, or a batch that it was joined with.
     pub times_turned_away: usize,
@@ -78,12 +79,12 @@ impl LogClient {
             look,
             last_commit,
             arrivals,
+            checks,
             times_turned_away: _,
         } = submission;
         let id = self.env.random_id();
         let expires = self.expiry(index, last_commit, deadline).await?;
-        let put_versions =
-            puts.iter().filter(|_| index == Index::Keyword).map(|put| (put.key, put.version())).collect();
+        let marks = puts.iter().map(PutMark::of).collect();
         let screening = Screening { version: screened, veils };
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
@@ -112,7 +113,8 @@ impl LogClient {
             order: Arc::new(Order { id, expires, action: Action::Write(write) }),
             leads,
             arrivals,
-            put_versions,
+            checks,
+            puts: marks,
             look,
             known_step: last_commit.map(|last| last.known_step),
         };
