@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Filter, MatchedValues, PutStamp, Revision, View};
+use tidemark_core::{Commit, Digest, DocKey, Filter, MatchedValues, PutStamp, Revision, View};
 
 /// Lists the unsealed documents that the keyword index holds and `filter` matches, by key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Listed {
     pub stamp: PutStamp,
     /// The values by which the puts of that revision match. Two drafts may be in different dockets of one filter.
     pub matched: BTreeSet<MatchedValues>,
+    /// The other contents that the revision had before that put, if they are known.
+    pub drafts: Option<BTreeSet<Digest>>,
     /// The index holds a later put, which does not match.
     pub replaced: bool,
 }

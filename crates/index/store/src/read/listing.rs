@@ -1,6 +1,6 @@
 //! The documents that the keyword index holds and a filter matches, whatever the other indexes hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_core::{Index, MatchedValues};
 use tidemark_requests::{List, Listed, ReadError};
@@ -63,6 +63,7 @@ impl Store {
                     revision: version.revision,
                     stamp: version.stamp,
                     matched: fields.map(|fields| MatchedValues::of(&request.filter, fields)).collect(),
+                    drafts: segment.catalog.drafts.get(row).0.map(BTreeSet::from_iter),
                     replaced: segment.died(row) <= at,
                 }
             });

@@ -10,7 +10,7 @@ use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
-use super::{CommitList, versions::VersionSections, written::WrittenSection};
+use super::{CommitList, drafts::DraftSections, versions::VersionSections, written::WrittenSection};
 use crate::{
     table::{Version, packed::PackedCommit},
     tombstones::{Carried, TombstoneSection},
@@ -51,6 +51,7 @@ pub struct Catalog {
     keys: Paged,
     versions: VersionSections,
     pub(super) written: WrittenSection,
+    pub drafts: DraftSections,
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
@@ -94,6 +95,7 @@ impl Catalog {
             keys: sections.paged("s.keys")?,
             versions: VersionSections::open(sections)?,
             written: WrittenSection::open(sections),
+            drafts: DraftSections::open(sections),
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
@@ -148,7 +150,7 @@ impl Catalog {
 
     /// The mean over all rows, since ids are short and finding one's length would miss the cache.
     pub fn row_bytes(&self) -> u64 {
-        let versions = self.versions.bytes() + self.written.bytes();
+        let versions = self.versions.bytes() + self.written.bytes() + self.drafts.bytes();
         ((self.keys.len() + versions + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
     }
 }

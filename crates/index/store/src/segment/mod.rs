@@ -7,6 +7,7 @@ mod alive;
 mod catalog;
 mod columns;
 mod commit_list;
+mod drafts;
 mod gone;
 mod locator;
 mod versions;
@@ -25,6 +26,7 @@ use std::{
 use alive::Alive;
 pub use catalog::{Catalog, Span};
 pub use commit_list::CommitList;
+pub use drafts::Drafts;
 use fixedbitset::FixedBitSet;
 pub use gone::Gone;
 use locator::Locator;
@@ -435,8 +437,13 @@ mod tests {
             stamp: PutStamp::ZERO,
             content: tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap(),
         }));
-        let row =
-            |(put, row)| NewRow { ordinal: Ordinal(row), version: &version, written: stamp.commit, put };
+        let row = |(put, row)| NewRow {
+            ordinal: Ordinal(row),
+            version: &version,
+            written: stamp.commit,
+            drafts: Drafts::default(),
+            put,
+        };
         let span = Span { first: Commit(7), last: Commit(7) };
         build(span, &Vec::from_iter(puts.iter().zip(0..).map(row)), &NewSeals::default()).unwrap()
     }

@@ -8,7 +8,7 @@ use tidemark_core::{Commit, DocKey, Index, SlotRange, Veil, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, CommitList, Segment, Span, written::WrittenSection};
+use super::{Catalog, CommitList, Drafts, Segment, Span, drafts::DraftSections, written::WrittenSection};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -21,6 +21,7 @@ pub struct NewRow<'a> {
     pub version: &'a Version,
     /// The commit in which a writer put it.
     pub written: Commit,
+    pub drafts: Drafts,
     pub put: &'a Put,
 }
 
@@ -57,6 +58,7 @@ pub fn build<F: Format>(
             (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
         Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
         WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
+        DraftSections::write(ordered.clone().map(|row| row.drafts.clone()), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
         CommitList::write(veils, &mut out)?;
@@ -158,6 +160,10 @@ impl<'a, F: Format> Merge<'a, F> {
         let commits =
             rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].written(row)));
         WrittenSection::write(commits, &mut out)?;
+        DraftSections::write(
+            rows().map(|(input, row)| self.inputs[input].catalog.drafts.get(row)),
+            &mut out,
+        )?;
         let catalogs = || self.inputs.iter().map(|input| &input.catalog);
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
         let is_kept = |it: &&StoredTombstone| {
