@@ -9,8 +9,8 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, Lift, Partition, PerIndex, RoleChange, SlotRange, Timestamp,
-    Veil, Waiver,
+    Commit, CommitStamp, Commits, DocKey, FilingFact, Index, Lift, Partition, PerIndex, RoleChange,
+    SlotRange, Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
@@ -267,6 +267,7 @@ pub struct Screening {
     /// Names the orders that its puts were tested against.
     pub version: Option<RulesVersion>,
     pub veils: Vec<Veil>,
+    pub facts: Vec<FilingFact>,
 }
 
 /// Formats 2 to 5 have an optional version here, which is encoded as the first two are.
@@ -275,28 +276,36 @@ enum StoredScreening {
     None,
     Version(RulesVersion),
     WithVeils(Option<RulesVersion>, Vec<Veil>),
+    WithFacts(Option<RulesVersion>, Vec<Veil>, Vec<FilingFact>),
 }
 
 impl From<StoredScreening> for Screening {
     fn from(stored: StoredScreening) -> Self {
         match stored {
             StoredScreening::None => Self::default(),
-            StoredScreening::Version(version) => Self { version: Some(version), veils: Vec::new() },
-            StoredScreening::WithVeils(version, veils) => Self { version, veils },
+            StoredScreening::Version(version) => Self { version: Some(version), ..Self::default() },
+            StoredScreening::WithVeils(version, veils) => Self { version, veils, facts: Vec::new() },
+            StoredScreening::WithFacts(version, veils, facts) => Self { version, veils, facts },
         }
     }
 }
 
 impl From<Screening> for StoredScreening {
-    fn from(Screening { version, veils }: Screening) -> Self {
-        Self::WithVeils(version, veils)
+    fn from(Screening { version, veils, facts }: Screening) -> Self {
+        if facts.is_empty() {
+            Self::WithVeils(version, veils)
+        } else {
+            Self::WithFacts(version, veils, facts)
+        }
     }
 }
 
 impl Write {
-    /// The size of its deletes and veils, in units of one delete.
+    /// The size of its deletes, veils and facts, in units of one delete.
     pub fn seal_weight(&self) -> usize {
-        self.deletes.len() + self.screening.veils.iter().map(Veil::weight).sum::<usize>()
+        let Screening { veils, facts, .. } = &self.screening;
+        self.deletes.len()
+            + veils.iter().map(Veil::weight).chain(facts.iter().map(FilingFact::weight)).sum::<usize>()
     }
 }
 

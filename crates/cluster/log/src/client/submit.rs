@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidemark_core::{
-    CommitStamp, Index, Timestamp, Veil,
+    CommitStamp, FilingFact, Index, Timestamp, Veil,
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tidemark_env::warn_if_slow;
@@ -32,6 +32,8 @@ pub struct Submission {
     pub deletes: Vec<Delete>,
     /// Only the keyword index takes any.
     pub veils: Vec<Veil>,
+    /// Likewise.
+    pub facts: Vec<FilingFact>,
     /// Writers' names, each with its `complete_through`.
     pub watermarks: Vec<(String, Timestamp)>,
     pub leads: Leads,
@@ -73,6 +75,7 @@ impl LogClient {
             directives,
             deletes,
             veils,
+            facts,
             watermarks,
             leads,
             screened,
@@ -85,7 +88,7 @@ impl LogClient {
         let id = self.env.random_id();
         let expires = self.expiry(index, last_commit, deadline).await?;
         let marks = puts.iter().map(PutMark::of).collect();
-        let screening = Screening { version: screened, veils };
+        let screening = Screening { version: screened, veils, facts };
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
         let mut stored = None;

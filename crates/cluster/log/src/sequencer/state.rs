@@ -486,6 +486,7 @@ impl State {
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
         record.veils.extend_from_slice(&write.screening.veils);
+        record.facts.extend_from_slice(&write.screening.facts);
         Ok(())
     }
 
