@@ -18,6 +18,7 @@ mod missing;
 mod passages;
 mod prepare;
 mod progress;
+mod vector_marks;
 
 pub use cases::{Case, LookUp, LookedUp};
 pub use dense::{DenseReport, DenseStage, SampledMatches};
@@ -40,3 +41,4 @@ pub use missing::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, Olde
 pub use passages::{Describe, Passages, ReadPassages};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};
+pub use vector_marks::{DueMarks, GetDueMarks};

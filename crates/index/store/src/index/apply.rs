@@ -163,6 +163,7 @@ impl<F: IndexFormat> IndexStore<F> {
             self.waiver_times.lock().follow(step.directives);
             self.decide_deletes(record, &mut outcome);
             outcome.seals.veils.extend(self.new_veils(record));
+            outcome.seals.facts.extend(self.new_facts(record));
             self.decide_removals(step, &mut outcome);
             self.decide_puts(step, &mut outcome);
         }

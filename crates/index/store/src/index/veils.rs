@@ -37,6 +37,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let segments = Arc::clone(&self.snapshot().segments);
         let key = |(_, veil): &(Commit, &Veil)| veil.key;
         let note = |&(commit, veil): &(Commit, &Veil), ordinal| {
+            self.documents.table.unusual.note_veiling(commit);
             let mut document = self.documents.table.lock(ordinal);
             let before = OpenGaps::of(&document);
             if !document.add_veil(commit, veil) {
@@ -95,7 +96,7 @@ impl<F: IndexFormat> IndexStore<F> {
         self.own_veils(record).filter(is_new).map(|(commit, veil)| (commit, veil.clone()))
     }
 
-    /// Notes the veils of the files again. All three indexes must be open, as new entries are made from their tombstones.
+    /// Notes the veils and facts of the files again. All three indexes must be open, as new entries are made from their tombstones.
     pub(super) fn note_saved_veils(&self) -> Result<(), StoreError> {
         let snapshot = self.snapshot.load_full();
         let oldest = snapshot.retention.oldest();
@@ -110,6 +111,9 @@ impl<F: IndexFormat> IndexStore<F> {
             let needed =
                 saved.iter().filter(|(_, veil)| is_needed(veil)).map(|(commit, veil)| (*commit, veil));
             self.note_veils(&Vec::from_iter(needed));
+            let facts =
+                segment.catalog.facts.read().map_err(StoreError::damaged(&files::folder(F::INDEX)))?;
+            self.note_facts(facts.iter().map(|(commit, fact)| (*commit, fact)));
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ mod passages;
 mod prepare;
 mod titles;
 mod upkeep;
+mod vector_marks;
 
 pub use budget::Budget;
 pub use long_texts::LongTexts;

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use tidemark_core::{Commit, DocKey, Veil};
+use tidemark_core::{Commit, DocKey, FilingFact, Veil};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
@@ -56,6 +56,7 @@ pub struct Catalog {
     ids: Paged,
     pub tombstones: TombstoneSection,
     pub veils: CommitList<Veil>,
+    pub facts: CommitList<FilingFact>,
     pub removals: CommitList<Removal>,
     pub carried: CommitList<Carried>,
 }
@@ -100,6 +101,7 @@ impl Catalog {
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
             veils: CommitList::open(sections),
+            facts: CommitList::open(sections),
             removals: CommitList::open(sections),
             carried: CommitList::open(sections),
         };

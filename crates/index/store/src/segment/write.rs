@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tidemark_core::{Commit, DocKey, Index, SlotRange, Veil, record::Put};
+use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, Veil, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
@@ -30,6 +30,7 @@ pub struct NewRow<'a> {
 pub struct NewSeals {
     pub tombstones: Vec<StoredTombstone>,
     pub veils: Vec<(Commit, Veil)>,
+    pub facts: Vec<(Commit, FilingFact)>,
     pub removals: Vec<(Commit, Removal)>,
     pub carried: Vec<(Commit, Carried)>,
 }
@@ -37,7 +38,10 @@ pub struct NewSeals {
 impl NewSeals {
     /// Only a row carries tombstones, so those don't count.
     pub fn is_empty(&self) -> bool {
-        self.tombstones.is_empty() && self.veils.is_empty() && self.removals.is_empty()
+        self.tombstones.is_empty()
+            && self.veils.is_empty()
+            && self.facts.is_empty()
+            && self.removals.is_empty()
     }
 }
 
@@ -45,7 +49,7 @@ impl NewSeals {
 pub fn build<F: Format>(
     span: Span,
     rows: &[NewRow<'_>],
-    NewSeals { tombstones, veils, removals, carried }: &NewSeals,
+    NewSeals { tombstones, veils, facts, removals, carried }: &NewSeals,
 ) -> io::Result<Segment<F>> {
     let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
     // All that a vector index needs, and a good start for a keyword segment.
@@ -62,6 +66,7 @@ pub fn build<F: Format>(
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
         CommitList::write(veils, &mut out)?;
+        CommitList::write(facts, &mut out)?;
         CommitList::write(removals, &mut out)?;
         CommitList::write(carried, &mut out)?;
         out.finish()
@@ -174,6 +179,7 @@ impl<'a, F: Format> Merge<'a, F> {
         let sorted = kept.into_iter().kmerge_by(|a, b| a.order() < b.order()).copied();
         TombstoneSection::write(self.unsuperseded(sorted), at_most, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.veils), Commit::ZERO, self.only, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.facts), Commit::ZERO, self.only, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.removals), Commit::ZERO, self.only, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.carried), self.cooled, self.only, &mut out)?;
         out.finish()

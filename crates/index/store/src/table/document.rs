@@ -167,10 +167,14 @@ impl Document {
         let undeleted = PerIndex::from_fn(|index| {
             self.unremoved_at(index, view.at[index]).filter(|version| version.revision() > sealed)
         });
-        if !self.has_veils()
-            || undeleted.keyword.is_some_and(|text| !self.is_veiled(text, view.seals.keyword))
-        {
+        if !self.has_veils() {
             return undeleted;
+        }
+        if undeleted.keyword.is_some_and(|text| !self.is_veiled(text, view.seals.keyword)) {
+            let sealed_before = |index| self.sealed_before(index, view.seals.keyword);
+            return PerIndex::from_fn(|index| {
+                undeleted[index].filter(|it| it.born() >= sealed_before(index))
+            });
         }
         // A covered keyword version is never above this.
         let veiled = self.veiled_through(view.seals.keyword).vectors;

@@ -15,6 +15,7 @@ mod removals;
 mod tombstone;
 mod unusual;
 mod varints;
+mod vector_marks;
 mod veils;
 mod version;
 

@@ -30,4 +30,5 @@ mod scenarios;
 mod stamps;
 mod stress;
 mod tombstones;
+mod vector_marks;
 mod veils;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    CommitStamp, Commits, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision, Timestamp,
-    Veil, View,
+    Commit, CommitStamp, Commits, DocKey, Index, MarkKind, MatchedValues, PerIndex, PutStamp, PutVersion,
+    Revision, Timestamp, VectorMark, Veil, View,
 };
 use tidemark_requests::{
     Content, Fetch, GetStandings, Inventory, List, Missing, MissingDocument, Removal, StageList,
@@ -22,6 +22,7 @@ struct Held {
     revision: u64,
     stamp: PutStamp,
     filing: Filing,
+    born: Commit,
     /// Each revision that the index has got since it last lacked the document, and when.
     arrivals: Vec<(u64, Timestamp)>,
 }
@@ -48,6 +49,7 @@ struct State {
     deleted: BTreeMap<u32, u64>,
     veils: BTreeMap<DocKey, Vec<Veil>>,
     removed: Vec<Removal>,
+    marks: Vec<VectorMark>,
 }
 
 fn fills_a_lack(index: Index, put: PutVersion, removed: &Removal) -> bool {
@@ -77,6 +79,8 @@ impl Model {
                 let deleted = state.deleted.entry(document).or_default();
                 *deleted = revision.max(*deleted);
                 state.held.retain(|&other, held| other != document || held.revision > revision);
+            } else if let &Op::Mark(mark) = op {
+                state.marks.push(mark);
             } else if let Op::Veil(veil) = op {
                 let veils = state.veils.entry(veil.key).or_default();
                 if !veils.iter().any(|earlier| earlier.includes(veil)) {
@@ -119,7 +123,13 @@ impl Model {
                 arrivals.push((revision, stamp.time));
                 state.held.insert(
                     document,
-                    Held { revision, stamp: version.stamp, filing: filing.clone(), arrivals },
+                    Held {
+                        revision,
+                        stamp: version.stamp,
+                        filing: filing.clone(),
+                        born: stamp.commit,
+                        arrivals,
+                    },
                 );
             }
         }
@@ -144,7 +154,11 @@ impl Model {
         let keyword = above(Index::Keyword, sealed).filter(|held| !held.is_under(veils));
         let hiding = veils.iter().filter(|_| keyword.is_none());
         let sealed = hiding.map(|veil| veil.version.revision.0).fold(sealed, u64::max);
-        PerIndex { keyword, dense: above(Index::Dense, sealed), token: above(Index::Token, sealed) }
+        let marks = &self.states.keyword[view.seals.keyword.0 as usize].marks;
+        let own = || marks.iter().filter(|it| it.kind == MarkKind::Replaced && it.key == key(document));
+        let vectors =
+            |index| above(index, sealed).filter(|held| own().all(|mark| mark.at[index] <= held.born));
+        PerIndex { keyword, dense: vectors(Index::Dense), token: vectors(Index::Token) }
     }
 
     fn veils(&self, view: View, document: u32) -> &[Veil] {
