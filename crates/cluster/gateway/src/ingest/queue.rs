@@ -54,6 +54,8 @@ pub enum Unsaved {
     TurnedAway {
         is_suspect: bool,
     },
+    /// It can never be saved.
+    Refused(ApiError),
     Other(ApiError),
 }
 
@@ -69,7 +71,8 @@ impl From<LogError> for Unsaved {
             LogError::Rejected(Rejection::RulesChanged) => Self::RulesChanged,
             LogError::Rejected(Rejection::MayHaveRivals(_)) => Self::TurnedAway { is_suspect: true },
             LogError::Rejected(Rejection::Overtaken { keys, through }) => Self::Overtaken { keys, through },
-            error => Self::Other(from_log(error)),
+            error if error.maybe_saved() => Self::Other(from_log(error)),
+            error => Self::Refused(from_log(error)),
         }
     }
 }
@@ -80,7 +83,7 @@ impl From<Unsaved> for ApiError {
             Unsaved::RulesChanged => from_log(Rejection::RulesChanged.into()),
             Unsaved::TurnedAway { .. } => held_up("other batches keep putting its revisions"),
             Unsaved::Overtaken { keys, through } => from_log(Rejection::Overtaken { keys, through }.into()),
-            Unsaved::Other(error) => error,
+            Unsaved::Refused(error) | Unsaved::Other(error) => error,
         }
     }
 }
@@ -139,8 +142,9 @@ impl Queues {
             + size_of_val(&submission.deletes[..])
             + size_of_val(&submission.veils[..]);
         let room = queue.room.clone().try_acquire_many_owned(bytes.min(QUEUE_BYTES) as u32);
-        let room =
-            room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
+        let room = room.map_err(|_| {
+            Unsaved::Refused(overloaded("writes arrive faster than the log saves them; nothing was saved"))
+        })?;
         let (answer, answered) = oneshot::channel();
         let _ = queue.sender.send(Entry { submission, room, queued: Instant::now(), answer });
         answered

@@ -90,6 +90,7 @@ impl Ingest {
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
             Err(Unsaved::TurnedAway { .. }) => "not saved, as a put may have had a rival".into(),
             Err(Unsaved::Overtaken { .. }) => "not saved, as a filing had changed".into(),
+            Err(Unsaved::Refused(error)) => format!("not saved, as it was refused with {}", error.code),
             Err(Unsaved::Other(error)) => error.code.to_string(),
         });
         outcome
