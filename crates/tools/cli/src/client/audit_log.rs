@@ -4,6 +4,7 @@
 //! change that is named counts, unless each attempt at it is known not to have been saved.
 
 mod event;
+mod gaps;
 mod rules;
 
 use std::{
@@ -14,16 +15,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tidemark_client::api::{Seal, SealRule};
-use tidemark_core::{DocKey, Index, Revision, record::Delete};
+use tidemark_client::api::{Seal, SealRule, Status};
+use tidemark_core::{DocKey, Index, Revision, Timestamp, record::Delete};
 use tidemark_gateway::audit::{ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, KEEP_ORDER, NOT_SAVED};
 use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
+use tidemark_wire::log::StandIn;
 
 use self::{
-    event::{Event, has_json_subject, own_part},
+    event::{Event, has_json_subject, own_part, time_of},
+    gaps::Gaps,
     rules::{ADD_RULE, LIFT_RULE, LoggedRules},
 };
 use super::seal_file::Entry;
+use crate::cluster::log_file::{CONTINUE_FILE, LEAVE_FILE};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
@@ -52,45 +56,49 @@ struct Changes {
     /// The parts so far of long facts, by their events' message and the order's name.
     unfinished: BTreeMap<(String, String), String>,
     rules: LoggedRules,
-    numbers: Vec<EventNumber>,
+    gaps: Gaps,
 }
 
 /// What the logs leave open.
 pub struct Doubts {
     rules: LoggedRules,
-    /// The events on either side of each gap.
-    gaps: Vec<String>,
+    gaps: Gaps,
 }
 
 impl Doubts {
+    pub fn has_unknown_lift(&self, rule: &SealRule) -> bool {
+        rule.id.parse().is_ok_and(|id| self.rules.has_unknown_lift(id))
+    }
+
     /// Fails if the cluster may lack a seal although all that the logs have is imported.
-    pub fn check(self, in_force: &[SealRule]) -> Result<()> {
+    pub fn check(self, in_force: &[SealRule], seals_through: Option<Timestamp>) -> Result<()> {
         const NAMED_GAPS: usize = 10;
         let of_rules = self.rules.check(in_force);
+        let gaps = self.gaps.named(seals_through);
         ensure!(
-            self.gaps.is_empty(),
+            gaps.is_empty(),
             "all else was imported, but the logs lack events, and so perhaps seals. Give every file of each gateway, or \
-             repeat from the source the seals that were made between:\n{}{}",
-            self.gaps[..self.gaps.len().min(NAMED_GAPS)].join("\n")
-                + if self.gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
+             repeat from the source the seals that were made:\n{}{}",
+            gaps[..gaps.len().min(NAMED_GAPS)].join("\n")
+                + if gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
             of_rules.err().map(|error| format!("\nBesides, {error}")).unwrap_or_default()
         );
         of_rules
     }
 }
 
-/// A run's first events may be in older files that nobody needs, so only what is missing between two events counts.
-fn gaps(mut numbers: Vec<EventNumber>) -> Vec<String> {
-    numbers.sort_unstable();
-    let is_gap = |pair: &&[EventNumber]| pair[0].run == pair[1].run && pair[1].number - pair[0].number > 1;
-    numbers.windows(2).filter(is_gap).map(|pair| format!("events {} and {}", pair[0], pair[1])).collect()
+/// The time after which a closed cluster may have lost anything, to a restore or a forced recovery.
+pub fn whole_through(status: &Status) -> Option<Timestamp> {
+    let writers = status.indexes.values().flat_map(|index| &index.writers);
+    let losses = writers.filter(|it| status.closed.is_some() && StandIn::named(&it.name).is_some());
+    losses.map(|it| it.complete_through).min()
 }
 
 impl Changes {
     /// Returns `None` if the event is about a seal, but is not whole.
-    fn note(&mut self, Event { message, number, subject, outcome }: Event) -> Option<()> {
+    fn note(&mut self, Event { message, number, subject, outcome }: Event, line: &str) -> Option<()> {
         if let Some(number) = number {
-            self.numbers.push(EventNumber::parse(&number)?);
+            self.gaps.note(EventNumber::parse(&number)?, time_of(line));
         }
         let changes = match message.trim_start_matches(ABOUT_TO) {
             DELETE => deletes(&subject)?,
@@ -109,6 +117,14 @@ impl Changes {
             ADD_RULE => return self.rules.note_making(&subject, outcome.as_deref()),
             LIFT_RULE => {
                 self.rules.note_lift(&subject, outcome.as_deref());
+                Vec::new()
+            }
+            LEAVE_FILE => {
+                self.gaps.left.insert(subject);
+                Vec::new()
+            }
+            CONTINUE_FILE => {
+                self.gaps.continued.insert(subject);
                 Vec::new()
             }
             _ => Vec::new(),
@@ -134,12 +150,13 @@ impl Changes {
         let mut is_log = lines.peek().is_none();
         for (line, number) in lines.zip(1_u64..) {
             let line = line?;
-            let line = String::from_utf8_lossy(&line);
-            let Some(line) = own_part(&line) else { continue };
+            let whole = String::from_utf8_lossy(&line);
+            let Some(line) = own_part(&whole) else { continue };
             is_log = true;
             let event = Event::of(line);
             has_events |= event.is_some();
-            let is_sound = event.map_or_else(|| !has_json_subject(line), |event| self.note(event).is_some());
+            let is_sound =
+                event.map_or_else(|| !has_json_subject(line), |event| self.note(event, &whole).is_some());
             ensure!(
                 is_sound,
                 "line {number} was cut short or changed; mend it, or remove it and seal what it names"
@@ -156,7 +173,7 @@ impl Changes {
     /// repeating the rule could veil filings that were public. Its sweep binds the earlier receipts and backups either way,
     /// so its end is kept, under an id that ends no order.
     fn finish(self) -> (impl Iterator<Item = Result<Entry>>, Doubts) {
-        let Self { mut all, mut rules, numbers, .. } = self;
+        let Self { mut all, mut rules, gaps, .. } = self;
         all.retain(|_, attempts| attempts.may_be_saved || attempts.open > 0);
         let mut lifts = BTreeMap::<OrderId, bool>::new();
         for (change, attempts) in &all {
@@ -190,7 +207,7 @@ impl Changes {
         });
         (
             entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)),
-            Doubts { rules, gaps: gaps(numbers) },
+            Doubts { rules, gaps },
         )
     }
 }
@@ -326,7 +343,24 @@ mod tests {
             let mut changes = Changes::default();
             changes.read(lines.join("\n").as_bytes()).unwrap();
             let (entries, rules) = changes.finish();
-            assert_eq!((entries.count(), rules.check(&[]).is_err()), (made, is_in_doubt), "{lines:?}");
+            assert_eq!((entries.count(), rules.check(&[], None).is_err()), (made, is_in_doubt), "{lines:?}");
+        }
+    }
+
+    #[test]
+    fn a_runs_first_events_are_missed_only_if_the_cluster_may_have_lost_their_seals() {
+        let text =
+            r#"gw[7]: 2027-01-08T10:00:00.5Z  INFO audit: about to delete event=ab-2 subject=keyword: "a"@3"#;
+        let json = r#"{"timestamp":"2027-01-08T10:00:00.5Z","fields":{"message":"about to open","event":"ab-2","subject":""},"target":"audit"}"#;
+        for line in [text, json] {
+            let is_whole = |line: &str, seals_through: &str| {
+                let mut changes = Changes::default();
+                changes.read(line.as_bytes()).unwrap();
+                changes.finish().1.check(&[], seals_through.parse().ok()).is_ok()
+            };
+            assert!(!is_whole(line, "2027-01-08T09:00:00Z"));
+            assert!(is_whole(line, "2027-01-08T11:00:00Z") && is_whole(line, ""));
+            assert!(is_whole(&line.replace("ab-2", "ab-1"), "2027-01-08T09:00:00Z"));
         }
     }
 

@@ -9,7 +9,7 @@ use tidemark_client::{
     api::{SealImport, SealRule, SearchFilter},
 };
 use tidemark_core::{Timestamp, limits::MAX_BATCH_OPS};
-use tidemark_seals::{ExportedFact, Fact, RuleId, SealOrder, StandingOrder};
+use tidemark_seals::{End, ExportedFact, Extent, Fact, RuleId, SealOrder, StandingOrder};
 
 use super::{
     output::count,
@@ -50,6 +50,9 @@ pub struct Report {
     is_lift_in_doubt: bool,
     #[serde(skip)]
     other_rules: Vec<SealRule>,
+    /// The other cluster has lifted its own rules with these filters.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub rules_lifted_elsewhere: Vec<SealRule>,
 }
 
 /// Sends the entries in requests of a bounded size.
@@ -83,12 +86,13 @@ impl Batches<'_> {
 }
 
 /// The standing orders go last. One whose end is among the entries then never sweeps, and the others' sweeps find only
-/// what the deletes and veils have left.
+/// what the deletes and veils have left. Only the lift of a rule that was made again follows, so that one always stands.
 pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<Report> {
     let mut batches = Batches { client, next: SealImport::default(), fact_bytes: 0 };
     let mut totals = Totals::default();
     let mut standing = Vec::new();
     let mut ended = BTreeSet::new();
+    let mut lifts = Vec::new();
     for entry in entries {
         let entry = entry?;
         totals.add(&entry);
@@ -102,7 +106,10 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
                 Fact::Standing(StandingOrder { order, .. }) => standing.push(order),
                 Fact::Ended(order) => {
                     ended.insert(order.id);
-                    batches.add_fact(word).await?;
+                    match order.through == Extent::Forever.through() && order.end != End::Recorded {
+                        true => lifts.push((order, word)),
+                        false => batches.add_fact(word).await?,
+                    }
                 }
                 Fact::Veil(_) => batches.add_fact(word).await?,
             },
@@ -111,11 +118,24 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
             Entry::TidemarkSeals(_) | Entry::End(_) => {}
         }
     }
-    batches.send().await?;
     standing.retain(|order| !ended.contains(&order.id));
+    let lifted = BTreeSet::from_iter(lifts.iter().map(|(lift, _)| lift.id.rule));
+    let filters = BTreeSet::from_iter(standing.iter().map(SealOrder::rule));
+    // An earlier release's lift names no order, and keeps a rule out only by coming before it.
+    let (last, first): (Vec<_>, Vec<_>) = lifts
+        .into_iter()
+        .partition(|(lift, _)| filters.contains(&lift.id.rule) && !matches!(lift.end, End::Earlier(_)));
+    for (_, word) in first {
+        batches.add_fact(word).await?;
+    }
+    batches.send().await?;
     for order in &standing {
         let fact = Fact::Standing(StandingOrder::foreign(order.clone()));
         batches.add_fact(ExportedFact::new(fact, None).to_string()).await?;
+    }
+    batches.send().await?;
+    for (_, word) in last {
+        batches.add_fact(word).await?;
     }
     batches.send().await?;
 
@@ -138,6 +158,9 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
         is_lift_in_doubt: standing
             .iter()
             .any(|it| *it == SealOrder::of_earlier_rule(it.filter.clone(), it.created)),
+        rules_lifted_elsewhere: rules
+            .extract_if(.., |it| it.id.parse().is_ok_and(|id| lifted.contains(&id)))
+            .collect(),
         other_rules: rules,
     })
 }
@@ -152,6 +175,12 @@ impl Report {
             !self.is_lift_in_doubt,
             "all else was imported, but a rule of an earlier release seems to have been lifted here, and was left out. If \
              the old cluster still has it, its filings are NOT sealed here: run `tidemark seal --filter FILTER --forever`"
+        );
+        ensure!(
+            self.rules_lifted_elsewhere.is_empty(),
+            "all was imported, but the other cluster has lifted rules that were also made separately, and those STILL seal \
+             here. Run `tidemark seals lift RULE` for each. If one should stand, make it on the other cluster too:\n{}",
+            describe(&self.rules_lifted_elsewhere)
         );
         Ok(())
     }

@@ -87,10 +87,13 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
                     import(&client, entries).await
                 }
             };
-            let report = report.context("the import did not finish; run it again")?;
+            let mut report = report.context("the import did not finish; run it again")?;
+            report.rules_lifted_elsewhere.retain(|rule| !doubts.iter().any(|it| it.has_unknown_lift(rule)));
             format.print(&report, ToString::to_string)?;
             if let Some(doubts) = doubts {
-                doubts.check(&patiently(async || client.seal_rules().await).await?)?;
+                let whole_through =
+                    audit_log::whole_through(&patiently(async || client.status().await).await?);
+                doubts.check(&patiently(async || client.seal_rules().await).await?, whole_through)?;
             }
             report.check()
         }

@@ -94,7 +94,8 @@ async fn a_long_list_is_logged_once_and_its_deletes_are_made_again_from_rotated_
     .await;
     assert!(!audit_log(&old).contains("about to delete"));
 
-    Desk::new().run(&new, &format!("seals import --audit-log {}", rotated.display())).await.unwrap();
+    let live = old.node("gateway-1").log_file.display();
+    Desk::new().run(&new, &format!("seals import --audit-log {} {live}", rotated.display())).await.unwrap();
     let read = new.read("keyword", json!({"ids": names(0..1000), "session": new.load(&[]).await})).await;
     assert!((0..1000).all(|place| read["documents"][place]["deleted_revision"] == 7));
 }

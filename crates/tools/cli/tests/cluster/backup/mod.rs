@@ -6,6 +6,7 @@ mod closed_output;
 mod cold_tombstones;
 mod corrections;
 mod histories;
+mod imports;
 mod late_writers;
 mod meanwhile;
 mod old_disks;
