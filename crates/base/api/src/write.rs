@@ -5,7 +5,7 @@ use serde_json::value::RawValue;
 use tidemark_core::{Commit, Revision, Timestamp, limits::MAX_BATCH_OPS};
 use utoipa::ToSchema;
 
-use crate::{Landing, MadeBy, Session, Tokens, Vector};
+use crate::{Landing, MadeBy, Session, Tokens, Vector, Withheld};
 
 /// A document's fields, kept as the JSON that was sent. Values are strings, numbers, booleans or lists of
 /// strings.
@@ -196,6 +196,9 @@ pub struct WriteResponse {
     /// `"wait": "searchable"` it is always there, and also has those that lost to a higher revision or a seal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded: Option<Vec<String>>,
+    /// The keyword puts that are saved under a doubt. It is left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<Withheld>,
     /// The ids of puts that could not be compared with what the index holds, as their shards did not answer. A new revision
     /// is saved as usual. Send a correction again, with the same stamp, to learn whether it lost.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -6,7 +6,9 @@
 use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Digest, Filter, HashedFilter, Revision, Timestamp, limits::MAX_REVISION};
+use tidemark_core::{
+    Commit, Digest, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION,
+};
 
 use crate::earlier::PastEnd;
 
@@ -69,6 +71,18 @@ impl OrderId {
     /// The nonce of a settlement which says that this ended order did not cover a put with this digest.
     pub fn clearance(self, digest: Digest) -> u64 {
         short_hash(&(self, digest))
+    }
+}
+
+impl From<OrderId> for OrderRef {
+    fn from(OrderId { rule, nonce }: OrderId) -> Self {
+        Self { rule: rule.0, nonce }
+    }
+}
+
+impl From<OrderRef> for OrderId {
+    fn from(OrderRef { rule, nonce }: OrderRef) -> Self {
+        Self { rule: RuleId(rule), nonce }
     }
 }
 

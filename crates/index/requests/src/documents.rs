@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, Revision, Veil, View};
+use tidemark_core::{
+    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, Revision, Settled, Veil, View,
+};
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
 
@@ -66,9 +68,18 @@ pub struct Standing {
     pub veils: Vec<Veil>,
     /// A veil covers the keyword put that is held, and no delete does.
     pub is_veiled: bool,
+    /// The doubts that hide it in the view, oldest first, less those whose revisions are all deleted.
+    pub doubts: Vec<Doubt>,
+    /// Its settlements through the view's keyword commit, unless it is deleted for ever.
+    pub settled: Vec<Settled>,
 }
 
 impl Standing {
+    /// The oldest doubt that hides this revision.
+    pub fn doubt_over(&self, revision: Revision) -> Option<&Doubt> {
+        self.doubts.iter().find(|doubt| revision <= doubt.through)
+    }
+
     /// Whether a draft that the filing's `veil` hides would be shown, if it were sent again with a new stamp.
     pub fn may_show_draft(&self, veil: &Veil) -> bool {
         let revision = veil.version.revision;

@@ -42,6 +42,7 @@ impl Gateway for Keeping {
             commit_time,
             session,
             superseded: None,
+            withheld: Vec::new(),
             unchecked: Vec::new(),
         })
     }

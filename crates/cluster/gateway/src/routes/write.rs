@@ -40,6 +40,7 @@ fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> W
         commit_time: stamp.time,
         session: session_after(session, index, commit),
         superseded: None,
+        withheld: Vec::new(),
         unchecked: Vec::new(),
     }
 }

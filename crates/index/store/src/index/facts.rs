@@ -20,6 +20,7 @@ impl<F: IndexFormat> IndexStore<F> {
         for (commit, fact) in facts {
             match fact {
                 FilingFact::VectorMark(mark) => self.note_mark(commit, mark),
+                FilingFact::Doubt(_) | FilingFact::Settled(_) => {}
             }
         }
     }
@@ -49,6 +50,7 @@ impl<F: IndexFormat> IndexStore<F> {
             FilingFact::VectorMark(mark) => {
                 self.documents.look_up(mark.key, |it, _| it.has_mark(commit, mark))
             }
+            FilingFact::Doubt(_) | FilingFact::Settled(_) => true,
         };
         self.own_facts(record).filter(is_new).map(|(commit, fact)| (commit, fact.clone()))
     }

@@ -140,6 +140,8 @@ impl Store {
             let standing = |document: &Document, _| {
                 let held = PerIndex::from_fn(|index| document.held(index, view.at[index]));
                 Standing {
+                    doubts: Vec::new(),
+                    settled: Vec::new(),
                     sealed: document.sealed(&view.seals),
                     deleted: PerIndex::from_fn(|index| document.deleted(index, view.seals[index])),
                     held: held.map(|version| version.map(|it| it.revision())),
