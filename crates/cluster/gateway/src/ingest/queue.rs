@@ -219,6 +219,7 @@ fn join<'a>(
         all.text_bytes += part.text_bytes;
         all.deletes.extend(part.deletes);
         all.veils.extend(part.veils);
+        all.facts.extend(part.facts);
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
         all.arrivals.extend(part.arrivals);

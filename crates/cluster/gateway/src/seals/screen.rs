@@ -12,7 +12,8 @@ use std::{
 
 use tidemark_api::ApiError;
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, PutStamp, PutVersion, Revision, Timestamp, record::Put,
+    Commit, CommitStamp, Commits, DocKey, Index, MarkKind, PutStamp, PutVersion, Revision, Timestamp,
+    record::Put,
 };
 use tidemark_log::Submission;
 use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
@@ -193,6 +194,7 @@ impl Services {
         }
         for veil in verdict.veils {
             listed.push_veil(Some(id), &self.exported(&veil));
+            to.facts.push(self.views.mark_now(veil.key, MarkKind::Veiled));
             to.veils.push(veil);
         }
     }

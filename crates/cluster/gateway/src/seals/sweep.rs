@@ -275,7 +275,10 @@ impl Services {
             (Submission::default(), DeleteList::default(), BTreeMap::new());
         for listed in found {
             let version = PutVersion { revision: listed.revision, stamp: listed.stamp };
-            let veils = listed.matched.iter().map(|matched| Veil::new(listed.key, version, matched.clone()));
+            let veils = listed.matched.iter().map(|matched| Veil {
+                drafts: listed.drafts.clone(),
+                ..Veil::new(listed.key, version, matched.clone())
+            });
             let mut verdicts =
                 Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, writers_are_behind)));
             verdicts.dedup();
@@ -361,6 +364,7 @@ impl Services {
         if orders.is_empty() {
             return Ok(());
         }
+        Box::pin(self.views.save_due_marks()).await;
         let fence = self.log.place_fence(soon()).await.map_err(from_log)?.commit;
         let swept_at = Some(self.views.numbering().outer(Index::Keyword, fence));
         let unswept = Vec::from_iter(orders.iter().filter(|order| !order.is_swept));

@@ -7,9 +7,9 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps,
-    GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListGroups, LookUp, Missing, Prepare, Read,
-    ReadError, ReadPassages,
+    AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetDueMarks,
+    GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListGroups, LookUp, Missing, Prepare,
+    Read, ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -59,6 +59,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Lookup,
         |call| call.view,
         |call, job| job.read(|store| store.try_standings(call, job.stop)),
+    );
+    routes.add::<GetDueMarks>(
+        Lookup,
+        |call| call.view,
+        |call, job| job.read(|store| store.due_marks(call, job.stop)),
     );
     routes.add::<Missing>(
         Search,

@@ -38,6 +38,7 @@ mod strays;
 mod support;
 mod thin_links;
 mod training;
+mod veiled_vectors;
 mod voter_changes;
 mod waves;
 mod zones;
