@@ -94,8 +94,6 @@ pub struct Read {
     pub at: Commit,
     /// The keyword commit whose texts decide whether a veil hides vectors. A read of the keyword index ignores it.
     pub text_at: Commit,
-    /// A client named `at`, as under a hold, so it may be from long before `text_at`.
-    pub is_of_past: bool,
     /// Content is returned only under a barrier's commits; without them, revisions alone.
     pub seals: Option<Commits>,
     pub keys: Vec<DocKey>,

@@ -248,7 +248,6 @@ impl Cluster {
     async fn keyword_row(&self, key: DocKey) -> Result<Held> {
         let read = |_, view: View| Read {
             text_at: view.at.keyword,
-            is_of_past: false,
             index: Index::Keyword,
             at: view.at.keyword,
             seals: Some(view.seals),

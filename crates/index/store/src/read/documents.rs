@@ -243,12 +243,7 @@ impl Store {
                     removed.max(document.veiled_through(seals.keyword).vectors) > document.sealed(&seals);
             }
             let version = version.filter(|version| version.revision() > document.sealed(&seals))?;
-            let is_under_veil = version.revision() <= document.veiled_through(seals.keyword).vectors;
-            if is_under_veil && F::INDEX != Index::Keyword && request.is_of_past {
-                // A correction may have come with vectors of its own, and past ones are then the sealed draft's. Only
-                // clocks could tell which text they went with, and clocks can be wrong.
-                held.is_veiled = true;
-            } else if is_under_veil {
+            if version.revision() <= document.veiled_through(seals.keyword).vectors {
                 let mut view = View { at: Commits { keyword: request.text_at, ..seals }, seals };
                 view.at[F::INDEX] = at;
                 // It is asked under the document's lock, so that the table can forget nothing before the verdict.
