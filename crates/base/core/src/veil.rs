@@ -22,6 +22,10 @@ impl MatchedValues {
         ValueHash::meeting(filter, &Filter::read_fields(fields)).flatten().collect()
     }
 
+    pub fn values(&self) -> &[ValueHash] {
+        &self.0
+    }
+
     /// Whether `fields`, a JSON object, has them all.
     fn are_in(&self, fields: &str) -> bool {
         let hashes = ValueHash::all_of(&Filter::read_fields(fields));
