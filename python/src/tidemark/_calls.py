@@ -410,7 +410,7 @@ class Calls:
     ) -> Call[Json]:
         """Gives these roles to other fields, and returns all the roles. It needs an admin's key."""
         roles = {"searchable": searchable, "title": title, "citation": citation, "date": date}
-        return self.send("POST", "/v1/fields", encode(roles))
+        return self._change("keyword", "POST", "/v1/fields", roles)
 
     def status(self) -> Call[Json]:
         return self.send("GET", "/v1/status")

@@ -201,7 +201,10 @@ impl Client {
 
     /// Returns the roles after the change.
     pub async fn change_field_roles(&self, request: &FieldRolesRequest) -> Result<FieldRoles, Error> {
-        self.call(&Request::post("/v1/fields", request)).await
+        let request = |Landing { session, land_within }| {
+            Request::post("/v1/fields", &FieldRolesRequest { session, land_within, ..request.clone() })
+        };
+        self.call_bounded(Index::Keyword, request).await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

@@ -25,6 +25,10 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const REFILLING: &str =
     "if filings are veiled, the cluster must be open and its writers caught up; see `tidemark status`";
 
+fn no_report(refusal: Refusal) -> ApiError {
+    unavailable(format!("the log could not report on erasures ({refusal}); try again, and see /v1/status"))
+}
+
 fn listed(holds: Vec<Hold>) -> HoldList {
     HoldList { holds: holds.into_iter().map(|hold| described((hold, None))).collect() }
 }
@@ -84,24 +88,30 @@ impl Gateway {
 
     pub async fn erase(&self) -> Result<Erasure, ApiError> {
         let audit = Audit::begin("erase", "all that is sealed".into());
-        let (log, views) = (self.log_for_change()?, &self.services()?.views);
+        let views = &self.services()?.views;
         let begin = async {
-            let step = Step::Begin { seals: views.acknowledged().await?, ends_holds: true };
+            let seals = views.acknowledged().await?;
+            let log = self.unless_late_copy(self.harm_of_erasing_again()).await?.log_for_change()?;
+            let step = Step::Begin { seals, ends_holds: true };
             log.take_erasure_step(step, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
             self.erasure().await
         };
         audit.around(begin, |erasure| format!("erasure {}", erasure.number)).await
     }
 
+    async fn harm_of_erasing_again(&self) -> Result<Option<&'static str>, ApiError> {
+        let erasures = self.services()?.log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)?;
+        if erasures.latest.is_none() {
+            return Ok(None);
+        }
+        Ok((!self.holds_to_erase().await?.holds.is_empty())
+            .then_some("end holds that an earlier erasure has left"))
+    }
+
     /// The latest erasure.
     pub async fn erasure(&self) -> Result<Erasure, ApiError> {
         let Services { log, views, map, .. } = self.services()?;
         let numbering = views.known_numbering().await?;
-        let no_report = |refusal| {
-            unavailable(format!(
-                "the log could not report on erasures ({refusal}); try again, and see /v1/status"
-            ))
-        };
         let erasures = log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)?;
         let latest =
             erasures.latest.ok_or_else(|| not_found("no erasure has begun; POST /v1/erasures begins one"))?;

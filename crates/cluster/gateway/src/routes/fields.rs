@@ -20,7 +20,7 @@ impl Gateway {
     pub async fn change_field_roles(&self, request: FieldRolesRequest) -> Result<FieldRoles, ApiError> {
         let change = RoleChange::from(request);
         let audit = Audit::begin("change roles of fields", format!("{:.2000}", format!("{change:?}")));
-        let (log, views) = (&self.services()?.log, &self.services()?.views);
+        let views = &self.services()?.views;
         let save = async {
             change.check().map_err(ApiError::invalid)?;
             let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
@@ -31,6 +31,11 @@ impl Gateway {
                     RankingHistory::MOST_CHANGES
                 )));
             }
+            let harm = async {
+                let ranking = &views.pass_within(SUBMIT_TIMEOUT).await?.terms.ranking;
+                Ok(ranking.would_go_back(&change).then_some("bring back roles that have been changed since"))
+            };
+            let log = self.unless_late_copy(harm).await?.log_for_change()?;
             let saved = log.change_roles(change, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
             views
                 .readable(

@@ -6,10 +6,13 @@ use tidemark_api::{ApiError, ErrorCode, Landing};
 use tidemark_core::{Commit, Index};
 use tidemark_log::{LastCommit, LogClient};
 
-use crate::{gateway::Gateway, view::Views};
+use crate::{gateway::Gateway, ingest::SUBMIT_TIMEOUT, view::Views};
 
 /// A change does not depend on other indexes. If their voters take longer, its session goes unchecked.
 const SESSION_PATIENCE: Duration = Duration::from_millis(250);
+
+/// A call without `land_within` has this many commits from its check to its landing: five seconds of a busy index.
+const COMMITS_AFTER_CHECK: u64 = 250;
 
 /// Checks the session, and returns the last commit of `index` that the change may land in.
 pub async fn resolve(views: &Views, index: Index, landing: Landing) -> Result<Option<LastCommit>, ApiError> {
@@ -52,6 +55,30 @@ impl Gateway {
         let last = resolve(views, index, landing).await.map_err(|error| views.numbering().outward(error))?;
         let bounded = self.landing_by(last.map(|last| (index, last)));
         change(bounded).await.map_err(|error| with_session_advice(landing, error))
+    }
+
+    /// Refuses a keyword change without `land_within` if `harm` says what it would do as a late copy of an earlier call.
+    /// Otherwise the change is to be made through the returned gateway, which keeps it from landing long after this check.
+    pub(crate) async fn unless_late_copy(
+        &self,
+        harm: impl Future<Output = Result<Option<&'static str>, ApiError>>,
+    ) -> Result<Self, ApiError> {
+        if self.last_commit().is_some() {
+            return Ok(self.clone());
+        }
+        let seen = self.services()?.views.pass_within(SUBMIT_TIMEOUT).await?;
+        if let Some(harm) = harm.await? {
+            return Err(ApiError::invalid(format!(
+                "this call would {harm}, and without `land_within` it may be a late copy of an earlier one. Nothing was \
+                 changed. Make an empty write to the keyword index, and send the call again with its `session` and \
+                 `\"land_within\": 100`"
+            )));
+        }
+        let last = LastCommit {
+            commit: Commit(seen.newest.keyword.commit.0 + COMMITS_AFTER_CHECK),
+            known_step: seen.terms.numbering.steps.keyword.last(),
+        };
+        Ok(self.landing_by(Some((Index::Keyword, last))))
     }
 
     /// The log, for the orders that make a call's change.

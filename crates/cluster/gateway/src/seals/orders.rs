@@ -270,13 +270,20 @@ impl Gateway {
             let standing = services.orders_of(id).await?.standing;
             Ok(standing.iter().find(|it| it.order.extent == extent && is_meant(it)).cloned())
         };
+        let harm = async {
+            let Orders { standing, ended, .. } = services.orders_of(id).await?;
+            let was_lifted = ended.iter().any(|it| it.through == extent.through());
+            Ok((was_lifted && rules(standing.iter()).is_empty())
+                .then_some("make a rule again that has been lifted"))
+        };
+        let gateway = if extent == Extent::Forever { &self.unless_late_copy(harm).await? } else { self };
         if extent != Extent::Forever || find().await?.is_some() {
             let audit = Audit::begin("place seal order", format!("{id} through {}", extent.through()));
-            audit.around(self.change_orders(change), |()| "done".into()).await?;
+            audit.around(gateway.change_orders(change), |()| "done".into()).await?;
             return find().await.map_err(unfinished);
         }
         let audit = Audit::begin("add seal rule", format!("{id} {}", as_json(filter)));
-        audit.around(self.change_orders(change), |()| "done".into()).await?;
+        audit.around(gateway.change_orders(change), |()| "done".into()).await?;
         let rule = find().await.map_err(unfinished)?;
         Audit::of_facts(services.cluster, rule.clone().map(Fact::Standing).as_slice()).end("done".into());
         Ok(rule)

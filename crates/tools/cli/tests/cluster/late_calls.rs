@@ -99,9 +99,54 @@ async fn late_copies_neither_make_nor_lift_a_rule() {
     let lifting = first_copy(&cluster, async |client| client.lift_seal_rule(&id).await).await;
     assert_too_late(&cluster, &making).await;
     assert!(rules().await.is_empty());
-    cluster.post("/v1/seal-rules", rule).await.unwrap();
+    cluster.client.add_seal_rule(&parsed(&rule)).await.unwrap();
     assert_too_late(&cluster, &lifting).await;
     assert_eq!(rules().await.len(), 1);
+}
+
+async fn assert_needs_bound(gateway: &Gateway, path: &str, body: Value) {
+    gateway.post(path, body).await.unwrap_err().assert(400, "invalid_request", "`land_within`");
+}
+
+#[tokio::test]
+async fn a_copy_without_a_bound_makes_no_lifted_rule_again() {
+    let cluster = Cluster::start().await;
+    let filter = json!({"docket": "24-1138"});
+    for _ in 0..2 {
+        cluster.post("/v1/seal-rules", json!({"filter": filter})).await.unwrap();
+    }
+    cluster.client.lift_seal_rule(&cluster.client.seal_rules().await.unwrap()[0].id).await.unwrap();
+    assert_needs_bound(&cluster, "/v1/seal-rules", json!({"filter": filter})).await;
+    assert_needs_bound(&cluster, "/v1/seal-orders", json!({"filter": filter, "forever": true})).await;
+    assert!(cluster.client.seal_rules().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_copy_of_an_erasure_without_a_bound_ends_no_newer_hold() {
+    let cluster = Cluster::start().await;
+    for _ in 0..2 {
+        cluster.post("/v1/erasures", json!({})).await.unwrap();
+    }
+    let session = cluster.load(&ranked(0..2)).await;
+    let hold = json!({"ttl_seconds": 3600, "label": "brief", "session": session});
+    cluster.post("/v1/holds", hold).await.unwrap();
+    cluster.write("keyword", deletes([1], 1)).await;
+    assert_needs_bound(&cluster, "/v1/erasures", json!({})).await;
+    assert_eq!(cluster.get("/v1/erasures/latest").await.unwrap()["number"], 2);
+}
+
+#[tokio::test]
+async fn late_copies_undo_no_change_of_roles() {
+    let cluster = Cluster::start().await;
+    let first = json!({"title": "first"});
+    let copy = first_copy(&cluster, async |client| client.change_field_roles(&parsed(&first)).await).await;
+    for _ in 0..2 {
+        cluster.post("/v1/fields", json!({"title": "second"})).await.unwrap();
+    }
+    assert_too_late(&cluster, &copy).await;
+    assert_needs_bound(&cluster, "/v1/fields", first.clone()).await;
+    assert_eq!(cluster.client.field_roles().await.unwrap().title, "second");
+    assert_eq!(cluster.client.change_field_roles(&parsed(&first)).await.unwrap().title, "first");
 }
 
 #[tokio::test]

@@ -50,7 +50,9 @@ async fn a_late_lift_without_a_bound_leaves_the_rule_that_was_made_again() {
     let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let mut lifted = Vec::new();
     for _ in 0..3 {
-        let made = cluster.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}})).await.unwrap();
+        let session = cluster.write("keyword", json!([])).await["session"].take();
+        let rule = json!({"filter": {"docket": "sealed"}, "session": session, "land_within": 1000});
+        let made = cluster.post("/v1/seal-rules", rule).await.unwrap();
         for id in &lifted {
             cluster.delete(&format!("/v1/seal-rules/{id}")).await.unwrap_err().assert(
                 404,
