@@ -111,13 +111,15 @@ def test_a_link_to_a_far_result_has_only_its_page(url, page):
 def test_pages_out_of_sight_are_checked_seldom_but_before_they_are_seen(url, page):
     load(url, cases("fealty", 100))
     list_hits(page, "fealty", 100)
+    # The test's clock replaces `requestAnimationFrame` with a timer, which can fire before or after the frame.
+    page.evaluate("() => { window.beforeDrawing = requestAnimationFrame.bind(window); }")
     checked = let_far_pages_rest(page)
     assert len({receipt for receipt in checked if checked.count(receipt) > 1}) <= 3
 
     seal(url, "fealty-2")
     on_first_frame = """() => new Promise((resolve) => {
         scrollTo(0, 0);
-        requestAnimationFrame(() => resolve(getComputedStyle(document.querySelector('#hits li')).opacity));
+        beforeDrawing(() => resolve(getComputedStyle(document.querySelector('#hits li')).opacity));
     })"""
     assert page.evaluate(on_first_frame) == "0"
     expect(page.locator("#hits li").first).to_have_css("opacity", "1")
