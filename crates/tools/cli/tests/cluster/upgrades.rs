@@ -144,9 +144,16 @@ fn stored(version: &str) -> PathBuf {
 /// A new cluster that runs `program`, and its folder. A node's address is its name, so the cluster can only ever run
 /// at the loopback address that it is given here.
 pub async fn create_to_store(program: &str, settings: Settings) -> (Cluster, PathBuf) {
+    create_with_shards(program, settings, 0).await
+}
+
+/// The same, with free shards if the settings need fewer than `shards`.
+pub async fn create_with_shards(program: &str, settings: Settings, shards: usize) -> (Cluster, PathBuf) {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path().to_owned();
-    let mut layout = Layout::new(Shape { gateways: 1, ..shape() }, settings).unwrap();
+    let shape = Shape { gateways: 1, ..shape() };
+    let mut layout = Layout::new(shape, settings).unwrap();
+    layout.grow_to(shape, shards).unwrap();
     layout.created = true;
     layout.save(&root).unwrap();
     let mut cluster = Cluster::stopped(folder, layout.clone());
