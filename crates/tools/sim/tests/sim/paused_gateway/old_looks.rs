@@ -239,12 +239,14 @@ async fn race(clients: &[Client], number: u64, delays: [Duration; 3]) -> bool {
     tokio::join!(sweep, misfile, correct).2
 }
 
-/// `RACE_SEEDS=1000` runs more seeds.
+/// `RACE_SEEDS=100..150` runs other seeds.
 #[test]
 fn in_races_of_two_writers_and_a_sweep_a_correction_that_was_held_stays_and_all_else_is_sealed() {
     const RACED: u64 = 20;
-    let seeds = std::env::var("RACE_SEEDS").map_or(9, |count| count.parse().unwrap());
-    let outcomes = Vec::from_iter((0..seeds).flat_map(|seed| {
+    let seeds = std::env::var("RACE_SEEDS").unwrap_or("0..9".into());
+    let (first, end) = seeds.split_once("..").expect("RACE_SEEDS is a range");
+    let seeds = first.parse().unwrap()..end.parse::<u64>().unwrap();
+    let outcomes = Vec::from_iter(seeds.flat_map(|seed| {
         block_on(async {
             let mut random = StdRng::seed_from_u64(seed);
             let mut up_to = |ms| Duration::from_millis(random.random_range(0..ms));
