@@ -6,6 +6,7 @@ leaves the trigger out.
 
 import contextlib
 import os
+import queue
 import signal
 import subprocess
 import sys
@@ -23,6 +24,7 @@ FIXED = sorted(f"fixed/{path.stem}" for path in HERE.glob("fixed/*.py"))
 # `tidemark up` takes its ports from above 10,000.
 FIRST_PORT = int(os.environ.get("PORT_BASE", 5000))
 PORTS_EACH = 100
+PORT_BLOCKS = 48
 LONGEST_SECONDS = 240
 
 
@@ -60,10 +62,19 @@ def run(name, port):
 def runs(request):
     """The scripts mostly wait, so those that were chosen run side by side."""
     chosen = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
+    free = queue.SimpleQueue()
+    for block in range(PORT_BLOCKS):
+        free.put(FIRST_PORT + PORTS_EACH * block)
+
+    def run_on_free_ports(name):
+        port = free.get()
+        try:
+            return run(name, port)
+        finally:
+            free.put(port)
+
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 2)) as pool:
-        yield {
-            name: pool.submit(run, name, FIRST_PORT + PORTS_EACH * place) for place, name in enumerate(chosen)
-        }
+        yield {name: pool.submit(run_on_free_ports, name) for name in chosen}
 
 
 @pytest.mark.parametrize("name", FIXED)
