@@ -275,3 +275,29 @@ def test_a_late_copy_of_a_watermark_does_not_bring_back_a_removed_writer(url: st
         direct.remove_writer("keyword", "fleet")
         proxy.deliver_kept()
         assert direct.status()["indexes"]["keyword"]["writers"] == []
+
+
+@pytest.mark.parametrize("parted_by", ["outage", "batches"])
+def test_a_rule_never_meets_a_calls_old_revision_without_its_new_one(url, proxy, monkeypatch, parted_by):
+    ops = [Put(parted_by, n, text="order", fields={"docket": it}) for n, it in ((1, parted_by), (2, "open"))]
+    proxy.kept = b"nothing more"
+    with Client(proxy.url) as client:
+        client.seal({"docket": parted_by}, through="forever")
+        writer = client.writer("keyword", patience=0)
+        writer.write([Put("other", 1, text="order")])
+        if parted_by == "outage":
+            fail_in_an_outage(proxy, writer, ops)
+            writer.write()
+        else:
+            monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+            writer.write(ops)
+    assert held_text(url, parted_by) == "order"
+
+
+def test_a_kept_put_that_lost_is_not_reported_if_the_next_call_writes_it_again(url, proxy):
+    with Client(proxy.url) as client, Client(url) as other:
+        other.write("keyword", [Put("again", 1, text="draft")])
+        writer, ops = client.writer("keyword", patience=0), [Put("again", 1, text="corrected")]
+        fail_in_an_outage(proxy, writer, ops)
+        writer.write(ops)
+    assert held_text(url, "again") == "corrected"

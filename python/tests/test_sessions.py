@@ -1,5 +1,6 @@
 """A client outlives the cluster that gave it its session."""
 
+import httpx
 import pytest
 
 from tidemark import ApiError, Client, Commits, Delete, Put
@@ -31,3 +32,16 @@ def test_a_mistaken_at_does_not_cost_the_session(url):
         with pytest.raises(ApiError, match="does not exist yet"):
             client.read("keyword", ["b"], at=10**9)
         assert client.session.keyword == saved.commit
+
+
+def test_a_silent_gateway_does_not_hide_from_a_writer_that_its_session_is_lost(url, monkeypatch):
+    def time_out_once(*_):
+        monkeypatch.undo()
+        raise httpx.ReadTimeout("silence")
+
+    with Client([url, url]) as client:
+        client.advance(Commits(10**9, 0, 0))
+        monkeypatch.setattr(httpx.Client, "send", time_out_once)
+        with pytest.raises(ApiError, match="may have taken effect") as raised:
+            client.writer("keyword").write([Delete("e", 1)])
+        assert (raised.value.unknown_session, raised.value.status) == (True, 503)

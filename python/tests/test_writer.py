@@ -2,8 +2,10 @@
 
 import json
 import socket
+import sys
 import threading
 import time
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import count
@@ -11,7 +13,8 @@ from itertools import count
 import numpy as np
 import pytest
 
-from tidemark import ApiError, Client, Delete, Put, Unreachable
+import tidemark
+from tidemark import ApiError, Client, Delete, NotSaved, Put, TidemarkError, Unreachable
 
 NOON = datetime(2027, 1, 5, 12, tzinfo=UTC)
 CODES = {400: "invalid_request", 429: "index_lagging", 503: "unavailable"}
@@ -40,6 +43,7 @@ class Gateway(BaseHTTPRequestHandler):
             "commit": commit,
             "commit_time": self.server.commit_time.isoformat(),
             "session": f"{commit}.0.0",
+            "withheld": [op | {"cause": "value"} for op in batch["ops"] if op.get("text") == "doubtful"],
         }
         self.send_response(status)
         self.end_headers()
@@ -231,3 +235,83 @@ def test_a_put_that_a_refused_one_was_to_replace_can_be_taken_back(gateway):
     with pytest.raises(ApiError):
         writer.write(ops)
     assert writer.discard() == ops
+
+
+def interrupt_at(step, call, *args, **options):
+    """Raises Ctrl-C as the call enters or resumes its `step`th function. Says whether it got that far."""
+    steps = count()
+
+    def trace(frame, *_):
+        if frame.f_code.co_filename.startswith(tidemark.__path__[0]) and next(steps) == step:
+            raise KeyboardInterrupt
+
+    sys.settrace(trace)
+    try:
+        with suppress(KeyboardInterrupt):
+            call(*args, **options)
+    finally:
+        sys.settrace(None)
+    return next(steps) > step
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_call_that_is_interrupted_at_any_step_keeps_its_ops(gateway, monkeypatch):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 2)
+    monkeypatch.setattr("tidemark._stamps.PACE_SECONDS", 0)
+    for step in count(1):
+        writer, ops = gateway.client.writer("keyword", "w"), [Delete("a", 1), put("b"), put("c"), put("b")]
+        gateway.seen.clear()
+        if not interrupt_at(step, writer.write, ops, complete_through=NOON):
+            break
+        ops.clear()
+        writer.write(complete_through=NOON)
+        marked = [is_marked for *_, is_marked in gateway.seen].index(True)
+        assert {id for _, ids, _ in gateway.seen[: marked + 1] for id in ids} == set("abc"), step
+    assert step > 50
+
+
+def test_no_watermark_passes_an_iterator_that_raised_until_its_ops_are_taken_back(gateway):
+    def ops():
+        yield put("read")
+        raise OSError
+
+    writer = gateway.client.writer("keyword", "w")
+    with pytest.raises(OSError):
+        writer.write(ops(), complete_through=NOON)
+    for id in "ab":
+        with pytest.raises(NotSaved, match="no watermark"):
+            writer.write([put(id)], complete_through=NOON)
+    assert writer.discard() == []
+    writer.write(complete_through=NOON)
+    assert [it[1:] for it in gateway.seen] == [(["read"], False), (["a"], False), (["b"], False), ([], True)]
+
+
+def test_a_call_with_a_bad_watermark_keeps_its_ops(gateway):
+    writer = gateway.client.writer("keyword", "w")
+    with pytest.raises(ValueError, match="time zone"):
+        writer.write([Delete("a", 1)], complete_through=NOON.replace(tzinfo=None))
+    writer.write(complete_through=NOON)
+    assert gateway.seen == [(200, ["a"], True)]
+
+
+def test_withheld_puts_are_raised_once_all_is_saved(gateway, monkeypatch):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    writer, ops = gateway.client.writer("keyword", "w"), [put("a", "doubtful"), put("b")]
+    with pytest.raises(TidemarkError, match="withheld") as raised:
+        writer.write(ops, complete_through=NOON)
+    assert raised.value.puts == [tidemark.WithheldPut("a", 1, "value")]
+    writer.write()
+    assert gateway.seen == [(200, ["a"], False), (200, ["b"], True)]
+    with pytest.raises(tidemark.Withheld):
+        gateway.client.write("keyword", ops)
+
+
+def test_neither_an_error_nor_discard_loses_the_report_of_a_withheld_put(gateway, monkeypatch, caplog):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    writer, gateway.script = gateway.client.writer("keyword"), [200, 400]
+    with pytest.raises(ApiError):
+        writer.write([put("a", "doubtful"), put("b")])
+    assert "withheld" in caplog.text
+    assert writer.discard() == [put("b")]
+    with pytest.raises(tidemark.Withheld):
+        writer.write()

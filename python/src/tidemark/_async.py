@@ -13,7 +13,8 @@ import httpx
 from ._base import BaseClient
 from ._calls import Call, Calls, P, T
 from ._connections import AsyncConnections, Outcome
-from ._delivery import Delivery, Place
+from ._delivery import Delivery
+from ._line import Place
 from ._requests import Op, Query
 from ._results import Page
 from ._session import Index
@@ -102,20 +103,26 @@ class AsyncWriter:
 
     def __init__(self, client: AsyncClient, delivery: Delivery) -> None:
         self._client, self._delivery, self._turn = client, delivery, asyncio.Lock()
+        self._line = delivery.line
 
     # These line up when called, since a coroutine that is cancelled before it starts runs none of its code.
     def write(
         self, ops: Iterable[Op] = (), *, complete_through: datetime | None = None
     ) -> Coroutine[Any, Any, None]:
-        self._delivery.check_watermark(complete_through)
-        place = self._delivery.line_up()
-        place.add(ops)
-        call = self._write(place, complete_through)
-        place.is_open = partial(_may_yet_run, weakref.ref(call))
-        return call
+        place = None
+        try:
+            self._line.join(place := self._line.new_place(), ops)
+            self._delivery.check_watermark(complete_through)
+            call = self._write(place, complete_through)
+            place.is_open = partial(_may_yet_run, weakref.ref(call))
+            return call
+        except BaseException:
+            self._line.keep(place, ops)
+            raise
 
     def discard(self) -> Coroutine[Any, Any, list[Op]]:
-        return self._discard(self._delivery.line_up())
+        self._line.join(place := self._line.new_place(), ())
+        return self._discard(place)
 
     async def _write(self, place: Place, complete_through: datetime | None) -> None:
         async with self._turn:
@@ -123,4 +130,4 @@ class AsyncWriter:
 
     async def _discard(self, place: Place) -> list[Op]:
         async with self._turn:
-            return self._delivery.discard(place)
+            return self._line.discard(place)

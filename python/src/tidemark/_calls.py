@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 import httpx
 
 from ._connections import Outcome
-from ._errors import ApiError, TidemarkError, TooStale, Unreachable
+from ._errors import ApiError, TidemarkError, TooStale, Unreachable, Withheld
 from ._landing import Landing
 from ._requests import Op, Put, Query, encode, encode_op, encode_write, several
 from ._results import Document, Held, Hold, Json, OpenedReceipt, Page, Saved
@@ -118,7 +118,9 @@ class Calls:
                     yield from self._fail_over(
                         lambda url, seconds: self._settle(url, index, seconds), ANSWER_SECONDS, SAVE_SECONDS
                     )
-                except TidemarkError:
+                except TidemarkError as error:
+                    if _is_lost_session(error) or _is_lost_session(failure):
+                        raise _lost_in_doubt(error if _is_lost_session(error) else failure) from failure
                     raise Unreachable(f"the call may have taken effect, or may yet ({failure})") from failure
             raise
 
@@ -138,11 +140,13 @@ class Calls:
             try:
                 return (yield from attempt(url, seconds_if_others if place < len(urls) else seconds))
             except TidemarkError as error:
-                if isinstance(error, ApiError) and error.code != "unavailable":
+                if isinstance(error, ApiError) and (error.code != "unavailable" or error.unknown_session):
                     # A refusal says "not saved", which an earlier attempt may have made untrue.
-                    if is_write and not all(map(_never_left, errors)):
-                        break
-                    raise
+                    if not is_write or all(map(_never_left, errors)):
+                        raise
+                    if error.unknown_session:
+                        raise _lost_in_doubt(error) from errors[-1]
+                    break
                 errors.append(error)
                 self._urls = sorted(self._urls, key=url.__eq__)
                 if not (repeatable or _never_left(error)):
@@ -157,7 +161,7 @@ class Calls:
         )
         if not (isinstance(outcome, httpx.Response) and outcome.is_success):
             error = _error(url, outcome)
-            if isinstance(error, ApiError) and error.unknown_session:
+            if _is_lost_session(error):
                 self._give_up(session)
             raise error from (outcome if isinstance(outcome, Exception) else None)
         try:
@@ -187,7 +191,10 @@ class Calls:
         encoded = [encode_op(op) for op in ops]
         has_puts = any(isinstance(op, Put) for op in ops)
         stamp = (yield from self.take_stamp(index, given)) if has_puts else None
-        return (yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait))
+        saved = yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait)
+        if saved.withheld:
+            raise Withheld(list(saved.withheld))
+        return saved
 
     def take_stamp(self, index: Index, given: float) -> Call[int]:
         """A stamp for puts that the caller gave at that time, by the monotonic clock."""
@@ -243,9 +250,8 @@ class Calls:
             return (yield from self._repeat_if_late(url, index, send, seconds, doubts))
         except TidemarkError as error:
             # This one says "not saved", which an earlier attempt may have made untrue.
-            is_lost_session = isinstance(error, ApiError) and error.unknown_session
-            if doubts and not _may_have_acted(error) and not is_lost_session:
-                raise doubts[-1] from error
+            if doubts and not _may_have_acted(error):
+                raise (_lost_in_doubt(error) if _is_lost_session(error) else doubts[-1]) from error
             raise
 
     def _repeat_if_late(
@@ -261,7 +267,7 @@ class Calls:
                 return (yield from send(terms))
             # This also covers a call that is cancelled or interrupted.
             except BaseException as error:
-                if isinstance(error, ApiError) and error.unknown_session:
+                if _is_lost_session(error):
                     landing.forget()
                 if not _may_have_acted(error):
                     raise
@@ -422,6 +428,17 @@ def _never_left(error: BaseException) -> bool:
 
 def _may_have_acted(error: BaseException) -> bool:
     return not (_never_left(error) or (isinstance(error, ApiError) and error.status < 500))
+
+
+def _is_lost_session(error: BaseException) -> bool:
+    """Such an error comes only once, so no other may be raised in its place."""
+    return isinstance(error, ApiError) and error.unknown_session
+
+
+def _lost_in_doubt(lost_session: BaseException) -> ApiError:
+    """Tells of a lost session without saying that the call saved nothing."""
+    message = f"the call may have taken effect, and its session is lost: {lost_session}"
+    return ApiError(503, {"code": "unavailable", "message": message, "unknown_session": True})
 
 
 def _error(url: str, outcome: Outcome) -> TidemarkError:

@@ -3,7 +3,7 @@
 from typing import Any
 
 from ._requests import Op
-from ._results import Stage, stages_from
+from ._results import Stage, WithheldPut, stages_from
 from ._session import Index
 
 
@@ -31,6 +31,22 @@ class NotSaved(TidemarkError):
         return str(self.args[0])
 
 
+class Withheld(TidemarkError):
+    """All that the call was given is saved, but these `puts` may be sealed, and so are not shown."""
+
+    transient = False
+
+    def __init__(self, puts: list[WithheldPut]) -> None:
+        super().__init__(puts)
+        self.puts = puts
+
+    def __str__(self) -> str:
+        return (
+            "these puts are saved, but may be sealed, and are withheld until an admin settles them: "
+            f"{[put.id for put in self.puts[:10]]}, {len(self.puts)} in all. See `tidemark seals doubts`"
+        )
+
+
 class ApiError(TidemarkError):
     """The cluster refused. After a `status` under 500, nothing was saved."""
 
@@ -42,7 +58,7 @@ class ApiError(TidemarkError):
         self.unknown_session: bool = error.get("unknown_session", False)
         """The cluster has lost or never had what the session had seen. The client has started a new one."""
         self.retry_after = retry_after
-        self.transient = status == 429 or status >= 500
+        self.transient = (status == 429 or status >= 500) and not self.unknown_session
 
     def __str__(self) -> str:
         return f"{self.message} ({self.code})"

@@ -1,9 +1,7 @@
 """The blocking client."""
 
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
 from datetime import datetime
 from functools import wraps
 from typing import Concatenate, Self, Unpack
@@ -13,7 +11,8 @@ import httpx
 from ._base import BaseClient
 from ._calls import Call, Calls, P, T
 from ._connections import Connections, Outcome
-from ._delivery import Delivery, Place
+from ._delivery import Delivery
+from ._line import Place
 from ._requests import Op, Query
 from ._results import Page
 from ._session import Index
@@ -97,36 +96,35 @@ class Writer:
     """Feeds one index. Calls run in order, one at a time, so no watermark passes an earlier call's ops."""
 
     def __init__(self, client: Client, delivery: Delivery) -> None:
-        self._client, self._delivery = client, delivery
-        self._running: list[Place] = []
-        self._changed = threading.Condition()
+        self._client, self._delivery, self._line = client, delivery, delivery.line
 
     def write(self, ops: Iterable[Op] = (), *, complete_through: datetime | None = None) -> None:
         """Returns once all the ops are saved, and with them the watermark.
 
         After an error the unsaved ops are kept, and the next call sends them first.
         """
-        self._delivery.check_watermark(complete_through)
-        with self._turn(ops) as place:
-            self._client._run(self._delivery.write(place, complete_through))
+        place = None
+        try:
+            place = self._line.new_place()
+            with place.running:
+                self._line.join(place, ops)
+                self._delivery.check_watermark(complete_through)
+                self._await_turn(place)
+                self._client._run(self._delivery.write(place, complete_through))
+        except BaseException:
+            self._line.keep(place, ops)
+            raise
 
     def discard(self) -> list[Op]:
         """Takes back the ops that an error left unsaved, to be mended or dropped."""
-        with self._turn(()) as place:
-            return self._delivery.discard(place)
+        place = self._line.new_place()
+        with place.running:
+            self._line.join(place, ())
+            self._await_turn(place)
+            return self._line.discard(place)
 
-    @contextmanager
-    def _turn(self, ops: Iterable[Op]) -> Iterator[Place]:
-        # A plain lock would let a later call go first.
-        with self._changed:
-            place = self._delivery.line_up()
-            self._running.append(place)
-        try:
-            place.add(ops)
-            with self._changed:
-                self._changed.wait_for(lambda: self._running[0] is place)
-            yield place
-        finally:
-            with self._changed:
-                self._running.remove(place)
-                self._changed.notify_all()
+    def _await_turn(self, place: Place) -> None:
+        # One lock for all would let a later call go first.
+        for earlier in reversed(self._line.before(place)):
+            with earlier.running:
+                pass
