@@ -66,6 +66,16 @@ impl Veil {
         Self::new(key, PutVersion::whole(revision), MatchedValues::default())
     }
 
+    /// Seals one put, and the earlier ones of its revision with the matched values. A later put with those may be public, as
+    /// after the end of a seal, so it is left unless it may be this one sent again.
+    pub fn of_one_put(key: DocKey, version: PutVersion, matched: MatchedValues, digest: Digest) -> Self {
+        Self { key, version, matched, spares_earlier: true, drafts: Some([digest].into()) }
+    }
+
+    pub fn is_of_one_put(&self) -> bool {
+        self.spares_earlier && self.drafts.is_some()
+    }
+
     /// Whether it seals a keyword row of its filing. `fields` gives the row's fields as JSON, and is called only if they
     /// decide.
     pub fn covers<F: AsRef<str>>(&self, version: PutVersion, fields: impl FnOnce() -> F) -> bool {
@@ -73,6 +83,7 @@ impl Veil {
             return true;
         }
         version.revision == self.version.revision
+            && (version <= self.version || !self.is_of_one_put())
             && (self.matched.0.is_empty() || self.matched.are_in(fields().as_ref()))
     }
 
@@ -88,7 +99,7 @@ impl Veil {
 
     /// Whether a put that it does not cover may be one of its drafts, sent again.
     pub fn may_have_draft(&self, revision: Revision, digest: Digest) -> bool {
-        self.rests_on_stamps()
+        (self.rests_on_stamps() || self.is_of_one_put())
             && revision == self.version.revision
             && self.drafts.as_ref().is_none_or(|drafts| drafts.contains(&digest))
     }
@@ -100,6 +111,9 @@ impl Veil {
         }
         if self.version.revision > other.version.revision {
             return !self.spares_earlier;
+        }
+        if self.is_of_one_put() || (other.is_of_one_put() && !self.matched.0.is_empty()) {
+            return self == other;
         }
         let reaches_its_stamp = self.version >= other.version || self.matched.0.is_empty();
         let has_its_earlier = other.spares_earlier || (!self.spares_earlier && reaches_its_stamp);
@@ -223,7 +237,8 @@ mod tests {
         let veils = veils.flat_map(|it| drafts().map(|drafts| Veil { drafts, ..it.clone() }));
         let veils = Vec::from_iter(veils.flat_map(|it| [it.widened(), it]));
         for wide in &veils {
-            assert!(wide.includes(wide) && wide.widened().includes(wide) && wide.includes(&wide.unstamped()));
+            assert!(wide.includes(wide) && wide.widened().includes(wide));
+            assert!(wide.is_of_one_put() || wide.includes(&wide.unstamped()));
             for narrow in veils.iter().filter(|narrow| wide.includes(narrow)) {
                 for &(row, docket) in &rows {
                     let covers = |veil: &Veil| veil.covers(row, || fields(docket));

@@ -145,6 +145,7 @@ calls! {
     431 Bulk: ExportPuts => Vec<Put>;
     432 Search: AnyPasses => bool;
     433 Bulk: ListGroups => ListedGroups;
+    437 Bulk: ListRows => ListedRows;
 }
 
 // Sent bare.

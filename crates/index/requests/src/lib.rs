@@ -18,6 +18,7 @@ mod missing;
 mod passages;
 mod prepare;
 mod progress;
+mod rows;
 mod vector_marks;
 
 pub use cases::{Case, LookUp, LookedUp};
@@ -41,4 +42,5 @@ pub use missing::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, Olde
 pub use passages::{Describe, Passages, ReadPassages};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};
+pub use rows::{FilingRows, ListRows, ListedRows, ReadableRow, RowsOf};
 pub use vector_marks::{DueMarks, GetDueMarks};

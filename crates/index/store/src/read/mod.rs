@@ -11,6 +11,7 @@ mod long_texts;
 mod missing;
 mod passages;
 mod prepare;
+mod rows;
 mod titles;
 mod upkeep;
 mod vector_marks;

@@ -26,6 +26,7 @@ mod replays;
 mod resplit;
 mod retention;
 mod rot;
+mod rows;
 mod scenarios;
 mod stamps;
 mod stress;
