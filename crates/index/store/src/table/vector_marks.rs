@@ -7,7 +7,7 @@
 //! - it lasted until a revision above the correction's, which thus had no other.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Commits, Index, MarkKind, VectorMark};
+use tidemark_core::{Commit, Commits, Index, MarkKind, Revision, VectorMark};
 
 use super::{Document, Version};
 
@@ -86,18 +86,19 @@ impl Document {
         self.corrected_mark().is_none() && self.correction(at).is_some_and(|text| text.revision() == veiled)
     }
 
-    /// The vectors of veiled revisions that have ended and are not sealed for good. Each comes with its end, and with its
-    /// successor unless an erasure removed it.
-    fn ended_vectors(&self, index: Index) -> impl Iterator<Item = (&Version, Commit, Option<&Version>)> {
+    /// The vectors of veiled revisions that have ended and are not sealed for good, each with its end.
+    fn ended_vectors(&self, index: Index) -> impl Iterator<Item = (&Version, Commit)> {
         let veiled = self.veiled_through(Commit::NEVER).vectors;
         let sealed_before = self.sealed_before(index, Commit::NEVER);
         let versions = || self.versions_above(index, self.all_sealed());
         (versions().zip(versions().skip(1).map(Some).chain([None])))
             .take_while(move |(version, _)| version.revision() <= veiled)
             .filter(move |(version, _)| version.born() >= sealed_before)
-            .filter_map(move |(version, next)| match self.removed_by(index, version) {
-                Some(removed) => Some((version, removed, None)),
-                None => Some((version, next?.born(), next)),
+            .filter_map(move |(version, next)| {
+                Some((
+                    version,
+                    self.removed_by(index, version).into_iter().chain(next.map(Version::born)).min()?,
+                ))
             })
     }
 
@@ -121,14 +122,17 @@ impl Document {
         let first = self.correction(at.keyword)?.revision();
         let mark = self.corrected_mark();
         let corrected = if mark.is_some() { self.veiled_through(Commit::NEVER).vectors } else { first };
-        let is_a_drafts = |&(version, _, next): &(&Version, Commit, Option<&Version>)| {
-            // A version that has no row can't be read any more.
-            written(version).is_some_and(|since| {
-                let came_after = version.revision() == corrected && mark.is_some_and(|at| since > at[index]);
-                !came_after && next.is_none_or(|it| it.revision() <= corrected && written(it) != Some(since))
-            })
+        // The table may remember a version that can't be read any more, and has no row.
+        let is_a_drafts = |&(version, end): &(&Version, Commit)| {
+            let Some(since) = written(version) else { return false };
+            let came_after = version.revision() == corrected && mark.is_some_and(|at| since > at[index]);
+            let mut successors = (self.versions_above(index, Revision(version.revision().0 - 1)))
+                .take_while(|it| it.born() <= at[index] && it.revision() <= corrected)
+                .filter(|it| it.put_version() > version.put_version());
+            let is_other = |it: &Version| it.revision() > version.revision() || written(it) > Some(since);
+            !came_after && (self.removed_by(index, version) == Some(end) || successors.any(is_other))
         };
-        let ended = self.ended_vectors(index).filter(|&(_, end, _)| end <= at[index]);
-        ended.filter(is_a_drafts).map(|(_, end, _)| end).max()
+        let ended = self.ended_vectors(index).filter(|&(_, end)| end <= at[index]);
+        ended.filter(is_a_drafts).map(|(_, end)| end).max()
     }
 }

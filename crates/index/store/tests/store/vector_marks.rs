@@ -116,6 +116,18 @@ fn a_corrections_vectors_outlast_later_edits() {
 }
 
 #[test]
+fn vectors_that_were_sent_again_stay_public_whichever_copies_have_been_merged_away() {
+    let mut story = Story::veiled().text(1, PUBLIC_COURT).marked();
+    for _ in 0..8 {
+        story.history.floor.dense.0 = story.history.newest().dense.0 - 2;
+        story.history.commit(Index::Dense, [Op::Put(FILING, 1, Filing::from_seed(0))]);
+        story.history.feed(&story.store);
+        compact(&story.store);
+        assert_eq!(story.due(), []);
+    }
+}
+
+#[test]
 fn a_replica_that_has_noted_a_mark_past_the_view_names_its_commit() {
     let story = Story::veiled().text(2, PUBLIC_COURT).vectors(2, 1);
     let view = story.history.view();
