@@ -62,8 +62,8 @@ pub struct Settled {
 }
 
 impl Doubt {
-    /// Its nonce comes from its reach, its cause and the digest of the row that raised it. So a retry raises the same
-    /// doubt, which stays settled, and other content raises another.
+    /// Its nonce comes from all but the id, and from the digest of the row that raised it, so raising it again changes
+    /// nothing, even after its settlement. A put that must be withheld whatever was settled before needs a random nonce.
     pub fn new(
         key: DocKey,
         id: Option<String>,
@@ -72,7 +72,7 @@ impl Doubt {
         if_sealed: Sealing,
         row: Digest,
     ) -> Self {
-        let encoded = postcard::to_stdvec(&(key, through, cause, row)).expect("it is plain data");
+        let encoded = postcard::to_stdvec(&(key, through, cause, &if_sealed, row)).expect("it is plain data");
         let hash = *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes");
         Self { key, nonce: u64::from_le_bytes(hash), id, through, cause, if_sealed }
     }

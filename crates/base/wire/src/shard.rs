@@ -140,6 +140,7 @@ calls! {
     415 Search: Describe => Vec<Option<Facts>>;
     416 Search: ReadPassages => Vec<Option<Passages>>;
     419 Bulk: LackedDeletes => Vec<Delete>;
+    427 Bulk: ListDoubts => Vec<InDoubt>;
     429 Search: GetDueMarks => DueMarks;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;

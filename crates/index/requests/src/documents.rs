@@ -109,9 +109,9 @@ pub struct ReadReply {
 pub struct Held {
     pub revision: Option<Revision>,
     pub deleted_revision: Option<Revision>,
-    /// Absent if the held put is sealed, by a delete or a veil.
+    /// Absent if the held put is sealed, by a delete or a veil, or is under a doubt.
     pub content: Option<Content>,
-    /// Only a veil keeps the content back. If that is a vector, a later public text will use it again.
+    /// Only a veil or a doubt keeps the content back. If that is a veiled vector, a later public text will use it again.
     pub is_veiled: bool,
 }
 

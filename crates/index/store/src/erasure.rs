@@ -126,7 +126,7 @@ impl Store {
             return;
         };
         let seals = request.seals.merge(self.oldest_seals());
-        let is_sealed_in = |view| document.unsealed(&view)[F::INDEX].is_none();
+        let is_sealed_in = |view| document.kept(&view)[F::INDEX].is_none();
         // Even a correction that is not published yet spares the vectors.
         let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == version.born());
         // So does one that may be on its way, until they have been through one erasure.

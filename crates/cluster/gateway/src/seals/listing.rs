@@ -7,7 +7,7 @@
 
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
 use tidemark_core::{Commit, DocKey, Filter, Index};
-use tidemark_wire::shard::{List, Listed};
+use tidemark_wire::shard::{Doubted, List, Listed};
 
 use super::soon;
 use crate::{
@@ -112,6 +112,8 @@ impl Services {
                 filter: filter.clone(),
                 past_revisions_from: if past_revisions { Some(pin.first_readable().await?) } else { None },
                 in_doubt,
+                // A seal must find a filing that an admin may yet call public.
+                doubted: if past_revisions { Doubted::Listed } else { Doubted::Hidden },
                 after,
                 limit: PAGE as u32 + 1,
             };

@@ -121,7 +121,7 @@ impl Follower<'_> {
     /// the result, so it takes the one lane on which a shard has no queue.
     async fn note_seals(&self, record: &Arc<Record>) {
         let index = self.index;
-        if record.veils.is_empty() {
+        if record.veils.is_empty() && record.facts.is_empty() {
             return self.replica.store.seal(index, record);
         }
         let store = self.replica.store.clone();

@@ -1,6 +1,6 @@
 //! Writes again what the log has lost and a partition lacks. That is safe at any time, and any number of times:
 //!
-//! - Each delete and veil was once committed, and neither is ever withdrawn.
+//! - Each delete, veil, doubt and settlement was once committed, and none is ever withdrawn.
 //! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that. A stamp
 //!   that a lost history took above the log's numbers is first brought under a [`Ceiling`].
 //! - A put is left out if it has been sealed since, by id or by filter. One that a filter covers leaves a veil.
@@ -114,6 +114,11 @@ impl<'a> Courier<'a> {
                 let mut veils = veils.clone();
                 veils.iter_mut().for_each(|veil| veil.version.stamp = ceiling.of_veil(veil.version.stamp));
                 self.send_seals(parcel.index, &[], &veils).await
+            }
+            Contents::Facts(facts) => {
+                let submission = Submission { facts: facts.clone(), ..Submission::default() };
+                self.log.submit(parcel.index, submission, Instant::now() + CALL_TIME).await?;
+                Ok(())
             }
             Contents::Puts(puts) => {
                 let ceiling = self.ceiling(parcel).await?;

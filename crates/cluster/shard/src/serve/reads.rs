@@ -8,8 +8,8 @@ use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
     AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetDueMarks,
-    GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListGroups, ListRows, LookUp, Missing,
-    Prepare, Read, ReadError, ReadPassages,
+    GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups, ListRows,
+    LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -80,6 +80,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Search,
         |call| call.view,
         |call, job| job.read(|store| store.list_rows(call, job.stop)),
+    );
+    routes.add::<ListDoubts>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.list_doubts(call, job.stop)),
     );
     routes.add::<Count>(
         Search,

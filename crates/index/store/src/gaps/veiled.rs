@@ -4,6 +4,8 @@
 //! also hide vectors or bring them back. So after each event, these rules go through every time since which a view that
 //! includes the event may newly find the document missing. Each gets an open gap if it is real now, and otherwise closed ones.
 //! Views without the event keep the leads that they had.
+//!
+//! Doubts play no part here. They make no document missing, so they only leave surplus leads.
 
 use itertools::Itertools;
 use smallvec::{SmallVec, smallvec};
@@ -31,7 +33,7 @@ impl OpenGaps {
     pub(super) fn of_veiled(document: &Document) -> Self {
         let all = Commits::from_fn(|_| Commit::NEVER);
         let now = View { at: all, seals: all };
-        let unsealed = document.unsealed(&now);
+        let unsealed = document.kept(&now);
         let since = document.awaiting_others(&now).map(|own| own.map(|(version, cut)| version.since(cut)));
         Self(unsealed.map(|own| if own.is_none() { since } else { PerIndex::default() }))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_core::{Index, MatchedValues};
+use tidemark_core::{Index, MatchedValues, Revision};
 use tidemark_requests::{List, Listed, ReadError};
 
 use crate::{Store, view::check};
@@ -44,6 +44,10 @@ impl Store {
                         continue;
                     };
                     if document.is_veiled(version, reader.view.seals.keyword) {
+                        continue;
+                    }
+                    let mut doubts = document.doubts_above(&reader.view, Revision(version.revision().0 - 1));
+                    if doubts.any(|(_, doubt)| request.doubted.hides(doubt.cause)) {
                         continue;
                     }
                     page.entry(key).or_default().push((version.put_version(), segment, row));

@@ -5,6 +5,7 @@ mod cases;
 mod collapse;
 mod count;
 mod documents;
+mod doubts;
 mod export;
 mod listing;
 mod long_texts;

@@ -10,7 +10,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision, Veil};
 
-use super::{Document, NotedRemoval, Version, vector_marks::NotedMark};
+use super::{Document, NotedRemoval, Version, doubts::Doubts, vector_marks::NotedMark};
 
 /// A veil that covers a version with no fields covers it whatever fields it has.
 const NO_FIELDS: &str = "{}";
@@ -57,20 +57,23 @@ pub(super) struct Veils {
     pub(super) removals: Vec<NotedRemoval>,
     /// In commit order.
     pub(super) marks: Vec<NotedMark>,
+    pub(super) doubts: Option<Box<Doubts>>,
 }
 
 impl Document {
-    /// Whether it has a veil, or the [removal](super::removals) that follows one.
+    /// Whether it has a veil, the [removal](super::removals) that follows one, a [doubt](super::doubts) or a settlement.
     pub fn has_veils(&self) -> bool {
         self.veils.is_some()
     }
 
-    /// Whether it has veils that no public text has outlived, or an erasure or a mark has taken one of its latest versions.
+    /// Whether it has veils that no public text has outlived, or an erasure, a mark or a doubt has taken one of its latest versions.
     /// Otherwise its veils hide none of those.
     pub(super) fn is_still_veiled(&self) -> bool {
         let is_taken = |index| {
             self.latest(index).is_some_and(|it| {
-                self.removed_by(index, it).is_some() || it.born() < self.sealed_before(index, Commit::NEVER)
+                self.removed_by(index, it).is_some()
+                    || it.born() < self.sealed_before(index, Commit::NEVER)
+                    || it.revision() <= self.ever_doubted()
             })
         };
         self.has_veils()

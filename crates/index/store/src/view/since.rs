@@ -6,6 +6,7 @@
 //! No document can become eligible without being new. Say that it is eligible now, and not new. Each index then had the
 //! same revision and content at the earlier commit, and seals only ever grow, so it was eligible there too. Only a veil tells
 //! two such puts apart, and only in the keyword index. So the text of a document with a veil is new whenever it is put.
+//! A doubt is the one thing that ends, so its settlement makes a document new too.
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Commits, Index};
@@ -27,6 +28,9 @@ impl Reader<'_> {
             };
             with_index!(self, index, |pinned| pinned.add_new(since[index], has_veil, &mut new, stop))?;
         }
+        let is_back =
+            |&ordinal: &Ordinal| table.lock(ordinal).was_settled_between(since.keyword, self.view.at.keyword);
+        new.extend(table.unusual.doubted.members().filter(is_back).map(|ordinal| ordinal.0 as usize));
         Ok(new)
     }
 }

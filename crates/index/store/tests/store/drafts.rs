@@ -27,7 +27,15 @@ fn digests(numbers: impl IntoIterator<Item = u32>) -> Option<BTreeSet<Digest>> {
 
 fn drafts(store: &Store, history: &History) -> Option<BTreeSet<Digest>> {
     let (view, filter) = (history.view(), of_court(COURT));
-    let request = List { view, filter, past_revisions_from: None, in_doubt: false, after: None, limit: 9 };
+    let request = List {
+        view,
+        filter,
+        past_revisions_from: None,
+        in_doubt: false,
+        doubted: Default::default(),
+        after: None,
+        limit: 9,
+    };
     store.list(&request, &|| false).unwrap().remove(0).drafts
 }
 

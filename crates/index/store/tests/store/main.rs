@@ -6,6 +6,7 @@ mod cold;
 mod crashes;
 mod crowds;
 mod deadlines;
+mod doubts;
 mod drafts;
 mod erasure;
 mod exhaustive;

@@ -13,8 +13,8 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tidemark_core::{
-    Commit, Commits, Index, MarkKind, PerIndex, PutStamp, PutVersion, Revision, SlotRange, Timestamp, Veil,
-    View,
+    Cause, Commit, Commits, Digest, Doubt, Index, MarkKind, PerIndex, PutStamp, PutVersion, Revision,
+    Sealing, Settled, SlotRange, Timestamp, Veil, View,
     record::{Changes, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -42,6 +42,8 @@ enum Extras {
     Veils,
     /// Veils, and the vector marks that fall due.
     Marks,
+    /// Veils, doubts and settlements.
+    Doubts,
     /// Veils, and the removals that a restore brings.
     Restores,
     /// Most documents are deleted from every index, reach the cold store, and now and then come back.
@@ -128,10 +130,20 @@ impl World {
             0 => Op::Delete(document, revision),
             2 | 3 if self.extras == Extras::Turnover => Op::Delete(document, *newest),
             1 => Op::Delete(document, (revision - 1).max(1)),
-            2 if matches!(self.extras, Extras::Veils | Extras::Restores | Extras::Marks)
+            2 if matches!(self.extras, Extras::Veils | Extras::Restores | Extras::Marks | Extras::Doubts)
                 && index == Index::Keyword =>
             {
                 Op::Veil(self.random_veil(document, revision))
+            }
+            8 if self.extras == Extras::Doubts && index == Index::Keyword => {
+                let through = Revision(if self.random.random() { revision } else { 1000 });
+                let (key, nonce, if_sealed) =
+                    (key(document), self.random.random_range(0..3), Sealing::Delete(through));
+                Op::Doubt(Doubt { key, nonce, id: None, through, cause: Cause::EarlierText, if_sealed })
+            }
+            9 if self.extras == Extras::Doubts && index == Index::Keyword => {
+                let public = self.random.random::<bool>().then(Digest::default);
+                Op::Settle(Settled { key: key(document), nonce: self.random.random_range(0..3), public })
             }
             6 | 7 if let Some(removal) = self.model.erased(index, document) => Op::Remove(removal),
             8 if self.extras == Extras::Restores => {
@@ -345,6 +357,9 @@ impl World {
         self.model.check_search(&self.store, view, &search);
         self.model.check_documents(&self.store, view);
         self.model.check_veils(&self.store, view, search.depth % 4);
+        if self.extras == Extras::Doubts {
+            self.model.check_doubts(&self.store, view, search.depth);
+        }
         for has_text in [true, false] {
             exhaustive::check(
                 &self.store,
@@ -442,6 +457,11 @@ fn random_histories_with_veils_agree_with_the_model() {
 #[test]
 fn random_histories_with_vector_marks_agree_with_the_model() {
     check_random_histories(Extras::Marks);
+}
+
+#[test]
+fn random_histories_with_doubts_agree_with_the_model() {
+    check_random_histories(Extras::Doubts);
 }
 
 #[test]

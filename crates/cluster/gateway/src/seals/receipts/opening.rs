@@ -86,7 +86,8 @@ impl Case {
         self.is_surely_undeleted(place) && self.orders.judge(&cited, Source::Receipt(citation)).admits
     }
 
-    /// False if any of a hit's three revisions is deleted, or might be by a delete that a restore or a forced recovery lost.
+    /// False if any of a hit's three revisions is deleted or under a doubt, or might be deleted by a delete that a restore
+    /// or a forced recovery lost.
     fn is_surely_undeleted(&self, place: usize) -> bool {
         let standing = &self.standings[place];
         self.hits[place].revisions.iter().all(|(index, &revision)| {
@@ -97,7 +98,7 @@ impl Case {
                 // A later revision proves nothing here: it may be the redaction of one that was lost.
                 Some(_) => held == Some(revision),
             };
-            revision > standing.sealed && is_known
+            revision > standing.sealed && standing.doubt_over(revision).is_none() && is_known
         })
     }
 }
