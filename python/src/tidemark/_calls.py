@@ -396,6 +396,11 @@ class Calls:
             if not is_same and latest["number"] <= erasure["number"]:
                 raise TidemarkError(f"a forced recovery has lost erasure {erasure['number']}; erase again")
             erasure = latest
+        if erasure.get("spared"):
+            raise TidemarkError(
+                "all is erased but some vectors that came after their filings' veils. "
+                f"If no correction of these is on its way, erase again: {erasure['spared']}"
+            )
         return erasure
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:

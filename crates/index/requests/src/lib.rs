@@ -45,4 +45,4 @@ pub use passages::{Describe, Passages, ReadPassages};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};
 pub use rows::{FilingRows, ListRows, ListedRows, ReadableRow, RowsOf};
-pub use vector_marks::{DueMarks, GetDueMarks};
+pub use vector_marks::{DueMarks, GetDueMarks, ListSpared};

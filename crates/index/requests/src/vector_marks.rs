@@ -1,7 +1,7 @@
-//! The marks that a partition's veiled filings lack.
+//! Requests about the vectors of a partition's veiled filings.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, VectorMark, View};
+use tidemark_core::{Commit, Commits, VectorMark, View};
 
 /// Asks for the marks that follow from the puts through `view`, and that the keyword index has yet to save.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,4 +16,13 @@ pub struct DueMarks {
     pub marks: Vec<VectorMark>,
     /// The reply counts on the veils and marks through this keyword commit, which may be past the view's seals.
     pub noted: Commit,
+}
+
+/// Asks for the ids of veiled filings that have no public text, and still have vectors.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSpared {
+    pub view: View,
+    /// Later veils and vectors don't count.
+    pub through: Commits,
+    pub limit: u32,
 }

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, HoldList, HoldsToErase};
+use tidemark_core::Commits;
 use tidemark_log::LogClient;
 use tidemark_wire::{
     Refusal,
     erasure::{Cleanness, Phase, Step},
     log::Hold,
     map::{ClusterMap, Member, NodeState, Role},
+    shard::ListSpared,
 };
 use tokio::time::Instant;
 
@@ -19,8 +21,10 @@ use crate::{
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
     services::Services,
+    view::{Views, Wanted},
 };
 
+const MOST_SPARED: u32 = 100;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REFILLING: &str =
     "if filings are veiled, the cluster must be open and its writers caught up; see `tidemark status`";
@@ -61,6 +65,17 @@ async fn doubted_holds(log: &LogClient, replies: &[Option<Cleanness>]) -> Result
     let mut holds = log.holds(None, Instant::now() + TIMEOUT).await?;
     holds.retain(|hold| used.iter().any(|commits| commits.contains(&hold.at.dense)));
     Ok(holds)
+}
+
+async fn spared(views: &Views, through: Commits) -> Result<Vec<String>, ApiError> {
+    let wanted = Wanted::for_write(TIMEOUT);
+    let lists = views.pinned(&wanted, |pin| async move {
+        pin.ask_all(&ListSpared { view: pin.view().await?, through, limit: MOST_SPARED }).await
+    });
+    let mut ids = lists.await?.concat();
+    ids.sort_unstable();
+    ids.truncate(MOST_SPARED as usize);
+    Ok(ids)
 }
 
 /// The shards that are down, of the partitions that can't be looked through for lack of a ready one.
@@ -141,6 +156,15 @@ impl Gateway {
                 (awaited_shards(&map).map(|shard| (shard, None)).chain(logs).map(node).collect(), Vec::new())
             }
         };
+        let spared = match latest.phase {
+            // A partition that can't answer has a shard that is named as away, or has yet to finish.
+            Phase::Finished(goal, _)
+                if map.serving().partitions().all(|it| map.scattered_ready(it).len() > 0) =>
+            {
+                spared(views, Commits { keyword: latest.seals.keyword, ..goal.cut }).await?
+            }
+            _ => Vec::new(),
+        };
         Ok(Erasure {
             number: latest.number,
             automatic: !latest.ends_holds,
@@ -149,6 +173,7 @@ impl Gateway {
             finished,
             ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
             doubted_holds: numbering.outward(listed(doubted)).holds,
+            spared,
             nodes,
         })
     }

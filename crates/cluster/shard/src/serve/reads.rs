@@ -9,7 +9,7 @@ use tidemark_wire::Call;
 use tidemark_wire::shard::{
     AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetDueMarks,
     GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups, ListRows,
-    LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
+    ListSpared, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -64,6 +64,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Lookup,
         |call| call.view,
         |call, job| job.read(|store| store.due_marks(call, job.stop)),
+    );
+    routes.add::<ListSpared>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.spared(call, job.stop)),
     );
     routes.add::<Missing>(
         Search,

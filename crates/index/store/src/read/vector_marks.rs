@@ -1,7 +1,7 @@
-//! Finding the [vector marks](crate::table) that are due.
+//! Finding the [vector marks](crate::table) that are due, and the vectors that an erasure has spared.
 
 use tidemark_core::{Commit, Commits, Index, MarkKind, VectorMark};
-use tidemark_requests::{DueMarks, GetDueMarks, ReadError};
+use tidemark_requests::{DueMarks, GetDueMarks, ListSpared, ReadError};
 
 use crate::{
     Store, segment,
@@ -35,6 +35,34 @@ impl Store {
                 }
             }
             Ok(DueMarks { marks, noted: table.unusual.last_veiling() })
+        })
+    }
+
+    pub fn spared(&self, request: &ListSpared, stop: &dyn Fn() -> bool) -> Result<Vec<String>, ReadError> {
+        let &ListSpared { view, through, limit } = request;
+        self.with_view(view, |reader| {
+            let (table, mut ids) = (&reader.documents.table, Vec::new());
+            for ordinal in table.unusual.veiled.members() {
+                check(stop)?;
+                let document = table.lock(ordinal);
+                let (kept, veiled) =
+                    (document.kept(&reader.view), document.veiled_through(through.keyword).vectors);
+                let spared = [Index::Dense, Index::Token].into_iter().find_map(|index| {
+                    let held = document.held(index, view.at[index]).filter(|_| kept[index].is_none())?;
+                    let is_only_veiled = document.all_sealed() < held.revision() && held.revision() <= veiled;
+                    (is_only_veiled && held.born() <= through[index]).then(|| (index, held.born()))
+                });
+                drop(document);
+                if let Some((index, born)) = spared {
+                    ids.push(with_index!(reader, index, |pinned| pinned
+                        .row(ordinal, born)
+                        .map(|(segment, row)| segment.catalog.id(row).into()))?);
+                }
+                if ids.len() >= limit as usize {
+                    break;
+                }
+            }
+            Ok(ids)
         })
     }
 

@@ -105,19 +105,20 @@ impl Stories {
             .call(|gateway| async move { gateway.erasure().await })
             .await
         {
-            Ok(erasure) if erasure.phase == ErasurePhase::Finished => Ok(()),
+            Ok(erasure) if erasure.phase == ErasurePhase::Finished => Ok(erasure.spared),
             erasure => Err(anyhow::anyhow!("the erasure did not finish: {erasure:?}")),
         };
-        within(ERASURE_PATIENCE, has_finished).await?;
+        let spared = within(ERASURE_PATIENCE, has_finished).await?;
         self.cluster.until_healthy(RECOVERY_PATIENCE).await?;
         let history = self.history.borrow();
         let cases = history.cases();
         let mut erased = Vec::new();
-        for case in cases.values() {
+        for (id, case) in &cases {
+            let is_spared = |put| spared.iter().any(|it| it == id) && case.may_follow_a_veil(put);
             let settled = case.filing.puts.iter().filter(|put| put.saved.max(put.settled) < begun);
             let sealed = settled.filter(|put| match put.index {
                 Index::Keyword => case.is_sealed(put, begun),
-                _ => put.revision <= case.vectors_sealed_through(begun),
+                _ => put.revision <= case.vectors_sealed_through(begun) && !is_spared(put),
             });
             erased.extend(sealed.map(|put| (put, case)));
         }

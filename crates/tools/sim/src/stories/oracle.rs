@@ -192,6 +192,11 @@ impl Case<'_> {
         })
     }
 
+    /// One erasure leaves such a vector, and names its filing.
+    pub fn may_follow_a_veil(&self, put: &Put) -> bool {
+        self.possible_matches(put.saved).next().is_some()
+    }
+
     pub fn may_be_hidden(&self, put: &Put, by: Tick) -> bool {
         put.revision <= self.may_be_deleted_through(by) || self.may_be_veiled(put, by)
     }

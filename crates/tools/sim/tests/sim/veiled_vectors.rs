@@ -121,7 +121,7 @@ fn an_erasure_keeps_the_vectors_of_a_correction_whose_text_is_late() {
                 let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
                 if erasure.phase == ErasurePhase::Finished { Ok(erasure) } else { Err(erasure.phase) }
             };
-            within(seconds(600), finished).await.unwrap();
+            assert_eq!(within(seconds(600), finished).await.unwrap().spared, [filings::id(NUMBER)]);
 
             put_text(&client, 1, "open").await;
             sleep(seconds(lag)).await;
