@@ -406,7 +406,7 @@ mod tests {
     use tidemark_core::{Condition, DocKey, PutStamp, PutVersion, Revision, Scalar};
 
     use super::*;
-    use crate::{Filing, Replay, Row, Source};
+    use crate::{Delivery, Filing, Row, Source};
 
     const NOW: Moment = Moment { commit: Commit(1), time: Timestamp(0), edition: 1, shown_through: None };
 
@@ -433,9 +433,9 @@ mod tests {
         (0..3).for_each(|docket| place(&mut book, docket, Extent::Forever).unwrap());
         let version = PutVersion { revision: Revision(2), stamp: PutStamp(5) };
         let row = Row { key: DocKey::of("a"), version, fields: r#"{"docket": ["d0", "d1", "d2"]}"# };
-        let verdict =
-            book.orders().judge(&row, Source::Writer { filing: Filing::default(), replay: Replay::Yes });
-        assert_eq!((verdict.admits, verdict.veils.len()), (false, 1));
+        let delivery = Delivery { watermark: Some(Timestamp(-1)), ..Delivery::default() };
+        let verdict = book.orders().judge(&row, Source::Writer { filing: Filing::default(), delivery });
+        assert_eq!((verdict.admits, verdict.veils.len(), verdict.doubts.len()), (false, 1, 1));
         assert!(verdict.veils[0].covers(version, || row.fields));
     }
 }

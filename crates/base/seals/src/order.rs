@@ -58,10 +58,20 @@ pub struct OrderId {
 impl OrderId {
     /// The top bits of every nonce since 0.5.0. An import hides an order's age from all else.
     const NEW: u64 = 0x7e05 << 48;
+    /// Those of a rule that its maker asked only to veil. Its filter may be of any age.
+    const VEILING: u64 = 0x7e06 << 48;
     const RANDOM_BITS: u64 = (1 << 48) - 1;
 
     pub fn new_nonce(random: u64) -> u64 {
         Self::NEW | random & Self::RANDOM_BITS
+    }
+
+    pub fn veiling_nonce(random: u64) -> u64 {
+        Self::VEILING | random & Self::RANDOM_BITS
+    }
+
+    pub(crate) fn only_veils(self) -> bool {
+        self.nonce & !Self::RANDOM_BITS == Self::VEILING
     }
 
     pub(crate) fn has_new_nonce(self) -> bool {

@@ -7,11 +7,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidemark_core::{Filter, Scalar, ValueHash};
+use tidemark_core::{Filter, Revision, Scalar, Settled, ValueHash};
 
 use crate::{
-    Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, RuleId, RulesVersion, StandingOrder,
-    doubt_index::DoubtIndex, filter_index::FilterIndex,
+    Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, Row, RulesVersion, StandingOrder,
+    doubt_index::DoubtIndex,
+    filter_index::FilterIndex,
+    traces::{self, Traced},
 };
 
 /// Differs after any change to a list of orders, so that a caller who has the list is not sent it again. An empty book's is 0.
@@ -53,12 +55,17 @@ pub struct StandingOrders {
     pub edition: Edition,
     /// See [`Screen`](crate::Screen).
     pub is_refilling: bool,
+    /// Some order has ended, and may have left veils or doubts.
+    pub(crate) has_ended: bool,
     /// Puts are tested against these too.
     pub conversions: Arc<Conversions>,
     /// By id.
     orders: Vec<StandingOrder>,
     #[serde(skip)]
     index: OnceLock<StandingIndex>,
+    /// One for each order.
+    #[serde(skip)]
+    traced: OnceLock<Vec<Traced>>,
 }
 
 #[derive(Debug)]
@@ -76,9 +83,11 @@ impl StandingOrders {
             version,
             edition,
             is_refilling: false,
+            has_ended: false,
             conversions: Arc::default(),
             orders,
             index: OnceLock::new(),
+            traced: OnceLock::new(),
         }
     }
 
@@ -92,6 +101,11 @@ impl StandingOrders {
 
     pub fn is_empty(&self) -> bool {
         self.orders.is_empty()
+    }
+
+    /// Whether the cluster has never had a seal by filter, so that no filing can have a veil or a doubt.
+    pub fn is_blank(&self) -> bool {
+        self.is_empty() && !self.has_ended && !self.is_refilling
     }
 
     pub fn get(&self, id: OrderId) -> Option<&StandingOrder> {
@@ -120,15 +134,23 @@ impl StandingOrders {
         found.into_iter().map(|place| &self.orders[place]).collect()
     }
 
-    /// A rule that would match the fields by another reading of their values, unless some rule surely does.
-    pub fn doubting(&self, json: &str) -> Option<RuleId> {
+    /// A rule that matches the fields by some reading of their values.
+    pub(crate) fn doubting(&self, json: &str) -> Option<&StandingOrder> {
+        if self.is_empty() {
+            return None;
+        }
         let fields = Filter::read_fields(json);
         let candidates = self.index.get_or_init(|| self.build_index()).doubts.candidates(&fields);
-        let rule = candidates
-            .into_iter()
-            .map(|place| &self.orders[place].order)
-            .find(|it| it.filter.may_match(&fields))?;
-        (!self.matching(json).iter().any(|it| it.order.is_rule())).then(|| rule.rule())
+        candidates.into_iter().map(|place| &self.orders[place]).find(|it| it.order.filter.may_match(&fields))
+    }
+
+    /// A rule that a filing matched when it was deleted through this revision, by its [`traces`].
+    pub(crate) fn traced(&self, settled: &[Settled], deleted: Revision) -> Option<&StandingOrder> {
+        let hashes = Some(traces::read(settled, deleted)).filter(|it| !it.is_empty())?;
+        let filters =
+            self.traced.get_or_init(|| self.iter().map(|it| Traced::of(&it.order.filter)).collect());
+        let mut rules = self.iter().zip(filters).filter(|(it, _)| it.order.is_rule());
+        rules.find(|(_, filter)| filter.is_met_by(&hashes)).map(|(rule, _)| rule)
     }
 
     fn build_index(&self) -> StandingIndex {
@@ -183,6 +205,12 @@ impl EndedOrders {
 
     pub fn get(&self, id: OrderId) -> Option<&EndedOrder> {
         self.orders.binary_search_by_key(&id, |it| it.id).ok().map(|place| &self.orders[place])
+    }
+
+    /// The orders that covered a row, if it is from before them.
+    pub(crate) fn covering_replayed(&self, row: &Row) -> impl Iterator<Item = (&EndedOrder, MatchedValues)> {
+        let matching = self.matching(row.fields).into_iter();
+        matching.filter(|(order, _)| order.may_cover_replays() && row.version.revision <= order.through)
     }
 
     /// The orders that match a row's fields, each with the values by which it does.

@@ -48,7 +48,12 @@ impl Screen<'_> {
     fn copy<'a>(self, orders: impl Iterator<Item = &'a StandingOrder>) -> StandingOrders {
         let mut copy = StandingOrders::new(self.version(), self.edition(), orders.cloned().collect());
         copy.is_refilling = self.refilling_since.is_some();
+        copy.has_ended = self.has_ended();
         copy
+    }
+
+    fn has_ended(self) -> bool {
+        !self.book.ended.is_empty()
     }
 
     fn edition(self) -> Edition {
@@ -57,6 +62,7 @@ impl Screen<'_> {
 
     /// During a refill puts are tested against the ended orders too, so a change to those must turn earlier tests away.
     fn salt(self) -> u64 {
-        self.refilling_since.map_or(0, |since| short_hash(&(since, self.book.ended_edition)))
+        self.refilling_since
+            .map_or(self.has_ended().into(), |since| short_hash(&(since, self.book.ended_edition)))
     }
 }

@@ -49,13 +49,9 @@ impl Services {
         self.views.barriers.seen()?.terms.rules_in_doubt
     }
 
-    /// Whether the keyword index's source time, or a batch's own watermark, is still behind the last restore, forced
-    /// recovery or import of an order.
-    fn writers_are_behind(&self, watermark: Option<Timestamp>) -> bool {
-        self.views.barriers.seen().is_some_and(|seen| {
-            let mut reached = seen.keyword_source_time.into_iter().chain(watermark);
-            reached.any(|reached| Some(reached) < seen.terms.refilled_since)
-        })
+    /// As of the last barrier.
+    fn is_refilling(&self) -> bool {
+        self.views.barriers.seen().is_some_and(|seen| seen.terms.refilled_since.is_some())
     }
 }
 

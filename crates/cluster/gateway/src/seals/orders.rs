@@ -13,7 +13,7 @@ use tidemark_seals::{
     End, EndedOrder, Extent, Fact, Kinship, OrderChange, OrderId, Orders, RuleId, SealOrder, StandingOrder,
     earlier::{PastSeal, Reach},
 };
-use tidemark_wire::log::Rejection;
+use tidemark_wire::{log::Rejection, shard::Doubted};
 
 use super::{
     listing::Listing,
@@ -245,7 +245,7 @@ impl Gateway {
             filter.clone(),
             Extent::Forever,
             Default::default(),
-            self.env().random_id() as u64,
+            OrderId::veiling_nonce(self.env().random_id() as u64),
         );
         let (standing, ended, kinship) = (vec![StandingOrder::foreign(order)], Vec::new(), Kinship::Stranger);
         let change = match is_import {
@@ -378,8 +378,18 @@ impl Services {
     ) -> Result<bool, ApiError> {
         let mut after = None;
         loop {
-            let page =
-                self.list(Listing { filter, past_revisions: false, in_doubt: false, least }, after).await?;
+            let page = self
+                .list(
+                    Listing {
+                        filter,
+                        past_revisions: false,
+                        in_doubt: false,
+                        doubted: Doubted::Listed,
+                        least,
+                    },
+                    after,
+                )
+                .await?;
             let is_shown = page.found.iter().any(|listed| listed.revision <= through);
             after = page.last;
             if is_shown || after.is_none() {

@@ -14,10 +14,13 @@ use std::{
 use futures::{StreamExt, future::join, stream};
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode, ListedDocument, SweepProgress};
-use tidemark_core::{Commit, DocKey, Index, PerIndex, PutVersion, Timestamp};
+use tidemark_core::{Cause, Commit, DocKey, Index, PerIndex, PutVersion, Timestamp};
 use tidemark_log::Submission;
 use tidemark_seals::{End, Fact, OrderChange, OrderId, StandingOrder, Veil};
-use tidemark_wire::{log::Look, shard::Listed};
+use tidemark_wire::{
+    log::Look,
+    shard::{Doubted, Listed},
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -71,7 +74,12 @@ pub fn lifted_meanwhile() -> ApiError {
 }
 
 fn listing(order: &StandingOrder, least: Commit) -> Listing<'_> {
-    Listing { filter: &order.order.filter, past_revisions: true, in_doubt: false, least }
+    // An admin may yet call a doubted filing public, so it is passed over only if this sweep has nothing to add.
+    let doubted = match order.may_be_lifted() {
+        true => Doubted::ListedUnless(Cause::Rule(order.order.id.into())),
+        false => Doubted::Listed,
+    };
+    Listing { filter: &order.order.filter, past_revisions: true, in_doubt: false, doubted, least }
 }
 
 impl Gateway {
@@ -269,7 +277,7 @@ impl Services {
         at: Commit,
         swept: &mut Swept,
     ) -> Result<(), Unsaved> {
-        let writers_are_behind = self.writers_are_behind(None);
+        let is_refilling = self.orders_of(order.order.rule()).await?.standing.is_refilling;
         let deleted = self.deleted_through(order, found).await?;
         let (mut seals, mut audited, mut filings) =
             (Submission::default(), DeleteList::default(), BTreeMap::new());
@@ -280,11 +288,12 @@ impl Services {
                 ..Veil::new(listed.key, version, matched.clone())
             });
             let mut verdicts =
-                Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, writers_are_behind)));
+                Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, is_refilling)));
             verdicts.dedup();
             for verdict in verdicts {
-                // A later put can only turn a delete into a veil.
-                if verdict.delete.is_some() && !deleted.contains(&listed.key) {
+                // A later put can only turn a delete or a doubt into a veil.
+                if (verdict.delete.is_some() || !verdict.doubts.is_empty()) && !deleted.contains(&listed.key)
+                {
                     filings.insert(listed.key, version);
                 }
                 self.add_verdict(&listed.id, verdict, &mut seals, &mut audited);
@@ -292,12 +301,13 @@ impl Services {
         }
         seals.look = (!filings.is_empty()).then(|| Look { at, filings, ..Look::default() });
         self.check_look(&seals.look).await?;
-        let Some(commit) = self.save_under(order, &seals, &audited).await? else {
+        let Some(commit) = self.save_under(order, is_refilling, &seals, &audited).await? else {
             swept.last = None;
             return Ok(());
         };
         swept.commits.keyword = Some(commit);
-        swept.documents.extend(found.iter().map(|listed| described(listed.clone(), writers_are_behind)));
+        let is_doubted = is_refilling || order.may_be_lifted();
+        swept.documents.extend(found.iter().map(|listed| described(listed.clone(), is_doubted)));
         if !seals.deletes.is_empty() {
             let audited = audited.without_veils();
             let drop_vectors = async |index| {
@@ -335,6 +345,7 @@ impl Services {
     async fn save_under(
         &self,
         order: &StandingOrder,
+        was_refilling: bool,
         seals: &Submission,
         audited: &DeleteList,
     ) -> Result<Option<Commit>, Unsaved> {
@@ -349,6 +360,9 @@ impl Services {
                 } else {
                     Err(lifted_meanwhile().into())
                 };
+            }
+            if orders.standing.is_refilling && !was_refilling {
+                return Err(unavailable("a refill has just begun; try again").into());
             }
             let submission = Submission { screened: Some(orders.standing.version), ..seals.clone() };
             let submit = async { Ok(self.log.submit(Index::Keyword, submission, deadline).await?) };

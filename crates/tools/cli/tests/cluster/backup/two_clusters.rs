@@ -14,6 +14,7 @@ use super::{
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
+    refills::settle_as_public,
     seals::{in_docket, shown},
 };
 
@@ -39,9 +40,9 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
     crate::closure::open(&target).await;
-    assert_eq!(shown(&target).await, names([]));
-    // The first filing came before the lift did, so it needs a higher revision.
-    target.load(&[in_docket(0, 2, "reopened"), in_docket(1, 1, "reopened")]).await;
+    settle_as_public(&target, &[0]).await;
+    desk.run(&target, "seals caught-up").await.unwrap();
+    target.load(&[in_docket(1, 1, "reopened")]).await;
     assert_eq!(shown(&target).await, names([0, 1]), "the lifted rule has sealed a filing in the new cluster");
 }
 
@@ -155,6 +156,7 @@ async fn a_replay_under_a_rule_seals_no_correction_under_the_same_revision() {
     let cluster = cluster_with_imported_rule(&Desk::new()).await;
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     cluster.load_into(&["keyword"], &[in_docket(0, 1, "open")]).await;
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the correction");
 }
 
@@ -163,18 +165,23 @@ async fn a_replay_under_a_rule_seals_no_vectors_that_a_corrected_filing_uses() {
     let cluster = cluster_with_imported_rule(&Desk::new()).await;
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     cluster.load_into(&["keyword"], &[in_docket(0, 2, "open")]).await;
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the vectors");
 }
 
 #[tokio::test]
-async fn a_filing_that_passes_through_a_sealed_docket_is_shown_again_but_its_earlier_revisions_are_not() {
+async fn a_filing_that_passes_through_a_sealed_docket_is_withheld_with_its_receipts_until_it_is_settled() {
     let cluster = cluster_with_imported_rule(&Desk::new()).await;
     let session = cluster.load(&[in_docket(0, 1, "open")]).await;
     let cited = cluster.search(json!({"receipt": true, "session": session})).await;
     cluster.load(&[in_docket(0, 2, "sealed")]).await;
     cluster.load(&[in_docket(0, 3, "open")]).await;
     let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
-    assert_eq!((ids(&opened), shown(&cluster).await), (names([]), names([0])));
+    assert_eq!(ids(&opened), names([]));
+    settle_as_public(&cluster, &[0]).await;
+    assert_eq!(shown(&cluster).await, names([0]));
+    let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    assert_eq!(ids(&opened), names([0]));
 }
 
 #[tokio::test]
