@@ -1,6 +1,6 @@
 //! Keyword rows with their digests, by which two clusters compare what they show.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Digest, DocKey, HashedFilter, PutVersion, View};
@@ -43,6 +43,8 @@ pub struct ReadableRow {
     /// A JSON object.
     pub fields: String,
     pub digest: Digest,
+    /// The other contents that its revision had before it, if they are known.
+    pub drafts: Option<BTreeSet<Digest>>,
     /// No later put has replaced it.
     pub is_held: bool,
 }

@@ -2,6 +2,7 @@
 //! themselves are those of [`tidemark_seals`].
 
 mod doubts;
+mod drafts;
 mod listing;
 mod orders;
 pub mod receipts;

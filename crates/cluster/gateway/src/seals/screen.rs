@@ -24,7 +24,7 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use super::{RULES_IN_DOUBT, soon};
+use super::{RULES_IN_DOUBT, drafts::veil_with_late_draft, soon};
 use crate::{
     audit::DeleteList,
     error::unavailable,
@@ -38,7 +38,7 @@ const INLINE_TESTS: usize = 64;
 /// A batch waits this long for the shards to apply what has been acknowledged, so that its look is seldom overtaken.
 const LAG_PATIENCE: Duration = Duration::from_secs(1);
 /// Longer than the index may lag before its puts are throttled.
-const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) fn row(put: &Put) -> Row<'_> {
     let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
@@ -47,6 +47,22 @@ pub(super) fn row(put: &Put) -> Row<'_> {
 
 fn held(standing: &Standing) -> Option<PutVersion> {
     standing.held.keyword.map(|revision| PutVersion { revision, stamp: standing.stamps.keyword })
+}
+
+/// No put up to this version changes the filing.
+fn beaten(standing: &Standing) -> PutVersion {
+    held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed))
+}
+
+/// Whether the put gives a veiled revision a public text.
+fn is_correction(put: &Put, standing: &Standing, verdict: &Verdict) -> bool {
+    let seals = Seals { deleted: standing.sealed, veils: &standing.veils };
+    verdict.admits
+        && verdict.doubts.is_empty()
+        && standing.doubts.is_empty()
+        && put.revision == seals.vectors_through(false)
+        && put.version() > beaten(standing)
+        && !seals.covers(put.version(), || row(put).fields)
 }
 
 /// What a writer must be told of a batch that is saved.
@@ -143,7 +159,9 @@ fn judge(
         };
         let stored = Row { version: lifts.version(put), ..row(put) };
         let delivery = Delivery { digest: digest(put), watermark };
-        (place, orders.judge(&stored, Source::Writer { filing, delivery }))
+        let mut verdict = orders.judge(&stored, Source::Writer { filing, delivery });
+        verdict.veils.extend(veil_with_late_draft(&stored, delivery.digest, filing.seals));
+        (place, verdict)
     });
     verdicts.collect()
 }
@@ -169,7 +187,7 @@ fn look_behind(
     let mut filings = BTreeMap::new();
     for (place, standing) in matches {
         let (put, Verdict { delete, veils, doubts, .. }) = (&batch.puts[*place], &verdicts[place]);
-        let beaten = held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed));
+        let beaten = beaten(standing);
         let seen = if delete.is_some() || !veils.is_empty() || !doubts.is_empty() {
             Some(beaten.max(highest_harmless(put, beaten)))
         } else {
@@ -251,7 +269,11 @@ impl Services {
             .puts
             .retain(|_| places.next().and_then(|place| verdicts.get(&place)).is_none_or(|it| it.admits));
         for (place, verdict) in verdicts {
-            self.add_verdict(&batch.puts[place].id, verdict, &mut screened, listed);
+            let put = &batch.puts[place];
+            if is_correction(put, &standings[place], &verdict) {
+                screened.facts.push(self.views.mark_now(put.key, MarkKind::Corrected));
+            }
+            self.add_verdict(&put.id, verdict, &mut screened, listed);
         }
         Ok((screened, report))
     }
@@ -322,6 +344,8 @@ impl Services {
         }
         let doubted_at = self.rules_doubted_at();
         let watermark = watermark_of(batch).or_else(|| self.views.barriers.seen()?.keyword_source_time);
+        let held =
+            BTreeMap::from_iter(places.iter().map(|&place| (batch.puts[place].key, beaten(&all[place]))));
         let decide = move |batch: &Submission| {
             if let Some(doubted_at) = doubted_at {
                 places
@@ -335,9 +359,12 @@ impl Services {
             Ok::<_, ApiError>((verdicts, look))
         };
         // Each verdict takes the digest of a text.
-        let (verdicts, look) = self.run_tests(usize::MAX, batch, decide).await?;
+        let (mut verdicts, mut look) = self.run_tests(usize::MAX, batch, decide).await?;
         if at < saved.keyword {
             self.check_look(&look).await?;
+        }
+        if let Some(look) = &mut look {
+            self.list_drafts(&mut verdicts, look, &held).await?;
         }
         Ok((verdicts, look))
     }

@@ -135,7 +135,8 @@ impl Reader<'_> {
             let text = segment.format.text.text(row);
             *bytes += id.len() + text.len();
             let (digest, is_held) = (Digest::of(&text, fields), at < segment.died(row));
-            ReadableRow { version, fields: fields.into(), digest, is_held }
+            let drafts = segment.catalog.drafts.get(row).0.map(FromIterator::from_iter);
+            ReadableRow { version, fields: fields.into(), digest, drafts, is_held }
         });
         Some(FilingRows { key, rows: described.collect(), id })
     }

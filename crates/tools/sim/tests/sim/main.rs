@@ -27,6 +27,7 @@ mod paused_gateway;
 mod placement;
 mod readiness;
 mod recovered_voters;
+mod resent_drafts;
 mod resplit;
 mod returning;
 mod seeds;

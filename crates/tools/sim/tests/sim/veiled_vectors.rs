@@ -87,18 +87,26 @@ fn no_view_has_a_drafts_vectors_once_they_are_replaced_whenever_the_seal_came() 
 
 #[test]
 fn each_vector_of_a_correction_is_read_at_its_own_commit() {
-    block_on(async {
-        let (_cluster, client) = loaded(Shape::default()).await;
-        put_text(&client, 1, "sealed").await;
-        let used_again = put_vectors(&client, 1, 1).await;
-        put_text(&client, 1, "open").await;
-        seal(&client).await;
-        let own = [put_vectors(&client, 1, 2).await, put_vectors(&client, 1, 3).await];
-        for at in own {
-            assert_eq!(are_read(&client, at).await, [true; 2]);
-        }
-        assert_eq!(are_read(&client, used_again).await, [false; 2]);
-    });
+    for is_swept in [true, false] {
+        block_on(async move {
+            let (_cluster, client) = loaded(Shape::default()).await;
+            put_text(&client, 1, "unassigned").await;
+            let used_again = put_vectors(&client, 1, 1).await;
+            if !is_swept {
+                seal(&client).await;
+            }
+            put_text(&client, 1, "sealed").await;
+            put_text(&client, 1, "open").await;
+            if is_swept {
+                seal(&client).await;
+            }
+            let own = [put_vectors(&client, 1, 2).await, put_vectors(&client, 1, 3).await];
+            for at in own {
+                assert_eq!(are_read(&client, at).await, [true; 2]);
+            }
+            assert_eq!(are_read(&client, used_again).await, [false; 2]);
+        });
+    }
 }
 
 #[test]
