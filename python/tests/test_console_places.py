@@ -111,7 +111,7 @@ def test_a_link_to_a_far_result_has_only_its_page(url, page):
 def test_pages_out_of_sight_are_checked_seldom_but_before_they_are_seen(url, page):
     load(url, cases("fealty", 100))
     list_hits(page, "fealty", 100)
-    # The test's clock replaces `requestAnimationFrame` with a timer, which can fire before or after the frame.
+    # The test's clock replaces `requestAnimationFrame` with a timer, which can miss the frame.
     page.evaluate("() => { window.beforeDrawing = requestAnimationFrame.bind(window); }")
     checked = let_far_pages_rest(page)
     assert len({receipt for receipt in checked if checked.count(receipt) > 1}) <= 3
