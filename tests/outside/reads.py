@@ -58,13 +58,29 @@ def veiling(model: Model, record: Json, doc: int, state: State, seals: Seals) ->
 
 
 def superseded(model: Model, record: Json) -> Iterator[Verdict]:
-    """Judges only a clerk's stamped batch, which has one put of a filing that nobody else writes."""
-    if not record["request"].keys() >= {"is_copy", "stamp"} or "veils" in record:
+    """Judges only a clerk's batch, which has one put of a filing that nobody else writes."""
+    request, answer = record["request"], record["answer"]
+    if "is_copy" not in request or "veils" in record or answer.get("unchecked"):
         return
-    change = Change(*record["request"]["changes"][0])
-    state = model.saved[record["index"]].through(record["answer"]["commit"])
+    change = Change(*request["changes"][0])
+    held = model.saved[record["index"]].through(answer["commit"]).versions[change.doc]
     seals = Seals(model, record)
-    has_lost = state.versions[change.doc] > change.version
-    if has_lost or (change.put > seals.may[change.doc] and change.version > seals.may_veil[change.doc]):
-        listed = record["answer"]["superseded"]
+    has_lost = held > change.version
+    may_be_deleted = change.put <= seals.may[change.doc]
+    # Only a batch that waits need hear of a higher revision or a delete.
+    if not request["waits"] and (held // DRAFTS > change.put or may_be_deleted):
+        return
+    if has_lost or not (may_be_deleted or change.version <= seals.may_veil[change.doc]):
+        listed = answer.get("superseded", [])
         yield "stamps.superseded", listed == ([name(change.doc)] if has_lost else []), (change, listed)
+
+
+def needs_stamp(model: Model, record: Json) -> Iterator[Verdict]:
+    """Only a late copy of a draft without a stamp may be refused, once that draft has been corrected."""
+    request = record["request"]
+    passed = request.get("is_copy", False) and "stamp" not in request
+    if passed:
+        change = Change(*request["changes"][0])
+        sent = (Change(*row) for batch in model.batches[record["index"]] for row in batch.request["changes"])
+        passed = any(other[:2] == change[:2] and other.draft != change.draft for other in sent)
+    yield "stamps.needed", passed, record["answer"]

@@ -87,7 +87,8 @@ class Run:
         batch = next(self.serial)
         while True:
             record = self.client.call(kind, method, path, body, batch=batch, **notes)
-            if record["status"] == 200 or time.monotonic() > self.give_up:
+            is_final = record["status"] == 200 or (kind == "write" and record["status"] == 409)
+            if is_final or time.monotonic() > self.give_up:
                 return record
             time.sleep(0.2)
 
@@ -97,7 +98,7 @@ class Run:
         return {"stamp": record["answer"]["commit"]} if record["status"] == 200 else {}
 
     def write(self, index: str, body: Json, summary: Json, **notes: Json) -> Json:
-        """Sends a batch until it is saved. The history has `summary` in its place."""
+        """Sends a batch until it is saved or needs a stamp. The history has `summary` in its place."""
         path = f"/v1/indexes/{index}/write"
         record = self.insist("write", "POST", path, body, index=index, request=summary, **notes)
         if record["status"] == 200:

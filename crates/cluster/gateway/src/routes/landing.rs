@@ -44,7 +44,7 @@ pub fn with_session_advice(landing: Landing, mut error: ApiError) -> ApiError {
 
 impl Gateway {
     /// Makes a change that `index` saves. `change` gets a gateway whose orders the log refuses once they are late.
-    pub(crate) async fn within<T, F: Future<Output = Result<T, ApiError>>>(
+    pub async fn within<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         index: Index,
         landing: Landing,

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidemark_api::{ErasurePhase, ErrorCode, ReadRequest, SealImport, SealQuery, SearchRequest, Session};
+use tidemark_api::{
+    ErasurePhase, ErrorCode, ReadRequest, SealImport, SealQuery, SearchRequest, Session, WriteRequest,
+};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commits, Index, limits::MAX_BATCH_OPS};
 use tokio::time::sleep;
@@ -235,7 +237,9 @@ impl Stories {
                     (!is_kept_back).then(|| put.op(id))
                 };
                 let ops = Vec::from_iter(self.history.borrow().cases().iter().filter_map(next_put));
-                session = session.merge(client.write(index, ops.into()).await?.session);
+                let stamp = Some(client.write(index, WriteRequest::default()).await?.commit);
+                session =
+                    session.merge(client.write(index, WriteRequest { stamp, ..ops.into() }).await?.session);
             }
             if round == import_after {
                 // The rules go last, as the command sends them.

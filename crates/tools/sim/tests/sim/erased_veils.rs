@@ -22,7 +22,7 @@ async fn veil_all(client: &Client) {
     let rule = from_value(json!({"filter": {"docket": "sealed"}, "imported": true})).unwrap();
     client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
     let drafts = Vec::from_iter(FILINGS.map(|number| in_docket(number, "sealed")));
-    client.write(Index::Keyword, drafts.into()).await.unwrap();
+    client.write(Index::Keyword, crate::corrections::stamped(client, drafts.into()).await).await.unwrap();
 }
 
 #[test]
