@@ -9,6 +9,7 @@ use futures::future::join_all;
 use tidemark_api::{ApiError, Closed, OpenRequest};
 use tidemark_core::{Closure, ReadTerms, WholeThrough};
 use tidemark_wire::{
+    Address,
     map::{Member, NodeState, Role},
     recovery::OwesHandover,
 };
@@ -98,10 +99,18 @@ impl Gateway {
                 Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
                 Some(Closure::SealsMayBeLost(closed) | Closure::CatchingUp(closed)) if closed <= since => {
-                    wait_for_handovers(self.services()?).await?;
+                    let down = wait_for_handovers(self.services()?).await?;
                     // A rule's sweep waits until the rule is confirmed, which may have been a moment ago.
                     if self.finish_sweeps().await?.unswept > 0 {
                         return Err(unavailable("seals by filter are still being swept; try again"));
+                    }
+                    // After a mere restore, no shard knows more than the log.
+                    if seen.terms.whole_through.is_some() && !down.is_empty() {
+                        return Err(unavailable(format!(
+                            "these shards are down, and may hold the last record of lost seals: {}. Start them, or run \
+                             `tidemark admin forget` for each whose disk is gone",
+                            down.join(", ")
+                        )));
                     }
                     log.open(closed, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
                     // So that /readyz on this gateway agrees at once.
@@ -116,7 +125,8 @@ impl Gateway {
 }
 
 /// Fails unless every running shard says that it has given back what only it holds, which may be deletes and veils.
-async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<(), ApiError> {
+/// Returns the shards that were not asked, since they are down.
+async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<Vec<Address>, ApiError> {
     let began = Instant::now();
     loop {
         let map = map.borrow().clone();
@@ -124,10 +134,11 @@ async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<(), 
             let owes = rpc.call(&shard.address, &OwesHandover, Instant::now() + READ_TIMEOUT).await;
             owes.unwrap_or(true).then(|| shard.address.to_string())
         };
-        let running = map.with_role(Role::Shard).filter(|shard| shard.state != NodeState::Down);
-        let owing = Vec::from_iter(join_all(running.map(may_owe)).await.into_iter().flatten());
+        let (running, down): (Vec<_>, Vec<_>) =
+            map.with_role(Role::Shard).partition(|shard| shard.state != NodeState::Down);
+        let owing = Vec::from_iter(join_all(running.into_iter().map(may_owe)).await.into_iter().flatten());
         if owing.is_empty() {
-            return Ok(());
+            return Ok(down.iter().map(|shard| shard.address.clone()).collect());
         } else if began.elapsed() >= HANDOVER_PATIENCE {
             return Err(unavailable(format!(
                 "these shards may hold lost seals that they have yet to give back to the log: {}. Try again once they \

@@ -1,6 +1,7 @@
 //! Seals by filter, and receipts. This module fetches what a verdict needs, and saves what it calls for. The verdicts
 //! themselves are those of [`tidemark_seals`].
 
+mod branch;
 mod doubts;
 mod drafts;
 mod listing;

@@ -7,7 +7,9 @@ use tidemark_api::{
     ApiError, ErrorCode, SealOrderRequest, SealOrderResponse, SealRule, SealRuleList, SealRuleRequest,
     SealRuleResponse, SearchFilter, Sweep, WithholdRequest,
 };
-use tidemark_core::{Commit, DocKey, Filter, HashedFilter, Index, PerIndex, Revision, limits::MAX_REVISION};
+use tidemark_core::{
+    Commit, DocKey, Filter, HashedFilter, Index, PerIndex, Revision, limits::MAX_REVISION, stored::or_default,
+};
 use tidemark_log::{LogError, Submission};
 use tidemark_seals::{
     End, EndedOrder, Extent, Fact, Kinship, OrderChange, OrderId, Orders, RuleId, SealOrder, StandingOrder,
@@ -16,6 +18,8 @@ use tidemark_seals::{
 use tidemark_wire::{log::Rejection, shard::Doubted};
 
 use super::{
+    RULES_IN_DOUBT,
+    branch::Branch,
     listing::Listing,
     soon,
     sweep::{Swept, lifted_meanwhile},
@@ -38,6 +42,15 @@ enum Step {
     },
     /// It is a request of its own, since an error could not list the filings of the last page.
     NameDoubts,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SealCursor {
+    step: Step,
+    placed: Commit,
+    /// As it was before the last page was listed. The cursors of earlier releases end before it.
+    #[serde(deserialize_with = "or_default")]
+    branch: Option<Branch>,
 }
 
 /// The rules that these orders make up, oldest first. Of several orders with one filter, this cluster's own is shown.
@@ -90,6 +103,10 @@ fn unfinished(error: ApiError) -> ApiError {
     }
 }
 
+fn lost_seal() -> ApiError {
+    not_found("a forced recovery may have lost this seal; make it again")
+}
+
 fn no_such_rule() -> ApiError {
     not_found("no seal rule has this id; GET /v1/seal-rules lists them")
 }
@@ -124,13 +141,24 @@ impl Gateway {
                 None if extent == Extent::Forever => return Err(lifted_meanwhile()),
                 None => (None, Step::NameDoubts),
             };
-            let placed =
-                services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?.newest.keyword.commit;
-            let cursor = Some(cursors.write(&(step, placed)));
+            let seen = services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?;
+            let (placed, branch) = (seen.newest.keyword.commit, Some(Branch::of(&seen)));
+            let cursor = Some(cursors.write(&SealCursor { step, placed, branch }));
             return Ok(SealOrderResponse { rule, cursor, ..SealOrderResponse::default() });
         };
-        let (step, placed): (Step, Commit) = cursors.read(&cursor)?;
+        let SealCursor { mut step, placed, branch: earlier } = cursors.read(&cursor)?;
+        let seen = services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?;
+        let branch = Branch::of(&seen);
         let orders = services.orders_of(RuleId::of(&filter)).await?;
+        if earlier != Some(branch) {
+            let standing = orders.standing.iter().find(|it| it.is_own && it.order.extent == extent);
+            standing.map_or(Ok(()), |it| services.check_confirmed(it))?;
+            let order = match step {
+                Step::Sweep { order, .. } => order,
+                Step::NameDoubts => standing.ok_or_else(lost_seal)?.order.id,
+            };
+            step = Step::Sweep { order, after: None };
+        }
         let Step::Sweep { order: id, after } = step else {
             services.check_doubts(&filter, placed).await.map_err(unfinished)?;
             let rule = rules(orders.standing.iter()).pop().filter(|_| extent == Extent::Forever);
@@ -147,7 +175,7 @@ impl Gateway {
             (None, Some(_)) if extent == Extent::Forever => return Err(lifted_meanwhile()),
             // Another gateway has finished its sweep.
             (None, Some(_)) => (None, Swept::default()),
-            (None, None) => return Err(not_found("a forced recovery has lost this seal; make it again")),
+            (None, None) => return Err(lost_seal()),
         };
         let next = match swept.is_last_page() {
             true => services.check_doubts(&filter, placed).await.err().map(|_| Step::NameDoubts),
@@ -158,7 +186,7 @@ impl Gateway {
             rule,
             documents: swept.documents,
             commits: PerIndex::from_fn(|index| swept.commits[index].map(|it| numbering.outer(index, it))),
-            cursor: next.map(|next| cursors.write(&(next, placed))),
+            cursor: next.map(|step| cursors.write(&SealCursor { step, placed, branch: Some(branch) })),
         })
     }
 
@@ -193,6 +221,10 @@ impl Gateway {
         let rule = rule.ok_or_else(lifted_meanwhile)?;
         if request.sweep == Sweep::None {
             return Ok(SealRuleResponse { rule: services.describe(&rule).await?, documents: Vec::new() });
+        }
+        if request.created.is_some() {
+            services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?;
+            services.check_confirmed(&rule)?;
         }
         let as_asked =
             StandingOrder { is_own: rule.is_own && request.sweep == Sweep::Forever, ..rule.clone() };
@@ -357,6 +389,15 @@ impl Gateway {
 }
 
 impl Services {
+    /// A caller that goes on with a sweep says nothing of whether the rule was lifted since, in a lost commit.
+    fn check_confirmed(&self, it: &StandingOrder) -> Result<(), ApiError> {
+        if self.awaits_confirmation(it) { Err(unavailable(RULES_IN_DOUBT)) } else { Ok(()) }
+    }
+
+    pub(super) fn awaits_confirmation(&self, it: &StandingOrder) -> bool {
+        it.is_own && it.order.is_rule() && Some(it.order.created) < self.rules_doubted_at()
+    }
+
     /// For a rule that has just been saved.
     async fn describe(&self, rule: &StandingOrder) -> Result<SealRule, ApiError> {
         Ok(described(rule, &self.orders_of(rule.order.rule()).await.map_err(unfinished)?))

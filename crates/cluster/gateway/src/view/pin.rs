@@ -22,7 +22,7 @@ use super::{
     wanted::Wanted,
 };
 use crate::{
-    error::{from_shard, unavailable},
+    error::{from_shard, lost_view, unavailable},
     fanout::{Errand, Seat},
 };
 
@@ -84,6 +84,12 @@ impl<'a> Pin<'a> {
         let seen = self.barriers.pass(self.seat.wave.number, self.wanted.deadline).await?;
         let seen = self.passed.get_or_init(|| seen);
         seen.check_kept(self.wanted)?;
+        // A cursor's page was ranked under these deletes, and no other commit's rank alike.
+        if let Some((index, &lost)) =
+            self.wanted.seals.iter().find(|&(index, &it)| seen.terms.is_lost(index, it))
+        {
+            return Err(lost_view(index, lost).into());
+        }
         if let Some(at) = self.wanted.at.keyword {
             self.early_holds.check(seen, at, self.wanted.deadline).await?;
         }

@@ -16,7 +16,11 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{beyond_the_copies::force_recovery, old_disks::until_closed, support::*};
+use crate::{
+    beyond_the_copies::{force_recovery, open_past_down_shards},
+    old_disks::until_closed,
+    support::*,
+};
 
 /// Longer than the log keeps a commit that two replicas have saved.
 const LOG_MOVES_ON: u64 = 60;
@@ -97,7 +101,7 @@ impl Story {
             gateway.confirm_rules(OpenRequest { since }).await
         };
         self.client.call(confirm).await.unwrap();
-        self.client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await.unwrap();
+        open_past_down_shards(&self.cluster, &self.client).await;
         closed.message
     }
 

@@ -12,7 +12,7 @@ use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    beyond_the_copies::{force_recovery, open},
+    beyond_the_copies::{force_recovery, open_past_down_shards},
     corrections::stamped,
     support::*,
 };
@@ -86,7 +86,7 @@ impl Story {
         let whole =
             tidemark_log::force_recovery(&env, &self.cluster.operator, &self.logs[1..2], deadline).await;
         let whole = whole.unwrap().unwrap();
-        open(&self.client).await;
+        open_past_down_shards(&self.cluster, &self.client).await;
         sleep(seconds(15)).await;
         whole
     }
