@@ -103,9 +103,9 @@ impl StandingOrders {
         self.orders.is_empty()
     }
 
-    /// Whether the cluster has never had a seal by filter, so that no filing can have a veil or a doubt.
+    /// Whether the cluster knows of no seal by filter, which is where veils and doubts come from.
     pub fn is_blank(&self) -> bool {
-        self.is_empty() && !self.has_ended && !self.is_refilling
+        self.is_empty() && !self.has_ended
     }
 
     pub fn get(&self, id: OrderId) -> Option<&StandingOrder> {
