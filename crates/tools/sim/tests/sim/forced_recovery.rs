@@ -220,6 +220,10 @@ async fn a_rule_whose_lifting_was_lost_seals_nothing_and_one_that_is_confirmed_s
         assert!(refusal.contains("`tidemark seals confirm`"), "{refusal}");
     }
     lift(lifted).await;
+    // During the refill, a match of the lifted rule might be history that it had covered.
+    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    let refill = tidemark_api::Refill { since: status.refilling_since.unwrap() };
+    client.call(|gateway| async move { gateway.end_refill(refill).await }).await.unwrap();
     file(101, "lifted").await.unwrap();
     let request = closure(&client).await;
     client.call(|gateway| async move { gateway.confirm_rules(request).await }).await.unwrap();
