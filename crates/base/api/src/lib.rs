@@ -27,7 +27,10 @@ mod write;
 
 pub use closure::{Closed, OpenRequest, Refill};
 pub use commit_fault::{CommitFault, CommitFaultKind};
-pub use doubts::{DoubtCause, Withheld};
+pub use doubts::{
+    DoubtCause, DoubtPage, DoubtQuery, DoubtedFiling, Finding, ListedDoubt, SettleRequest, SettleResponse,
+    Withheld,
+};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState, HoldsToErase};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use fields::{FieldRoles, FieldRolesRequest};

@@ -6,11 +6,12 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    DocumentResponse, Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold, HoldList, HoldRequest,
-    HoldsToErase, Landing, ListRequest, ListResponse, MissingResponse, OpenedReceipt, ReadRequest,
-    ReadResponse, ReceiptRequest, SealImport, SealOrderRequest, SealOrderResponse, SealPage, SealRule,
-    SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session, Status,
-    SweepProgress, Usage, WaiverRequest, WaiverResponse, WithholdRequest,
+    DocumentResponse, DoubtPage, DoubtedFiling, Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold,
+    HoldList, HoldRequest, HoldsToErase, Landing, ListRequest, ListResponse, MissingResponse, OpenedReceipt,
+    ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealOrderRequest, SealOrderResponse, SealPage,
+    SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session,
+    SettleRequest, SettleResponse, Status, SweepProgress, Usage, WaiverRequest, WaiverResponse,
+    WithholdRequest,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -123,6 +124,26 @@ impl Client {
     pub async fn export_seals(&self, cursor: Option<&str>) -> Result<SealPage, Error> {
         let query = cursor.map_or(String::new(), |cursor| format!("?cursor={}", escaped(cursor)));
         self.get(format!("/v1/seals{query}")).await
+    }
+
+    /// Every filing that is withheld until an admin says whether it is sealed.
+    pub async fn doubts(&self) -> Result<Vec<DoubtedFiling>, Error> {
+        let (mut filings, mut query) = (Vec::new(), String::new());
+        loop {
+            let page: DoubtPage = self.get(format!("/v1/doubts{query}")).await?;
+            filings.extend(page.filings);
+            let Some(cursor) = page.cursor else { return Ok(filings) };
+            query = format!("?cursor={}", escaped(&cursor));
+        }
+    }
+
+    pub async fn doubts_of(&self, id: &str) -> Result<Option<DoubtedFiling>, Error> {
+        let mut page: DoubtPage = self.get(format!("/v1/doubts?id={}", escaped(id))).await?;
+        Ok(page.filings.pop())
+    }
+
+    pub async fn settle(&self, request: &SettleRequest) -> Result<SettleResponse, Error> {
+        self.call(&Request::post("/v1/doubts/settle", request)).await
     }
 
     pub async fn import_seals(&self, seals: &SealImport) -> Result<(), Error> {

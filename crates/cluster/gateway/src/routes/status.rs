@@ -63,6 +63,7 @@ pub(super) async fn look(
     let survey = &views.waves.next().await.survey;
     let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
     let status = Status {
+        doubts: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts).sum(),
         documents_to_resplit: survey
             .furthest(Index::Keyword)
             .flatten()

@@ -109,6 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
             shown = progress;
         }
     }
+    super::doubts::note_unerased(&client).await;
     let has_spared = !erasure.spared.is_empty();
     args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
     if args.wait && has_spared {

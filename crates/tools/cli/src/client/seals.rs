@@ -34,6 +34,10 @@ pub enum Command {
     Refill,
     /// End a refill, once the writers have delivered all their history. A restore, a forced recovery or an import begins one too
     CaughtUp,
+    /// List the filings that are withheld because they may be sealed
+    Doubts,
+    /// Say whether such filings are public or sealed
+    Settle(super::doubts::Settle),
     /// Write every delete, veil, rule and lift to a file
     Export { file: PathBuf },
     /// Add the seals of such a file, or of audit logs, to this cluster. Running it again changes nothing
@@ -73,6 +77,8 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
                 "The cluster is not refilling. `tidemark seals doubts` lists the filings that it withholds.".into()
             })
         }
+        Command::Doubts => super::doubts::list(&client, &format).await,
+        Command::Settle(args) => super::doubts::settle(&client, &format, args).await,
         Command::Export { file } => {
             let totals = export(&client, seal_file::Writer::create(&file)?).await;
             format.print(&totals.context("nothing was exported")?, |totals| format!("Exported {totals}"))

@@ -89,6 +89,7 @@ fn describe(status: &Status) -> String {
              once the writers have delivered their history."
         )
     }));
+    parts.extend((status.doubts > 0).then(|| super::doubts::summary(status.doubts)));
     parts.extend(status.awaiting_adoption.iter().map(|node| {
         format!("{node} last followed other voters. If those are lost for good, run `tidemark admin adopt`.")
     }));
