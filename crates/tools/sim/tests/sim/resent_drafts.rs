@@ -88,7 +88,7 @@ fn a_veil_neither_waits_for_a_draft_that_a_lagging_index_has_yet_to_apply_nor_le
         put(&client, "a", "first").await;
         assert!(is_shown(&client, "a").await);
         for shard in replicas(&cluster, 0).await {
-            cluster.delay_applying(&shard, Index::Keyword, seconds(20));
+            cluster.delay_applying(&shard, Index::Keyword, seconds(8));
         }
         sleep(seconds(40)).await;
         put(&client, "a", "second").await;
