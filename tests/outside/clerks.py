@@ -94,7 +94,11 @@ class Story:
         stamp = self.stamps[index, change]
         body = {"ops": run.pool.ops(index, [change])} | stamp
         body |= {"wait": "searchable"} if random.random() < 0.3 else {}
-        summary = {"changes": [change] if is_stored else [], "is_copy": is_copy, "waits": "wait" in body} | stamp
+        summary = {
+            "changes": [change] if is_stored else [],
+            "is_copy": is_copy,
+            "waits": "wait" in body,
+        } | stamp
         notes = {} if is_stored else {"veils": [change]}
         run.write(index, body, summary, **notes)
 
@@ -143,7 +147,11 @@ class Story:
             run.repeat(old, **notes)
             run.reopen(old)
             for index, commit in numbers(old["answer"]["session"]).items():
-                run.read(index, [self.doc], {"at": commit}, key=random.choice([None, *run.analyst_keys]))
+                # Without the correction in its session, a read may still hide the vectors that it uses.
+                texts = {} if index == "keyword" else {"session": f"{numbers(run.saved)['keyword']}.0.0"}
+                run.read(
+                    index, [self.doc], {"at": commit, **texts}, key=random.choice([None, *run.analyst_keys])
+                )
         run.get(self.doc, run.saved)
         run.read(random.choice(INDEXES), [self.doc], {"session": run.saved})
         run.search(self.query() | {"session": run.saved})

@@ -24,6 +24,8 @@ Verdict = tuple[str, Json, object]
 FOREVER = 2**31 - 1
 CHECKPOINT_CHANGES = 20_000
 RETENTION_SECONDS = 60
+# A session can take a search this many commits past those that every partition can serve.
+COMMITS_AHEAD = 6
 
 
 def seconds(timestamp: str) -> float:
@@ -187,6 +189,11 @@ class Model:
                     (record["end"], max(stage["commit"], stage.get("deletes_through", 0)))
                 )
         self.seen = {index: Sightings(sightings[index]) for index in INDEXES}
+        searches = [record for record in records if record["kind"] == "search" and record["status"] == 200]
+        self.readable = {
+            index: Sightings((r["end"], reported(r)[index]["commit"] - COMMITS_AHEAD) for r in searches)
+            for index in INDEXES
+        }
         batches = gather(records)
         named = [doc for record in records for doc in record.get("docs", [record.get("doc", 0)])]
         named += [number(id_) for record in records for id_ in record["request"].get("ids", [])]
@@ -289,6 +296,16 @@ class Seals:
         self.may_veil = model.veils["sent"].through(record["end"]).versions
         self.ruled = model.ruled_at < record["start"]
         self.may_be_swept = model.sweepable_at < record["end"]
+        self.model, self.record = model, record
+
+    def may_seal_vectors(self, index: str, state: State) -> Flags:
+        """The documents whose vectors in this state may be a veiled draft's, and replaced since."""
+        newest = self.model.received[index].through(self.record["end"])
+        return np.asarray((state.versions <= self.may_veil) & (state.versions < newest.versions))
+
+    def must_seal_vectors(self, index: str, doc: int, version: int) -> bool:
+        readable = self.model.readable[index].highest_by(self.record["start"])
+        return bool(self.must_veil[doc] >= version < self.model.saved[index].through(readable).versions[doc])
 
     def shown(self, doc: int, hit: Json) -> Iterator[Verdict]:
         yield "sealed.shown", min(hit["revisions"].values()) > self.must[doc], (doc, hit["revisions"])
@@ -297,7 +314,14 @@ class Seals:
             yield "veiled.shown", version_of(hit) > self.must_veil[doc], hit
 
     def may_cover(self, doc: int, hit: Json) -> bool:
-        return bool(min(hit["revisions"].values()) <= self.may[doc] or version_of(hit) <= self.may_veil[doc])
+        if min(hit["revisions"].values()) <= self.may[doc] or version_of(hit) <= self.may_veil[doc]:
+            return True
+        return any(
+            self.may_veil[doc] >= hit["revisions"][index] * DRAFTS
+            and self.may_seal_vectors(index, self.model.saved[index].through(stage["commit"]))[doc]
+            for index, stage in reported(self.record).items()
+            if index != "keyword"
+        )
 
     def surely_public(self, keyword: State) -> Flags:
         """The documents with no delete at all, and no veil over the text that this state has."""

@@ -38,23 +38,22 @@ def read(model: Model, record: Json, state: State, seals: Seals) -> Iterator[Ver
 
 
 def veiling(model: Model, record: Json, doc: int, state: State, seals: Seals) -> tuple[bool, bool]:
-    """Whether a veil must keep the content back, and whether it may. Vectors go by the text of their time."""
+    """Whether a veil must keep the content back, and whether it may."""
     index, request = record["index"], record["request"]
     if not seals.may_veil[doc]:
         return False, False
     if index == "keyword":
         return state.versions[doc] <= seals.must_veil[doc], state.versions[doc] <= seals.may_veil[doc]
-    latest = (
-        min(record["end"], model.seen[index].first_seen(request["at"] + 1))
-        if "at" in request
-        else record["end"]
-    )
-    newest_text = model.received["keyword"].through(latest).versions[doc]
+    newest_text = model.received["keyword"].through(record["end"]).versions[doc]
     oldest_text = (
         model.saved["keyword"].through(numbers(request.get("session", "0.0.0"))["keyword"]).versions[doc]
     )
     vectors = state.puts[doc] * DRAFTS
-    return max(vectors, newest_text) <= seals.must_veil[doc], max(vectors, oldest_text) <= seals.may_veil[doc]
+    return (
+        max(vectors, newest_text) <= seals.must_veil[doc]
+        or seals.must_seal_vectors(index, doc, state.versions[doc]),
+        max(vectors, oldest_text) <= seals.may_veil[doc] or seals.may_seal_vectors(index, state)[doc],
+    )
 
 
 def superseded(model: Model, record: Json) -> Iterator[Verdict]:
