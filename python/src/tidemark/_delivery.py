@@ -122,8 +122,7 @@ class Delivery:
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
-            spares_deletes = error.status in (429, 503) or error.code == "values_in_doubt"
-            if spares_deletes and any(place.has_unsaved_puts() for place in self.line.due()):
+            if error.status in (429, 503) and any(place.has_unsaved_puts() for place in self.line.due()):
                 yield from self._send_deletes()
             raise
         yield from self._note_outcomes(list(islice(queue, len(batch))), saved)

@@ -190,6 +190,7 @@ fn a_linked_or_raised_number_does_not_join_the_word_before_it() {
         ("<p>§ 1983<a href='#fn2' role='doc-noteref'>2</a> fails", "§ 1983 [2] fails"),
         ("<p>§ 1983<a href='notes.html#n2'><span>[2]</span></a> fails", "§ 1983 [2] fails"),
         ("<style>.up{vertical-align:super}</style><p>in 1983.<span class=up>2</span> So", "in 1983.[2] So"),
+        ("<p>of<sup>1,000</sup>", "of 1,000"),
         ("<p>a warrant<sup>3, 4</sup> issued", "a warrant[3][4] issued"),
         ("<p>note <a href='#fn2'>2</a>, §<a href='#s5'>5</a><a href='#s53'>(3)</a>", "note 2, §5(3)"),
     ]);

@@ -241,6 +241,7 @@ impl Layout {
         let bare = bare.trim_start_matches("Page ").trim_start_matches("fn");
         let is_label = (1..=MAX_LABEL_BYTES).contains(&bare.len());
         let are_footnotes = bare.split(',').all(|number| is_digits(number.trim()))
+            && !bare.contains(",0")
             && !(role == Role::MayBeMark && label.starts_with(char::is_whitespace));
         if role == Role::PageMark && is_label {
             // A browser shows the space inside the element, so the page does not begin within a word.
