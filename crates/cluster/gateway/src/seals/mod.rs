@@ -9,7 +9,6 @@ mod orders;
 pub mod receipts;
 mod refill;
 mod reopening;
-mod replays;
 mod screen;
 mod sweep;
 

@@ -287,7 +287,7 @@ impl Services {
         listed: &mut DeleteList,
     ) {
         if let Some(delete) = verdict.delete {
-            listed.push(id, delete.revision);
+            listed.push_judged(id, delete.revision);
             to.deletes.push(delete);
         }
         for veil in verdict.veils {

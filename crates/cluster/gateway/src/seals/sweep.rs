@@ -6,6 +6,9 @@
 //!
 //! A page's deletes land only on filings that have not been put since it was listed. So a listing of any age is safe to act on.
 
+mod ends;
+mod values;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -49,7 +52,10 @@ const VECTORS_PATIENCE: Duration = Duration::from_secs(3);
 /// For each standing order, the first keyword commit that this gateway knew to cover it. Every attempt to sweep waits for
 /// that same commit, so a steady lag can't starve it. An order that is lost and imported again has another time.
 #[derive(Default)]
-pub struct SweepTargets(Mutex<BTreeMap<(OrderId, Timestamp), Commit>>);
+pub struct SweepTargets {
+    standing: Mutex<BTreeMap<(OrderId, Timestamp), Commit>>,
+    ended: ends::EndSweep,
+}
 
 /// What one page of a sweep did.
 #[derive(Default)]
@@ -88,7 +94,8 @@ impl Gateway {
         let services = self.services()?;
         let until = Instant::now() + CALL_TIME;
         services.sweep_all(&services.unswept().await?, Some(until)).await?;
-        Ok(SweepProgress { unswept: services.unswept().await?.len() })
+        let ended = Box::pin(services.sweep_imported_ends(until)).await?;
+        Ok(SweepProgress { unswept: services.unswept().await?.len() + ended })
     }
 }
 
@@ -104,6 +111,9 @@ impl Services {
                     cause = error.message,
                     "a seal's sweep is unfinished, and will be tried again"
                 );
+            }
+            if let Err(error) = Box::pin(self.sweep_imported_ends(Instant::now() + WATCH_PAUSE)).await {
+                tracing::debug!(cause = error.message, "cannot sweep for imported seals yet");
             }
         }
     }
@@ -124,7 +134,7 @@ impl Services {
     /// Oldest first. An operator's rule that a lost commit may have lifted is left until an admin has confirmed it.
     async fn unswept(&self) -> Result<Vec<StandingOrder>, ApiError> {
         let standing = self.standing_orders().await?;
-        self.ingest.sweep_targets.0.lock().retain(|&(id, _), _| standing.get(id).is_some());
+        self.ingest.sweep_targets.standing.lock().retain(|&(id, _), _| standing.get(id).is_some());
         let mut orders = Vec::from_iter(standing.iter().filter(|it| !it.is_swept).cloned());
         if !orders.is_empty() {
             self.views.acknowledged().await?;
@@ -165,6 +175,7 @@ impl Services {
             let swept = self.sweep_page(order, least, after).await?;
             after = swept.last;
             if swept.is_last_page() {
+                Box::pin(self.doubt_values(order, least)).await?;
                 return Ok(true);
             }
         }
@@ -174,7 +185,7 @@ impl Services {
     /// The commit from which each order's sweep must read. The leader may show an order that no barrier covers yet, so
     /// a new one is made for orders that have none.
     pub(super) async fn targets(&self, orders: &[StandingOrder]) -> Result<Vec<Commit>, ApiError> {
-        let targets = &self.ingest.sweep_targets.0;
+        let targets = &self.ingest.sweep_targets.standing;
         let names = Vec::from_iter(orders.iter().map(|it| (it.order.id, it.order.created)));
         if let Some(known) = names.iter().map(|name| targets.lock().get(name).copied()).collect() {
             return Ok(known);

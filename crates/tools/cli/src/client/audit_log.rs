@@ -1,7 +1,8 @@
 //! Reading the seals out of gateways' logs, as text or as JSON, so that they can be made again after a loss.
 //!
 //! A change has one event before it and one with its outcome, and a gateway that is killed leaves only the first. So every
-//! change that is named counts, unless each attempt at it is known not to have been saved.
+//! change that is named counts, unless each attempt at it is known not to have been saved. The exception is the delete of a
+//! rule or a sweep, which a correction may have turned away. Unless it is known to be saved, it becomes a doubt.
 
 mod event;
 mod gaps;
@@ -16,8 +17,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::api::{Seal, SealRule, Status};
-use tidemark_core::{DocKey, Index, Revision, Timestamp, record::Delete};
-use tidemark_gateway::audit::{ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, KEEP_ORDER, NOT_SAVED};
+use tidemark_core::{Cause, Digest, DocKey, Doubt, Index, Revision, Sealing, Timestamp, record::Delete};
+use tidemark_gateway::audit::{
+    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, IF_UNCHANGED, KEEP_ORDER, NOT_SAVED,
+};
 use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
 use tidemark_wire::log::StandIn;
 
@@ -32,6 +35,8 @@ use crate::cluster::log_file::{CONTINUE_FILE, LEAVE_FILE};
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
     Delete(Index, DocKey, Revision),
+    /// A rule's or a sweep's, in the keyword index.
+    JudgedDelete(DocKey, Revision),
     Fact(String),
 }
 
@@ -55,6 +60,8 @@ struct Changes {
     all: BTreeMap<Change, Attempts>,
     /// The parts so far of long facts, by their events' message and the order's name.
     unfinished: BTreeMap<(String, String), String>,
+    /// Those of the judged deletes.
+    ids: BTreeMap<DocKey, String>,
     rules: LoggedRules,
     gaps: Gaps,
 }
@@ -101,7 +108,7 @@ impl Changes {
             self.gaps.note(EventNumber::parse(&number)?, time_of(line));
         }
         let changes = match message.trim_start_matches(ABOUT_TO) {
-            DELETE => deletes(&subject)?,
+            DELETE => deletes(&subject, &mut self.ids)?,
             KEEP_ORDER | END_ORDER => {
                 let (rest, text) = subject.rsplit_once(' ')?;
                 let (name, numbers) = rest.rsplit_once(' ')?;
@@ -136,7 +143,7 @@ impl Changes {
                 Some(outcome) if outcome.starts_with(NOT_SAVED) => attempts.open -= 1,
                 Some(outcome) => {
                     attempts.may_be_saved = true;
-                    attempts.is_done |= outcome == "done";
+                    attempts.is_done |= outcome == "done" || outcome.starts_with("commit ");
                 }
             }
         }
@@ -173,7 +180,7 @@ impl Changes {
     /// repeating the rule could veil filings that were public. Its sweep binds the earlier receipts and backups either way,
     /// so its end is kept, under an id that ends no order.
     fn finish(self) -> (impl Iterator<Item = Result<Entry>>, Doubts) {
-        let Self { mut all, mut rules, gaps, .. } = self;
+        let Self { mut all, mut rules, mut ids, gaps, .. } = self;
         all.retain(|_, attempts| attempts.may_be_saved || attempts.open > 0);
         let mut lifts = BTreeMap::<OrderId, bool>::new();
         for (change, attempts) in &all {
@@ -188,10 +195,19 @@ impl Changes {
             }
         }
         lifts.retain(|id, is_done| !*is_done && rules.note_unknown_end(id.rule));
-        let entries = all.into_keys().filter_map(move |change| {
+        let entries = all.into_iter().filter_map(move |(change, attempts)| {
             let word = match change {
                 Change::Delete(index, key, revision) => {
                     return Some(Ok(Entry::Seal(Seal::new(index, Delete { key, revision }))));
+                }
+                Change::JudgedDelete(key, revision) if attempts.is_done => {
+                    return Some(Ok(Entry::Seal(Seal::new(Index::Keyword, Delete { key, revision }))));
+                }
+                Change::JudgedDelete(key, revision) => {
+                    let (id, delete) = (ids.remove(&key), Sealing::Delete(revision));
+                    let doubt =
+                        Doubt::new(key, id, revision, Cause::UnknownOutcome, delete, Digest::default());
+                    ExportedFact::new(Fact::Doubt(doubt), None).to_string()
                 }
                 Change::Fact(word) => word,
             };
@@ -223,31 +239,38 @@ fn split_id(text: &str) -> Option<(String, &str)> {
 }
 
 /// Reads a list such as `keyword: "ca1-7"@3 key:00ff…@1 veil("ca1-8")=WORD`.
-fn deletes(subject: &str) -> Option<Vec<Change>> {
+fn deletes(subject: &str, ids: &mut BTreeMap<DocKey, String>) -> Option<Vec<Change>> {
     let (index, mut rest) = subject.split_once(": ")?;
     let index = index.parse().ok()?;
     let mut deletes = Vec::new();
     // An outcome may repeat only the start of its list, which the event before the change has in full.
     while !rest.is_empty() && rest != AND_MORE {
-        if let Some(veil) = rest.strip_prefix("veil(") {
+        if let Some(veil) = rest.strip_prefix("veil(").or(rest.strip_prefix("fact(")) {
             let after_name = split_id(veil).map_or(veil, |(_, after)| after).strip_prefix(")=")?;
             let (word, after) = after_name.split_once(' ').unwrap_or((after_name, ""));
             deletes.push(fact(word.into())?);
             rest = after;
             continue;
         }
-        let (key, after_name) = match rest.strip_prefix("key:") {
-            Some(entry) => entry.split_once('@').map(|(key, after)| (key.to_owned(), after))?,
+        let (key, id, after_name) = match rest.strip_prefix("key:") {
+            Some(entry) => entry.split_once('@').map(|(key, after)| (key.to_owned(), None, after))?,
             None => {
                 let (id, after) = split_id(rest)?;
                 let key = DocKey::of(&id);
                 let seal = Seal::new(index, Delete { key, revision: Revision(0) });
-                (seal.key, after.strip_prefix('@')?)
+                (seal.key, Some(id), after.strip_prefix('@')?)
             }
         };
         let (revision, after) = after_name.split_once(' ').unwrap_or((after_name, ""));
-        let delete = Seal { index, key, revision: Revision(revision.parse().ok()?) }.delete().ok()?;
-        deletes.push(Change::Delete(index, delete.key, delete.revision));
+        let judged = revision.strip_suffix(IF_UNCHANGED);
+        let revision = Revision(judged.unwrap_or(revision).parse().ok()?);
+        let Delete { key, .. } = Seal { index, key, revision }.delete().ok()?;
+        if judged.is_some() && index == Index::Keyword {
+            ids.extend(id.map(|id| (key, id)));
+            deletes.push(Change::JudgedDelete(key, revision));
+        } else {
+            deletes.push(Change::Delete(index, key, revision));
+        }
         rest = after;
     }
     Some(deletes)
@@ -311,6 +334,24 @@ mod tests {
         for whole in [about_to, json, &format!("gw-1 tidemark[7]: {json}")] {
             let error = deletes_in(&[saved, &whole[..whole.len() - 2]]).unwrap_err();
             assert!(error.to_string().contains("line 2 was cut short"), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_rules_delete_is_only_a_doubt_unless_it_is_known_to_be_saved() {
+        let about_to = r#" INFO audit: about to delete subject=keyword: "a"@3(if-unchanged)"#;
+        for (outcome, expected) in [
+            (None, [0, 1]),
+            (Some("unavailable"), [0, 1]),
+            (Some("not saved"), [0, 0]),
+            (Some("commit 9"), [1, 0]),
+        ] {
+            let outcome = outcome.map(|it| format!("\n{} outcome={it}", about_to.replace("about to ", "")));
+            let mut changes = Changes::default();
+            changes.read(format!("{about_to}{}", outcome.unwrap_or_default()).as_bytes()).unwrap();
+            let mut totals = crate::client::seal_file::Totals::default();
+            changes.finish().0.for_each(|entry| drop(totals.add(&entry.unwrap())));
+            assert_eq!([totals.seals, totals.doubts], expected);
         }
     }
 
