@@ -9,6 +9,8 @@
 | A later page of what is new got 400, "damaged" | A lost `since` was reset before the cursor, which is bound to it, was read | 410 |
 | A cursor swept for a rule whose lift may have been lost | Only the gateways' own sweeps waited for `seals confirm` | 503 until the rules are confirmed |
 
+A gateway's own sweep keeps its place in memory, so the log also refuses the end of any sweep that began before its last step.
+
 **Test.** `forced_recovery::cursors` in the simulation.
 
 **Cost.** One more barrier for each page of a seal.

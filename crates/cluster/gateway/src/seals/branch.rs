@@ -5,9 +5,14 @@
 //! good only until the next step.
 
 use serde::{Deserialize, Serialize};
+use tidemark_api::ApiError;
 use tidemark_core::{Commit, Index};
+use tidemark_log::{LastCommit, LogClient};
 
-use crate::view::Seen;
+use crate::{
+    services::Services,
+    view::{READ_TIMEOUT, Seen},
+};
 
 /// The first keyword commit after the last step.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -22,5 +27,19 @@ impl Branch {
         let numbering = &seen.terms.numbering;
         let inner = numbering.steps.keyword.last();
         Self { inner, outer: numbering.outer(Index::Keyword, inner) }
+    }
+}
+
+impl Services {
+    pub(super) async fn branch(&self) -> Result<Branch, ApiError> {
+        Ok(Branch::of(&*self.views.pass_within(READ_TIMEOUT).await?))
+    }
+
+    /// Its keyword orders are refused once the log has taken another step.
+    pub(super) fn log_on(&self, branch: Branch) -> LogClient {
+        self.log.landing_by(Some((
+            Index::Keyword,
+            LastCommit { commit: Commit::NEVER, known_step: branch.inner },
+        )))
     }
 }

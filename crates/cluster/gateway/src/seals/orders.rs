@@ -169,7 +169,7 @@ impl Gateway {
         };
         let (rule, swept) = match (orders.standing.get(id), orders.ended.get(id)) {
             (Some(order), _) => {
-                let (order, swept) = self.sweep_on(order.clone(), after).await?;
+                let (order, swept) = self.sweep_on(order.clone(), after, branch).await?;
                 (order.order.is_rule().then(|| described(&order, &orders)), swept)
             }
             (None, Some(_)) if extent == Extent::Forever => return Err(lifted_meanwhile()),
@@ -222,13 +222,14 @@ impl Gateway {
         if request.sweep == Sweep::None {
             return Ok(SealRuleResponse { rule: services.describe(&rule).await?, documents: Vec::new() });
         }
+        let branch = services.branch().await.map_err(unfinished)?;
         if request.created.is_some() {
-            services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?;
             services.check_confirmed(&rule)?;
         }
         let as_asked =
             StandingOrder { is_own: rule.is_own && request.sweep == Sweep::Forever, ..rule.clone() };
-        let (StandingOrder { is_swept, .. }, Swept { documents, .. }) = self.sweep_on(as_asked, None).await?;
+        let (StandingOrder { is_swept, .. }, Swept { documents, .. }) =
+            self.sweep_on(as_asked, None, branch).await?;
         if is_swept {
             let placed = services.targets(std::slice::from_ref(&rule)).await.map_err(unfinished)?[0];
             services.check_doubts(&rule.order.filter, placed).await.map_err(unfinished)?;
@@ -244,12 +245,13 @@ impl Gateway {
         &self,
         order: StandingOrder,
         after: Option<DocKey>,
+        branch: Branch,
     ) -> Result<(StandingOrder, Swept), ApiError> {
         let services = self.services()?;
         let least = services.targets(std::slice::from_ref(&order)).await.map_err(unfinished)?[0];
         let swept = services.sweep_page(&order, least, after).await.map_err(unfinished)?;
         if swept.is_last_page() {
-            services.end_sweeps(&[&order]).await.map_err(unfinished)?;
+            services.end_sweeps(&[&order], branch).await.map_err(unfinished)?;
         }
         Ok((StandingOrder { is_swept: swept.is_last_page(), ..order }, swept))
     }

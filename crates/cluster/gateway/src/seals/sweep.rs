@@ -27,6 +27,7 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    branch::Branch,
     listing::{Listing, Page, described},
     soon,
 };
@@ -139,8 +140,7 @@ impl Services {
         if !orders.is_empty() {
             self.views.acknowledged().await?;
         }
-        let doubted_at = self.rules_doubted_at();
-        orders.retain(|it| !(it.is_own && it.order.is_rule() && Some(it.order.created) < doubted_at));
+        orders.retain(|it| !self.awaits_confirmation(it));
         orders.sort_by_key(|it| it.order.created);
         Ok(orders)
     }
@@ -148,11 +148,12 @@ impl Services {
     /// Begins no page after `until`.
     async fn sweep_all(&self, orders: &[StandingOrder], until: Option<Instant>) -> Result<(), ApiError> {
         for orders in orders.chunks(ENDED_TOGETHER).take_while(|_| is_before(until)) {
+            let branch = self.branch().await?;
             let targets = orders.iter().zip(self.targets(orders).await?);
             let sweeps = Vec::from_iter(targets.map(|(order, least)| self.sweep_pages(order, least, until)));
             let outcomes: Vec<_> = stream::iter(sweeps).buffered(SWEEPS_AT_ONCE).collect().await;
             let finished = orders.iter().zip(&outcomes).filter(|(_, outcome)| matches!(outcome, Ok(true)));
-            self.end_sweeps(&Vec::from_iter(finished.map(|(order, _)| order))).await?;
+            self.end_sweeps(&Vec::from_iter(finished.map(|(order, _)| order)), branch).await?;
             // An order that was lifted needs no more.
             if let Some(error) =
                 outcomes.into_iter().filter_map(Result::err).find(|it| it.code != ErrorCode::NotFound)
@@ -385,12 +386,17 @@ impl Services {
     }
 
     /// Notes that these orders have had their last pages. That ends those which are no rules.
-    pub(super) async fn end_sweeps(&self, orders: &[&StandingOrder]) -> Result<(), ApiError> {
+    pub(super) async fn end_sweeps(
+        &self,
+        orders: &[&StandingOrder],
+        began_on: Branch,
+    ) -> Result<(), ApiError> {
         if orders.is_empty() {
             return Ok(());
         }
         Box::pin(self.views.save_due_marks()).await;
-        let fence = self.log.place_fence(soon()).await.map_err(from_log)?.commit;
+        let log = self.log_on(began_on);
+        let fence = log.place_fence(soon()).await.map_err(from_log)?.commit;
         let swept_at = Some(self.views.numbering().outer(Index::Keyword, fence));
         let unswept = Vec::from_iter(orders.iter().filter(|order| !order.is_swept));
         let facts = Vec::from_iter(unswept.iter().map(|&&order| {
@@ -398,7 +404,7 @@ impl Services {
             if order.order.is_rule() { Fact::Standing(swept) } else { Fact::Ended(swept.ended()) }
         }));
         let change = OrderChange::NoteSwept(unswept.iter().map(|it| it.order.id).collect());
-        let note = async { self.log.change_orders(change, soon()).await.map(drop).map_err(from_log) };
+        let note = async { log.change_orders(change, soon()).await.map(drop).map_err(from_log) };
         Audit::of_facts(self.cluster, &facts).around(note, |()| "done".into()).await
     }
 }

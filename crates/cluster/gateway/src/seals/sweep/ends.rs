@@ -15,7 +15,9 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{audit::DeleteList, error::from_log, ingest::SUBMIT_TIMEOUT, services::Services};
+use crate::{
+    audit::DeleteList, error::from_log, ingest::SUBMIT_TIMEOUT, seals::branch::Branch, services::Services,
+};
 
 /// The filings, or the orders, that one commit deals with.
 const SAVED_AT_ONCE: usize = 2000;
@@ -30,6 +32,7 @@ struct Pass {
     /// A keyword commit from after their import.
     least: Commit,
     next: Option<Position>,
+    branch: Branch,
 }
 
 fn unswept(ended: &EndedOrders) -> BTreeSet<(OrderId, Commit)> {
@@ -53,17 +56,22 @@ impl Services {
         let soon = || Instant::now() + SUBMIT_TIMEOUT;
         let ended = self.ended_orders().await?;
         let orders = unswept(&ended);
-        pass.take_if(|it| !it.orders.is_subset(&orders));
-        if pass.is_none() && !orders.is_empty() {
+        if orders.is_empty() {
+            *pass = None;
+            return Ok(());
+        }
+        let branch = self.branch().await?;
+        pass.take_if(|it| !it.orders.is_subset(&orders) || it.branch != branch);
+        if pass.is_none() {
             let least = self
                 .log
                 .submit(Index::Keyword, Submission::default(), soon())
                 .await
                 .map_err(from_log)?
                 .commit;
-            *pass = Some(Pass { orders, least, next: Some(Position::default()) });
+            *pass = Some(Pass { orders, least, next: Some(Position::default()), branch });
         }
-        let Some(Pass { orders, least, next }) = pass else { return Ok(()) };
+        let Some(Pass { orders, least, next, .. }) = pass else { return Ok(()) };
         let ids = Vec::from_iter(orders.iter().map(|&(id, _)| id));
         let filters = Vec::from_iter(ids.iter().filter_map(|&id| Some(ended.get(id)?.filter.clone())));
         while let Some(position) = *next {
@@ -76,9 +84,10 @@ impl Services {
             }
             *next = following;
         }
-        self.log.place_fence(soon()).await.map_err(from_log)?;
+        let log = self.log_on(branch);
+        log.place_fence(soon()).await.map_err(from_log)?;
         for ids in ids.chunks(SAVED_AT_ONCE) {
-            self.log.change_orders(OrderChange::NoteSwept(ids.to_vec()), soon()).await.map_err(from_log)?;
+            log.change_orders(OrderChange::NoteSwept(ids.to_vec()), soon()).await.map_err(from_log)?;
         }
         Ok(())
     }
