@@ -430,7 +430,7 @@ impl State {
             }
             Action::Open(through) => {
                 self.provenance.door.open(*through, &record.stamp);
-                self.provenance.loss.open(*through, rules < Rules::Format6 || self.writers.is_empty());
+                self.provenance.loss.open(*through, rules < Rules::Format6);
                 Ok(())
             }
             Action::ConfirmRules(through) => {
@@ -470,7 +470,8 @@ impl State {
         self.check_screening(rules, write)?;
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
-        if self.writers.len() + self.provenance.stand_ins().count() + newcomers.len() > MAX_WRITERS {
+        let stand_ins = if rules < Rules::Format6 { self.provenance.stand_ins().count() } else { 0 };
+        if self.writers.len() + stand_ins + newcomers.len() > MAX_WRITERS {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {

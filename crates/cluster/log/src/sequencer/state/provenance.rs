@@ -55,7 +55,8 @@ impl Provenance {
             self.loss.replay_watermark(writer, watermark);
         }
         // Up to 0.3.0 a restore sent a watermark of 0, which is no sign of the writers' return.
-        if watermark > Timestamp(0) {
+        // Up to 0.4.0 any writer ended the wait of an index that had known none.
+        if watermark > Timestamp(0) && (rules < Rules::Format6 || self.restored.awaits(writer)) {
             self.restored.note_watermark(writer);
         }
     }

@@ -6,7 +6,7 @@ use tidemark_wire::map::Settings;
 
 use super::{
     Place,
-    age::send_watermark,
+    age::{back_up_with_a_fleet, send_watermark},
     refusals::RESTORE,
     two_clusters::{SMALL, restore},
 };
@@ -91,7 +91,7 @@ async fn erase_after_a_restore(extent: &str) -> (Cluster, Value) {
     let session = source.load(&[in_docket(0, 1, "open")]).await;
     let cited = source.search(json!({"receipt": true, "session": session})).await;
     source.load(&[in_docket(0, 2, "old"), in_docket(1, 1, "old")]).await;
-    place.run("backup create", Some(&source)).await.unwrap();
+    back_up_with_a_fleet(&place, &source).await;
     let session = source.load_into(&["keyword"], &[in_docket(0, 3, "open")]).await;
     source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
     desk.run(&source, &format!("seal --where docket=old {extent}")).await.unwrap();
@@ -127,7 +127,7 @@ async fn an_erasure_waits_for_the_correction_of_a_filing_that_was_veiled_before_
     let place = Place::folder(folder.path());
     source.load(&[in_docket(0, 1, "open")]).await;
     veil(&source, 0..1).await;
-    place.run("backup create", Some(&source)).await.unwrap();
+    back_up_with_a_fleet(&place, &source).await;
     source.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
     assert_eq!(shown(&source).await, names([0]));
 
