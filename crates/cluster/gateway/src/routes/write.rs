@@ -15,6 +15,7 @@ use crate::{
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
     ingest::{Batch, Held, Precedence, Prepared, SUBMIT_TIMEOUT, Stamp, Target, Unsaved, compare},
+    seals::Screened,
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -84,11 +85,12 @@ impl Gateway {
         let counts = (submission.puts.len(), submission.deletes.len());
         let mut batch = Arc::new(submission);
         let outcome = save_in_order(services, index, &mut batch, &mut precedence, deletes).await;
-        let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
+        let (stamp, Screened { dropped, withheld }) =
+            outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, counts);
         let (mut lost, mut unchecked) = (precedence.lost(), precedence.unchecked());
-        lost.extend(erased.iter().map(|id| DocKey::of(id)));
+        lost.extend(dropped.iter().map(|id| DocKey::of(id)));
         if wait == Wait::Searchable {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
             lost = superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
@@ -103,6 +105,7 @@ impl Gateway {
         Ok(WriteResponse {
             superseded: Some(ids(&batch.puts, lost))
                 .filter(|ids| wait == Wait::Searchable || !ids.is_empty()),
+            withheld,
             unchecked: ids(&batch.puts, unchecked),
             ..saved(views, index, stamp, landing.session.unwrap_or_default().0)
         })
@@ -128,14 +131,13 @@ impl Gateway {
     }
 }
 
-/// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
 async fn save_in_order(
     services: &Services,
     index: Index,
     batch: &mut Arc<Submission>,
     precedence: &mut Precedence,
     deletes: DeleteList,
-) -> Result<(CommitStamp, Vec<String>), ApiError> {
+) -> Result<(CommitStamp, Screened), ApiError> {
     for attempt in 1.. {
         Arc::make_mut(batch).checks = Vec::from_iter(precedence.check());
         let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
@@ -145,7 +147,7 @@ async fn save_in_order(
                 .ingest
                 .save(index, Submission::clone(batch), deletes.clone())
                 .await
-                .map(|it| (it, Vec::new()))
+                .map(|it| (it, Screened::default()))
         };
         let findings = match outcome {
             Err(Unsaved::TurnedAway(findings)) if attempt < MOST_ATTEMPTS => findings,

@@ -20,7 +20,7 @@ use tidemark_seals::{Orders, RuleId, StandingOrders};
 use tidemark_wire::Refusal;
 use tokio::time::Instant;
 
-pub use self::sweep::SweepTargets;
+pub use self::{screen::Screened, sweep::SweepTargets};
 use crate::{error::unavailable, ingest::SUBMIT_TIMEOUT, services::Services};
 
 pub const RULES_IN_DOUBT: &str = "a forced recovery may have lost the lifting of a seal rule. An admin must check \

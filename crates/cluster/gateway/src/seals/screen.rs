@@ -205,18 +205,7 @@ fn look_behind(
 }
 
 impl Services {
-    /// Returns the commit, and the ids of the puts that are not shown.
     pub async fn save_screened(
-        &self,
-        batch: &Arc<Submission>,
-        listed: &DeleteList,
-    ) -> Result<(CommitStamp, Vec<String>), Unsaved> {
-        let (stamp, Screened { mut dropped, withheld }) = self.save_and_report(batch, listed).await?;
-        dropped.extend(withheld.into_iter().map(|it| it.id));
-        Ok((stamp, Vec::from_iter(dropped)))
-    }
-
-    async fn save_and_report(
         &self,
         batch: &Arc<Submission>,
         listed: &DeleteList,

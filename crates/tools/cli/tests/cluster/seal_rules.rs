@@ -177,6 +177,7 @@ async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     let make = |imported| json!({"filter": {"docket": "sealed"}, "imported": imported});
     cluster.post("/v1/seal-rules", make(true)).await.unwrap();
+    Desk::new().run(&cluster, "seals caught-up").await.unwrap();
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     assert_eq!(shown(&cluster).await, names([]));
     cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();
