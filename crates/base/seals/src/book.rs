@@ -43,8 +43,8 @@ pub enum OrderChange {
     Reserve { reservation: u64, keys: Vec<DocKey> },
     /// Likewise. It deletes some of the reserved filings, and is refused unless that reservation still stands.
     Convert { reservation: u64, deletes: Vec<Delete> },
-    /// Adds ends as [`Self::Unite`] does, where writers may deliver history that they covered. It is refused while analysts
-    /// can read an index whose writers are behind `began`. Puts that were tested before it must be tested again.
+    /// Only in the logs of 0.4.0. It adds ends as [`Self::Unite`] does, unless analysts can read an index whose writers are
+    /// behind `began`.
     ImportEnds { ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp },
     /// Ends those of these orders that still stand. It is refused if none does.
     LiftOrders(Vec<OrderId>),
@@ -125,11 +125,6 @@ impl OrderChange {
         let of_ended = |ended| Self::Unite { standing: Vec::new(), ended, kinship };
         let of_standing = |standing| Self::Unite { standing, ended: Vec::new(), kinship };
         parts(ended, bytes).map(of_ended).chain(parts(standing, bytes).map(of_standing)).collect()
-    }
-
-    /// The same for [`Self::ImportEnds`].
-    pub fn imports(ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp, bytes: usize) -> Vec<Self> {
-        parts(ended, bytes).map(|ended| Self::ImportEnds { ended, kinship, began }).collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keeping analysts out of a cluster that may have lost seals or is still being filled, and letting them in again.
+//! Keeping analysts out of a cluster that may have lost seals, and letting them in again.
 //!
 //! Only the routes that show content refuse, and new holds.
 //! Writes, rules and seals by filter are how the seals come back.
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_api::{ApiError, Closed, OpenRequest};
-use tidemark_core::{Closure, ReadTerms, WholeThrough};
+use tidemark_core::{Closure, WholeThrough};
 use tidemark_wire::{
     Address,
     map::{Member, NodeState, Role},
@@ -25,11 +25,6 @@ use crate::{
     view::{READ_TIMEOUT, Views},
 };
 
-const CATCHING_UP: &str = "the cluster is closed until its keyword writers have caught up, because the history \
-    that they deliver may have revisions which a past seal by filter covered. It opens by itself once their watermarks \
-    are current. If they send none, or the status still lists `restored-backup` or `forced-recovery` among them, an \
-    admin runs `tidemark open` when they have finished";
-
 /// Enough for the replicas to pass a recovery that has only just been forced.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
 const HANDOVER_POLL: Duration = Duration::from_millis(250);
@@ -39,7 +34,6 @@ pub(super) fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed
         format!(". It may lack the seals after {}, and the writes after {}", whole.seals, whole.writes)
     });
     match closure {
-        Closure::CatchingUp(since) => Closed { since: Some(since), message: CATCHING_UP.into() },
         Closure::SealsMayBeLost(since) => Closed {
             since: Some(since),
             message: format!(
@@ -62,12 +56,8 @@ impl Views {
     }
 
     pub(crate) fn check_open(&self) -> Result<(), ApiError> {
-        self.check_closure(|_| true)
-    }
-
-    pub(super) fn check_closure(&self, matters: impl Fn(&ReadTerms) -> bool) -> Result<(), ApiError> {
-        let seen = self.barriers.seen().filter(|seen| matters(&seen.terms));
-        let closed = seen.and_then(|seen| Some(described(seen.terms.closure?, seen.whole_by_clock)));
+        let closed =
+            self.barriers.seen().and_then(|seen| Some(described(seen.terms.closure?, seen.whole_by_clock)));
         closed.map_or(Ok(()), |closed| Err(unavailable(closed.message)))
     }
 }
@@ -98,7 +88,7 @@ impl Gateway {
                 None => Ok("it was open"),
                 Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
-                Some(Closure::SealsMayBeLost(closed) | Closure::CatchingUp(closed)) if closed <= since => {
+                Some(Closure::SealsMayBeLost(closed)) if closed <= since => {
                     let down = wait_for_handovers(self.services()?).await?;
                     // A rule's sweep waits until the rule is confirmed, which may have been a moment ago.
                     if self.finish_sweeps().await?.unswept > 0 {

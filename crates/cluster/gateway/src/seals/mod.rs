@@ -8,7 +8,6 @@ mod listing;
 mod orders;
 pub mod receipts;
 mod refill;
-mod reopening;
 mod screen;
 mod sweep;
 

@@ -414,11 +414,6 @@ impl Services {
         self.ingest.env.run(self.ingest.lane_for_puts(Index::Keyword), move || work(&batch)).await
     }
 
-    /// Covers all that the keyword index has acknowledged, and every index's deletes.
-    pub async fn acknowledged_standings(&self, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
-        self.standings_from(self.views.acknowledged().await?.keyword, keys).await
-    }
-
     /// Covers the keyword puts through the commit `least`, and every delete and veil that has been acknowledged.
     pub async fn standings_from(&self, least: Commit, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
         Ok(self.look_up(least, keys).await?.1)

@@ -231,7 +231,7 @@ impl State {
         }
         record.stamp.source_time = self.writers.values().copied().chain(doubted_from).min();
         self.clocks.note_commit(&record.stamp, &self.writers, doubted_from);
-        if let Some(claimed) = record.stamp.source_time {
+        if let Some(claimed) = record.stamp.source_time.filter(|_| tick.rules < Rules::Format6) {
             let source_time = claimed.minus_millis(self.clocks.allowances.lead_ms(commit));
             self.provenance.door.note_source_time(source_time, &record.stamp);
         }
@@ -578,12 +578,10 @@ impl State {
             skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
             closure: self.provenance.closure(),
-            is_catching_up: self.provenance.door.catching_up_to.is_some(),
             whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
             rules_in_doubt: self.provenance.loss.rules_in_doubt(&self.seal_orders),
             restored_at: self.provenance.door.restored_at,
             refilled_since: self.provenance.door.refilled_since,
-            is_refill_unconfirmed: self.provenance.restored.awaited.is_some(),
             ranking: self.ranking.clone(),
             era: 0,
         }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tidemark_api::{
-    ErasurePhase, ErrorCode, ReadRequest, SealImport, SealQuery, SearchRequest, Session, WriteRequest,
+    DoubtQuery, ErasurePhase, ErrorCode, Finding, ReadRequest, SealImport, SealQuery, SearchRequest, Session,
+    SettleRequest, WriteRequest,
 };
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commits, Index, limits::MAX_BATCH_OPS};
@@ -66,7 +67,7 @@ impl Stories {
         self.cluster.all().iter().for_each(|address| self.cluster.kill(address));
         let newest = answers.last().expect("the newest view is among them");
         for sealed_texts in [SealedTexts::PublicOnly, SealedTexts::All] {
-            let refilled = self.refill(seed, file.clone(), sealed_texts).await?;
+            let refilled = self.refill(seed, file.clone(), sealed_texts, newest).await?;
             self.compare(
                 &format!("a cluster that imported the seals differs ({sealed_texts:?})"),
                 newest,
@@ -210,12 +211,14 @@ impl Stories {
         }
     }
 
-    /// Delivers every history to a new cluster, which imports the seals in their midst or after them. Returns what that shows.
+    /// Delivers every history to a new cluster, which imports the seals in their midst or after them. Returns what that shows
+    /// once an admin has settled the doubts of the `public` filings. Until then it may show no other put.
     async fn refill(
         &self,
         seed: u64,
         mut file: Vec<SealImport>,
         sealed_texts: SealedTexts,
+        public: &Hits,
     ) -> Result<Hits, Failure> {
         let shape = Shape { voters: 1, replicas: 1, gateways: 1, ..Shape::default() };
         // The same seed would give it the old cluster's id.
@@ -249,6 +252,21 @@ impl Stories {
                 client.call(|gateway| async move { gateway.finish_sweeps().await }).await?;
                 trace::add("story imports of seals".into(), 1);
             }
+        }
+        let answer = client.search(SearchRequest { session: Some(session), ..everything() }).await?;
+        let unsettled = shown(&answer.hits, self.tick());
+        let mut expected = public.clone();
+        expected.retain(|id, _| unsettled.contains_key(id));
+        self.compare("a cluster that imported the seals shows too much", &expected, &unsettled);
+        for id in public.keys().filter(|id| !unsettled.contains_key(*id)) {
+            let query = DoubtQuery { id: Some(id.clone()), cursor: None };
+            let settle = client.call(|gateway| async move {
+                let looks =
+                    Vec::from_iter(gateway.doubts(query).await?.filings.into_iter().map(|it| it.look));
+                gateway.settle(SettleRequest { finding: Finding::Public, looks }).await
+            });
+            session = session.merge(settle.await?.session);
+            trace::add("story doubts settled after an import".into(), 1);
         }
         let answer = client.search(SearchRequest { session: Some(session), ..everything() }).await;
         cluster.all().iter().for_each(|address| cluster.kill(address));

@@ -38,8 +38,7 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
     target.load(&[in_docket(0, 1, "reopened")]).await;
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    crate::closure::open(&target).await;
+    assert_says(&desk.run(&target, "seals import seals.jsonl").await.unwrap_err(), &[&name(0)]);
     settle_as_public(&target, &[0]).await;
     desk.run(&target, "seals caught-up").await.unwrap();
     target.load(&[in_docket(1, 1, "reopened")]).await;
@@ -77,26 +76,23 @@ async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_se
     move_out(&source, &[0]).await;
     desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    assert_says(&desk.run(&refilled, "seals import seals.jsonl").await.unwrap(), &["`tidemark open`"]);
+    assert_says(&desk.run(&refilled, "seals import seals.jsonl").await.unwrap(), &["caught-up"]);
     let words = format!("restore --seals-from={}", source.local.layout.seeds());
-    assert_says(&outcome(&mut place.command(&words, Some(&restored))).await.unwrap(), &["`tidemark open`"]);
+    outcome(&mut place.command(&words, Some(&restored))).await.unwrap();
 
     for target in [refilled, restored] {
         let behind = json!({"ops": [], "writer": "fleet", "complete_through": "2020-01-01T00:00:00Z"});
         target.try_write("keyword", behind).await.unwrap();
         let in_replay: Commits = target.load(&first).await.as_str().unwrap().parse().unwrap();
-        target.try_search(json!({})).await.unwrap_err().assert(503, "unavailable", "caught up");
-        let hold = target.post("/v1/holds", json!({"ttl_seconds": 600})).await;
-        hold.unwrap_err().assert(503, "unavailable", "caught up");
+        assert_eq!(shown(&target).await, names([]));
+        target.post("/v1/holds", json!({"ttl_seconds": 600, "at": in_replay})).await.unwrap();
         target.get("/v1/seals").await.unwrap();
 
         target.load(&[in_docket(0, 2, "open")]).await;
         send_watermark(&target, "keyword", "fleet").await;
         desk.run(&target, "seals import seals.jsonl").await.unwrap();
         assert_eq!(shown(&target).await, names([0]));
-        assert_eq!(target.try_search(json!({"at": in_replay})).await.unwrap_err().status, 410);
-        let hold = target.post("/v1/holds", json!({"ttl_seconds": 600, "at": in_replay})).await;
-        assert_eq!(hold.unwrap_err().status, 410);
+        assert_eq!(ids(&target.search(json!({"at": in_replay})).await), names([]));
     }
 }
 

@@ -56,3 +56,14 @@ fn an_earlier_releases_restore_replays_as_it_ran_and_leaves_a_refill() {
     assert!(log.refilling_since().is_some(), "its snapshots say so, and all voters must agree");
     assert_eq!(log.run_now(puts), Err(Rejection::RulesChanged));
 }
+
+#[test]
+fn a_cluster_that_is_upgraded_while_it_waits_for_its_writers_waits_for_an_admin() {
+    let mut log = Log::default();
+    let closed = log.run(Action::AwaitWriters).unwrap().time;
+    log.idle(5000);
+    log.run_now(watermark("a", closed.0 + 2000)).unwrap();
+    assert!(log.state.read_terms().closure.is_some());
+    log.run_now(Action::Open(closed)).unwrap();
+    assert_eq!(log.state.read_terms().closure, None);
+}
