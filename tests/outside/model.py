@@ -130,6 +130,12 @@ def reported(record: Json) -> dict[str, Json]:
     )
 
 
+def withheld_by_rules(record: Json) -> set[int]:
+    is_saved = record["kind"] == "write" and record["status"] == 200
+    puts = record["answer"].get("withheld", []) if is_saved else []
+    return {number(put["id"]) for put in puts if put["cause"] == "rule"}
+
+
 def gather(records: list[Json]) -> list[Batch]:
     """Every batch that may have been saved."""
     batches: dict[int, Batch] = {}
@@ -141,6 +147,10 @@ def gather(records: list[Json]) -> list[Batch]:
             if status == 200:
                 batch.acknowledged, batch.commit = record["end"], record["answer"]["commit"]
                 batch.commit_time = seconds(record["answer"]["commit_time"])
+                # A rule veils the put that it withholds, so that is not stored.
+                unstored = withheld_by_rules(record)
+                stored = [it for it in batch.request["changes"] if not (it[1] and it[0] in unstored)]
+                batch.request = batch.request | {"changes": stored}
             else:
                 batch.in_doubt = True
     return list(batches.values())
@@ -209,6 +219,7 @@ class Model:
         self.ruled_at = np.full(self.documents, math.inf)
         self.sweepable_at = np.full(self.documents, math.inf)
         self.swept_through = np.zeros(self.documents, np.int32)
+        self.settled_at: dict[int, float] = {}
         for batch in self.deletes_by_filters(records):
             batches.append(batch)
             self.batches["keyword"].append(batch)
@@ -242,6 +253,18 @@ class Model:
     def deletes_by_filters(self, records: list[Json]) -> Iterator[Batch]:
         """A seal by filter deletes a filing that matches once both exist, at a commit that nobody is told."""
         first = {key: times["keyword"] for key, times in self.first.items()}
+        settled_by: dict[int, float] = {}
+        for record in records:
+            # A withheld filing is hidden at once, and deleted by the time that the driver has settled it.
+            for doc in withheld_by_rules(record):
+                first = {key: times.copy() for key, times in first.items()}
+                for key, at in ("sent", record["start"]), ("acknowledged", record["end"]), ("commit", 0):
+                    first[key][doc] = min(first[key][doc], at)
+                settled_by.setdefault(doc, math.inf)
+                self.settled_at.setdefault(doc, math.inf)
+            if "settles" in record and record["status"] == 200:
+                doc = number(record["settles"])
+                settled_by[doc], self.settled_at[doc] = record["answer"]["commit"], record["end"]
         for seal, made in sweeps(records, "docs"):
             through = seal["request"].get("through", FOREVER)
             later = (reported(record).get("keyword", {}) for record in records if record["start"] > made)
@@ -259,7 +282,7 @@ class Model:
                     sent=both_sent,
                     in_doubt=True,
                     acknowledged=max(made, first["acknowledged"][doc]),
-                    commit=max(swept_by, first["commit"][doc]),
+                    commit=max(swept_by, first["commit"][doc], settled_by.get(doc, 0)),
                 )
 
     def is_unknown(self, index: str, commit: int) -> bool:

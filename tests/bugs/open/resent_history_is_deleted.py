@@ -1,4 +1,4 @@
-"""A documented limit. A filing left a docket before a rule was made, but its writer is behind and delivers both revisions
+"""A filing left a docket before a rule was made, but its writer is behind and delivers both revisions
 afterwards, with a watermark that says so. The public revision gets 200 and is lost for good. --control sends both in one batch."""
 
 import time
@@ -27,6 +27,9 @@ def main():
         assert code != 0
         if code != 200:
             return False
+    if [put["id"] for put in answer.get("withheld", [])] == ["opinion"]:
+        must_run(c, "seals", "settle", "opinion", "--public")
+        answer = c.write("keyword", [])
     read = c.must("POST", "/v1/indexes/keyword/read", {"ids": ["opinion"], "session": answer["session"]})[
         "documents"
     ][0]

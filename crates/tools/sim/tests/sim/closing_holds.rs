@@ -27,8 +27,11 @@ async fn a_lifted_rule() -> SealImport {
     let export = client.call(|gateway| async move {
         let added = gateway.add_seal_rule(rule).await?;
         gateway.lift_seal_rule(&added.rule.id).await?;
-        let standing = gateway.export_seals(SealQuery { cursor: None }).await?;
-        gateway.export_seals(SealQuery { cursor: standing.cursor }).await
+        let mut page = gateway.export_seals(SealQuery { cursor: None }).await?;
+        while page.past_seals.is_empty() && page.cursor.is_some() {
+            page = gateway.export_seals(SealQuery { cursor: page.cursor }).await?;
+        }
+        Ok(page)
     });
     let past_seals = export.await.unwrap().past_seals;
     assert_eq!(past_seals.len(), 1);

@@ -257,6 +257,10 @@ async fn a_corrected_veil_that_is_imported_hides_the_draft_in_a_cluster_that_is_
 
         load_stamped(&target, &sealed).await;
         load_stamped(&target, &corrected).await;
+        if !is_in_mid_replay {
+            // The draft came after the veil, so its revision is in doubt.
+            settle_as_public(&target, &[0]).await;
+        }
         send_watermark(&target, "keyword", "fleet").await;
         assert_eq!(shown(&target).await, names([0]));
 

@@ -46,7 +46,7 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
 }
 
 #[tokio::test]
-async fn a_hold_from_before_an_import_is_bound_once_the_seal_is_repeated() {
+async fn a_hold_from_before_an_import_is_bound_by_it() {
     let (source, target) =
         tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
     let (desk, first) = (Desk::new(), [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]);
@@ -58,9 +58,6 @@ async fn a_hold_from_before_an_import_is_bound_once_the_seal_is_repeated() {
     desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    // The import would be the same if the first filing had come after the seal, and been public.
-    assert_eq!(ids(&target.search(held.clone()).await), names([0]));
-    desk.run(&target, "seal --where docket=sealed --through 1").await.unwrap();
     assert_eq!(ids(&target.search(held).await), names([]));
 }
 
@@ -90,7 +87,7 @@ async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_se
 
         target.load(&[in_docket(0, 2, "open")]).await;
         send_watermark(&target, "keyword", "fleet").await;
-        desk.run(&target, "seals import seals.jsonl").await.unwrap();
+        assert_says(&desk.run(&target, "seals doubts").await.unwrap(), &[&name(0)]);
         assert_eq!(shown(&target).await, names([0]));
         assert_eq!(ids(&target.search(json!({"at": in_replay})).await), names([]));
     }
@@ -193,6 +190,7 @@ async fn a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_re
     let session = source.load(&[in_docket(0, 1, "reopened")]).await;
     let cited = source.search(json!({"receipt": true, "session": session})).await;
     assert_eq!(ids(&cited), names([0]));
+    desk.run(&target, "seals caught-up").await.unwrap();
     target.load(&[in_docket(0, 1, "reopened")]).await;
     target.search(json!({"session": target.load(&[in_docket(0, 2, "reopened")]).await})).await;
     let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
@@ -208,6 +206,7 @@ async fn a_writer_that_repeats_a_draft_seals_no_correction() {
     for docket in ["old", "open"] {
         cluster.load_into(&["keyword"], &[in_docket(0, 1, docket)]).await;
     }
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names(0..3), "the repeated draft has sealed its correction");
 }
 
