@@ -6,7 +6,7 @@
 
 mod form;
 
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -24,12 +24,6 @@ impl MatchedValues {
 
     pub fn values(&self) -> &[ValueHash] {
         &self.0
-    }
-
-    /// Whether `fields`, a JSON object, has them all.
-    fn are_in(&self, fields: &str) -> bool {
-        let hashes = ValueHash::all_of(&Filter::read_fields(fields));
-        self.0.iter().all(|hash| hashes.contains(hash))
     }
 }
 
@@ -79,12 +73,22 @@ impl Veil {
     /// Whether it seals a keyword row of its filing. `fields` gives the row's fields as JSON, and is called only if they
     /// decide.
     pub fn covers<F: AsRef<str>>(&self, version: PutVersion, fields: impl FnOnce() -> F) -> bool {
-        if version < self.covers_below() {
-            return true;
-        }
-        version.revision == self.version.revision
-            && (version <= self.version || !self.is_of_one_put())
-            && (self.matched.0.is_empty() || self.matched.are_in(fields().as_ref()))
+        Self::first_covering([self], version, fields).is_some()
+    }
+
+    /// The place of the first veil that [covers](Self::covers) a row. The fields are read once at most.
+    pub fn first_covering<'a, F: AsRef<str>>(
+        veils: impl IntoIterator<Item = &'a Self>,
+        version: PutVersion,
+        fields: impl FnOnce() -> F,
+    ) -> Option<usize> {
+        let hashes = LazyCell::new(|| ValueHash::all_of(&Filter::read_fields(fields().as_ref())));
+        veils.into_iter().position(|veil| {
+            version < veil.covers_below()
+                || (version.revision == veil.version.revision
+                    && (version <= veil.version || !veil.is_of_one_put())
+                    && veil.matched.0.iter().all(|hash| hashes.contains(hash)))
+        })
     }
 
     /// It seals every version below this one, whatever the row's fields are.
@@ -155,8 +159,7 @@ pub struct Seals<'a> {
 impl Seals<'_> {
     /// Whether a keyword row is sealed. Searches, holds, receipts and erasures all go by this.
     pub fn covers<F: AsRef<str>>(&self, version: PutVersion, fields: impl FnOnce() -> F) -> bool {
-        let fields = std::cell::LazyCell::new(fields);
-        version.revision <= self.deleted || self.veils.iter().any(|veil| veil.covers(version, || &*fields))
+        version.revision <= self.deleted || Veil::first_covering(self.veils, version, fields).is_some()
     }
 
     /// The revision through which a view's vectors are sealed. Veils count only while the view has no unsealed keyword

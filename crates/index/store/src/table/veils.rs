@@ -149,7 +149,8 @@ impl Document {
         let Veils { noted, covered, .. } = self.veils.as_deref_mut()?;
         let place = covered.binary_search_by_key(&born, |entry| entry.0).err()?;
         let start = noted.partition_point(|it| it.commit < from || it.through.vectors < version.revision);
-        let first = noted[start..].iter().find(|it| it.veil.covers(version, &fields))?;
+        let first =
+            &noted[start + Veil::first_covering(noted[start..].iter().map(|it| &it.veil), version, fields)?];
         covered.insert(place, (born, first.commit));
         Some(first.commit)
     }

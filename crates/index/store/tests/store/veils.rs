@@ -399,3 +399,27 @@ fn a_veil_that_is_repeated_or_already_deleted_is_not_stored() {
     history.feed(&store);
     assert_eq!(store.unsaved_veils(), [Veil::whole(key(0), Revision(2))]);
 }
+
+/// This took hours when each veil tested every row against all the others.
+#[test]
+fn a_veil_for_each_of_many_drafts_is_noted_at_once() {
+    let (mut history, _, store) = loaded(3);
+    let other_field = Some(format!("{:?}", Vec::from_iter(0..200)));
+    for court in 0..800 {
+        let draft = Filing { court, other_field: other_field.clone(), ..Filing::from_seed(0) };
+        history.commit_to_all([Op::Put(FILING, 1, draft)]);
+    }
+    Index::ALL.into_iter().for_each(|index| store.apply(index, &history.commits[index][1..]));
+    let stamp = PutStamp::before(Commit(401));
+    history.commit(Index::Keyword, (0..400).map(|court| Op::Veil(veil(FILING, 1, stamp, court))));
+    let (done, noted) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        history.feed(&store);
+        let is_shown = |commit| {
+            let view = View { at: PerIndex::from_fn(|_| Commit(commit)), ..history.view() };
+            finds(&store, view, FILING)
+        };
+        done.send([401, 402].map(is_shown))
+    });
+    assert_eq!(noted.recv_timeout(std::time::Duration::from_secs(60)), Ok([false, true]));
+}
