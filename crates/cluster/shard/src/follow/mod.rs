@@ -107,9 +107,7 @@ impl Follower<'_> {
                 last = record.stamp;
                 replica.update(|state| {
                     state.sealed[index] = last.commit;
-                    if index == Index::Dense {
-                        state.waiting_dense_bytes += record.batch_bytes();
-                    }
+                    state.waiting_bytes[index] += record.batch_bytes();
                 });
                 replica.relays[index].add_record(&record);
                 let _ = sealed.send((record, Instant::now() + self.shard.config.apply_delay[index]));
