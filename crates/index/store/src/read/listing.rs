@@ -20,7 +20,7 @@ impl Store {
             for segment in snapshot.segments.iter() {
                 let rows = match request.in_doubt {
                     true => segment.format.fields.rows_in_doubt(&request.filter, stop)?,
-                    false => segment.format.fields.matcher(&request.filter, stop)?.rows(),
+                    false => segment.format.fields.listed_rows(&request.filter, stop)?,
                 };
                 for (count, row) in rows.ones().enumerate() {
                     if count % ROWS_BETWEEN_CHECKS == 0 {
