@@ -22,6 +22,8 @@ pub struct Record {
     /// From this commit on, older ones than `floor` need not be readable unless they are held.
     pub floor: Commit,
     pub held: HeldChange,
+    /// A release before 0.5.0 made it. There each put that won was new to a saved search, even if it changed nothing.
+    pub is_of_earlier_release: bool,
 }
 
 /// What a commit does to the set of commits that are under a hold. Every list ascends.

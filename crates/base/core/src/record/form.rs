@@ -1,6 +1,6 @@
 //! The form in which a record is stored, sent and hashed.
 //!
-//! A record that an earlier release could make has the bytes that it gave it, so the hashes of old logs still hold.
+//! A record that an earlier release made has the bytes that it gave it, so the hashes of old logs still hold.
 
 use std::borrow::Cow;
 
@@ -19,7 +19,7 @@ pub(super) struct Form<'a> {
     pub tail: Tail<'a>,
 }
 
-/// The first three variants are those of [`HeldChange`].
+/// The first three variants are those of [`HeldChange`]. All but the last are those of earlier releases.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Tail<'a> {
     Same,
@@ -31,10 +31,10 @@ pub(super) enum Tail<'a> {
 
 impl<'a> From<&'a Record> for Form<'a> {
     fn from(
-        Record { stamp, previous_hash, batches, deletes, veils, facts, floor, held }: &'a Record,
+        Record { stamp, previous_hash, batches, deletes, veils, facts, floor, held, is_of_earlier_release }: &'a Record,
     ) -> Self {
         let tail = match held {
-            _ if !facts.is_empty() => Tail::WithFacts(Cow::Borrowed(held), veils.into(), facts.into()),
+            _ if !is_of_earlier_release => Tail::WithFacts(Cow::Borrowed(held), veils.into(), facts.into()),
             _ if !veils.is_empty() => Tail::WithVeils(Cow::Borrowed(held), veils.into()),
             HeldChange::Same => Tail::Same,
             HeldChange::All(all) => Tail::All(all.into()),
@@ -62,6 +62,7 @@ impl Serialize for Record {
 impl<'de> Deserialize<'de> for Record {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let Form { stamp, previous_hash, batches, deletes, floor, tail } = Form::deserialize(from)?;
+        let is_of_earlier_release = !matches!(tail, Tail::WithFacts(..));
         let mut facts = Vec::new();
         let (held, veils) = match tail {
             Tail::Same => (HeldChange::Same, Vec::new()),
@@ -84,6 +85,7 @@ impl<'de> Deserialize<'de> for Record {
             facts,
             floor,
             held,
+            is_of_earlier_release,
         })
     }
 }
@@ -98,7 +100,8 @@ mod tests {
         let some = HeldChange::Some { added: vec![Commit(4)], removed: vec![Commit(2)] };
         for held in [HeldChange::Same, HeldChange::All(vec![Commit(3)]), some] {
             let deletes = vec![Delete { key: DocKey::of("a"), revision: Revision(2) }];
-            let plain = Record { deletes, held, floor: Commit(1), ..Record::default() };
+            let plain =
+                Record { deletes, held, floor: Commit(1), is_of_earlier_release: true, ..Record::default() };
             let old =
                 (plain.stamp, plain.previous_hash, &plain.batches, &plain.deletes, plain.floor, &plain.held);
             assert_eq!(postcard::to_stdvec(&plain), postcard::to_stdvec(&old));
@@ -106,9 +109,11 @@ mod tests {
             let veiled = Record { veils: vec![Veil::whole(DocKey::of("b"), Revision(1))], ..plain.clone() };
             assert_ne!(veiled.digest(), plain.digest());
             let mark = VectorMark { key: DocKey::of("b"), kind: MarkKind::Veiled, at: Commits::default() };
-            let marked = Record { facts: vec![FilingFact::VectorMark(mark)], ..veiled.clone() };
-            assert_ne!(marked.digest(), veiled.digest());
-            for record in [plain, veiled, marked] {
+            let newer = Record { is_of_earlier_release: false, ..veiled.clone() };
+            assert_ne!(newer.digest(), veiled.digest());
+            let marked = Record { facts: vec![FilingFact::VectorMark(mark)], ..newer.clone() };
+            assert_ne!(marked.digest(), newer.digest());
+            for record in [plain, veiled, newer, marked] {
                 assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&record).unwrap()), Ok(record));
             }
         }

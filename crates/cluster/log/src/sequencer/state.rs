@@ -188,6 +188,7 @@ impl State {
                 ..CommitStamp::default()
             },
             previous_hash: previous.hash,
+            is_of_earlier_release: tick.rules < Rules::Format6,
             ..Record::default()
         };
         let commit = record.stamp.commit;
@@ -199,7 +200,7 @@ impl State {
         if tick.rules < Rules::Format5 {
             self.ranking.last_without_formula = commit;
         }
-        if tick.rules < Rules::Format6 {
+        if record.is_of_earlier_release {
             self.last_fourth_commit = commit;
         }
         self.clocks.note_tick(previous.time, record.stamp.time, since.is_some(), tick.readings);

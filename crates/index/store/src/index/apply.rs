@@ -26,7 +26,7 @@ use crate::{
     assignments::Assignments,
     documents::own_deletes,
     formats::IndexFormat,
-    segment::{self, Drafts, NewRow, NewSeals, Segment, Span},
+    segment::{self, Drafts, NewRow, NewSeals, Segment, Span, Written},
     table::{Contender, Joining, Ordinal, Version},
     tombstones::{DeletedRevision, StoredTombstone},
 };
@@ -46,8 +46,8 @@ struct Winner {
     ordinal: Ordinal,
     version: Version,
     written: Commit,
-    /// The birth of the row that it replaces, if that has the same revision. A vector that the store moves has none.
-    repeats: Option<Commit>,
+    /// The birth and stamp of the row that it replaces, if that has the same revision. A vector that the store moves has none.
+    repeats: Option<(Commit, PutStamp)>,
     is_move: bool,
     /// Its place among its commit's puts.
     put: usize,
@@ -80,7 +80,10 @@ impl Outcome {
 
     /// Whether a revision is put again whose row is in an earlier run, after the `published` commit.
     pub fn repeats_a_row_after(&self, published: Commit) -> bool {
-        self.winners.iter().filter_map(|it| it.repeats).any(|born| published < born && born < self.span.first)
+        self.winners
+            .iter()
+            .filter_map(|it| it.repeats)
+            .any(|(born, _)| published < born && born < self.span.first)
     }
 
     fn put_of<'a>(&self, winner: &Winner, steps: &[Step<'a>]) -> &'a Put {
@@ -100,23 +103,28 @@ impl Outcome {
             let mut row = NewRow {
                 ordinal: winner.ordinal,
                 version: &winner.version,
-                written: winner.written,
+                written: Written { commit: winner.written, stamp_rise: 0 },
                 drafts: if F::INDEX == Index::Keyword { Drafts::NONE } else { Drafts::default() },
                 put: self.put_of(winner, steps),
             };
             let in_this_run = has_repeats.then(|| latest.insert(winner.ordinal.0, place)).flatten();
-            let held = winner.repeats.and_then(|born| match in_this_run.map(|held| &rows[held]) {
+            let held = winner.repeats.and_then(|(born, _)| match in_this_run.map(|held| &rows[held]) {
                 Some(held) => Some((held.put.content.clone(), held.written, held.drafts.clone())),
                 None => segment::locate_all(published, &[(winner.ordinal, born)])[0].map(|found| {
                     let (segment, row) = (&published[found.segment], found.row);
-                    (segment.format.encode(row), segment.written(row), segment.catalog.drafts.get(row))
+                    (segment.format.encode(row), segment.first_put(row), segment.catalog.drafts.get(row))
                 }),
             });
-            if let Some((content, since, drafts)) = held {
+            if let Some(((content, written, drafts), (_, stamp))) = held.zip(winner.repeats) {
+                let record = steps[self.place_of(winner.version.born())].record;
                 row.drafts = drafts;
-                match winner.is_move || F::is_same(&content, &row.put.content) {
-                    true => row.written = since,
-                    false => row.drafts.add(&content),
+                if !winner.is_move && !F::is_same(&content, &row.put.content) {
+                    row.drafts.add(&content);
+                } else if winner.is_move || !record.is_of_earlier_release {
+                    row.written = written;
+                    if F::INDEX == Index::Keyword {
+                        row.written.stamp_rise += row.put.stamp.0.saturating_sub(stamp.0);
+                    }
                 }
             }
             for &put in self.beaten.get(&place).into_iter().flatten() {
@@ -223,7 +231,8 @@ impl<F: IndexFormat> IndexStore<F> {
             let written = moved.get(place).copied().unwrap_or(record.stamp.commit);
             let is_move = contender.is_move;
             let repeats = born.replaced.as_ref().filter(|old| old.revision() == put.revision);
-            let repeats = repeats.filter(|_| !is_move || F::INDEX == Index::Keyword).map(Version::born);
+            let repeats = repeats.filter(|_| !is_move || F::INDEX == Index::Keyword);
+            let repeats = repeats.map(|old| (old.born(), old.put_version().stamp));
             outcome.beaten.extend(beaten.remove(&place).map(|puts| (outcome.winners.len(), puts)));
             outcome.winners.push(Winner {
                 ordinal,

@@ -34,6 +34,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::{Commit, PutVersion, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch, prefetch_all};
 pub use write::{Blanks, Merge, NewRow, NewSeals, build};
+pub use written::Written;
 
 use crate::{
     formats::IndexFormat,
@@ -223,7 +224,11 @@ impl<F> Segment<F> {
     /// The commit in which a writer put the row. That is before its birth if the store has put it again since.
     #[inline]
     pub fn written(&self, row: u32) -> Commit {
-        self.catalog.written.get(row).unwrap_or_else(|| self.born(row))
+        self.catalog.written.commit(row).unwrap_or_else(|| self.born(row))
+    }
+
+    pub fn first_put(&self, row: u32) -> Written {
+        Written { commit: self.written(row), stamp_rise: self.catalog.written.stamp_rise(row) }
     }
 
     #[inline]
@@ -440,7 +445,7 @@ mod tests {
         let row = |(put, row)| NewRow {
             ordinal: Ordinal(row),
             version: &version,
-            written: stamp.commit,
+            written: Written { commit: stamp.commit, stamp_rise: 0 },
             drafts: Drafts::default(),
             put,
         };

@@ -8,7 +8,9 @@ use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, Veil, record::
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, CommitList, Drafts, Segment, Span, drafts::DraftSections, written::WrittenSection};
+use super::{
+    Catalog, CommitList, Drafts, Segment, Span, Written, drafts::DraftSections, written::WrittenSections,
+};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -19,8 +21,7 @@ use crate::{
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
     pub version: &'a Version,
-    /// The commit in which a writer put it.
-    pub written: Commit,
+    pub written: Written,
     pub drafts: Drafts,
     pub put: &'a Put,
 }
@@ -61,7 +62,7 @@ pub fn build<F: Format>(
         let (keys, ids) =
             (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
         Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
-        WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
+        WrittenSections::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
         DraftSections::write(ordered.clone().map(|row| row.drafts.clone()), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
@@ -162,9 +163,9 @@ impl<'a, F: Format> Merge<'a, F> {
         let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;
-        let commits =
-            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].written(row)));
-        WrittenSection::write(commits, &mut out)?;
+        let written =
+            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].first_put(row)));
+        WrittenSections::write(written, &mut out)?;
         DraftSections::write(
             rows().map(|(input, row)| self.inputs[input].catalog.drafts.get(row)),
             &mut out,

@@ -372,12 +372,8 @@ impl Model {
     }
 
     /// Whether some index holds a revision or content of the document that it has not held all the while from `since`.
-    /// Under a veil, any put of its text counts. So does the end of a doubt.
+    /// Any put of its text counts if a veil covers the first with that content, and so does that veil, or the end of a doubt.
     pub fn is_new(&self, view: View, since: Commits, document: u32) -> bool {
-        let seals = self.at(View { at: view.seals, ..view }, Index::Keyword);
-        let deleted = seals.deleted.get(&document).copied().unwrap_or(0);
-        let has_veil =
-            seals.veils.get(&key(document)).into_iter().flatten().any(|it| it.version.revision.0 > deleted);
         let (then, now) = (
             &self.states.keyword[since.keyword.min(view.at.keyword).0 as usize],
             self.at(view, Index::Keyword),
@@ -389,13 +385,26 @@ impl Model {
         Index::ALL.into_iter().any(|index| {
             let held_at = |commit: u64| self.states[index][commit as usize].held.get(&document);
             let Some(now) = held_at(view.at[index].0) else { return false };
-            let is_same = |then: &Held| {
-                then.version() == now.version()
-                    || (!(has_veil && index == Index::Keyword)
-                        && then.revision == now.revision
-                        && then.filing.content(index) == now.filing.content(index))
+            let is_same = |then: &&Held| {
+                then.revision == now.revision
+                    && (then.filing == now.filing || then.filing.content(index) == now.filing.content(index))
             };
-            !(since[index].0..view.at[index].0).all(|commit| held_at(commit).is_some_and(is_same))
+            let run = Vec::from_iter(
+                (0..=view.at[index].0).rev().map_while(|commit| held_at(commit).filter(is_same)),
+            );
+            let Some(at_since) = run.get(view.at[index].0.saturating_sub(since[index].0) as usize) else {
+                return true;
+            };
+            let veils = |commit: u64| {
+                self.states.keyword[commit as usize].veils.get(&key(document)).into_iter().flatten()
+            };
+            let is_fresh = |veil| {
+                at_since.version() != now.version() || !veils(since[index].0).any(|it| it.includes(veil))
+            };
+            let first = run[run.len() - 1].version();
+            index == Index::Keyword
+                && veils(view.at[index].0)
+                    .any(|veil| is_fresh(veil) && veil.covers(first, || now.filing.fields()))
         })
     }
 
