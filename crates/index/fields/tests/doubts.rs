@@ -199,7 +199,8 @@ fn a_listing_that_is_stopped_each_time_goes_on_where_it_was() {
     let segment = built(&Vec::from_iter(amounts.map(|amount| json!({"f": amount}).to_string())));
     let [low, high] =
         [0, 9000].map(|from| Filter(vec![("f".into(), range(json!(from), json!(from + 2000)))]));
-    let retried = |list: &dyn Fn(&dyn Fn() -> bool) -> Option<Vec<usize>>| {
+    type Stop<'a> = &'a dyn Fn() -> bool;
+    let retried = |list: &dyn Fn(Stop<'_>) -> Option<Vec<usize>>| {
         let attempt = |_| {
             let checks = std::cell::Cell::new(0);
             list(&|| checks.replace(checks.get() + 1) > 10)

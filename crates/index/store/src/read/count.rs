@@ -35,6 +35,8 @@ pub(super) const ROWS_BETWEEN_CHECKS: usize = 1 << 13;
 
 pub(super) type Part<'a> = (&'a Segment<KeywordFormat>, &'a FixedBitSet);
 type Page<'a> = Vec<(SortKey<'a>, DocKey)>;
+/// As [`Counted::groups`].
+type PageGroups = Vec<Option<(Group, bool)>>;
 
 impl Store {
     /// Whether the keyword index holds an unsealed document that passes, even one that another index lacks.
@@ -186,7 +188,7 @@ fn page_with_groups<'a>(
     since: Option<&Since>,
     wanted: &PageWanted,
     stop: &dyn Fn() -> bool,
-) -> Result<(Page<'a>, Vec<Option<(Group, bool)>>), Stopped> {
+) -> Result<(Page<'a>, PageGroups), Stopped> {
     let Some(collapse) = &wanted.collapse else { return Ok((page(parts, wanted, stop)?, Vec::new())) };
     let since = since.filter(|since| since.renewed != Further::default());
     let new = since.map(|since| reader.new_since(since.commits, stop)).transpose()?;
