@@ -204,7 +204,9 @@ async fn a_writer_that_repeats_a_draft_seals_no_correction() {
     correct_and_expire(&cluster).await;
     Desk::new().run(&cluster, "seal --where docket=old --forever").await.unwrap();
     for docket in ["old", "open"] {
-        cluster.load_into(&["keyword"], &[in_docket(0, 1, docket)]).await;
+        let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+        let ops = [in_docket(0, 1, docket).put("keyword")];
+        cluster.try_write("keyword", json!({"ops": ops, "stamp": stamp})).await.unwrap();
     }
     settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names(0..3), "the repeated draft has sealed its correction");
