@@ -11,7 +11,7 @@ nor for the puts before them that the log had saved and the shard had yet to app
 
 **Rejected.** A merge could drop rows whose deletes are only in the log. But if a forced recovery lost those deletes, replicas would differ, and a replaced draft could return.
 
-**Test.** `deletes_free_a_disk_that_short_filings_have_filled`.
+**Test.** `puts_are_refused_while_a_delete_of_every_row_can_still_be_saved`. The simulation's `deletes_free_a_disk_that_short_filings_have_filled` covers the whole course, but passes without the fix too.
 
 **Cost.** About 100 bytes of disk for each filing. The script's disks take 182,000 filings; they confirmed 276,000 before, and could not save them.
 

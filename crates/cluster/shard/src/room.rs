@@ -88,6 +88,13 @@ mod tests {
     }
 
     #[test]
+    fn puts_are_refused_while_a_delete_of_every_row_can_still_be_saved() {
+        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: 400 << 20, rows: 32 << 20 };
+        let room = |free_mib: u64| needs.room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 });
+        assert_eq!([2000, 1500].map(room), [Room::Puts, Room::DeletesOnly]);
+    }
+
+    #[test]
     fn puts_are_refused_while_the_largest_file_can_still_be_rewritten() {
         assert_eq!(
             [3000, 2500, 2100].map(|free| room(2000, free)),

@@ -161,10 +161,10 @@ async fn deletes_free_a_disk_that_short_filings_have_filled() {
     while within(seconds(15), async || put(next).await).await.is_ok() {
         next += BATCH;
     }
-    let deletes = (FIRST_BIG..next).step_by(2).map(|number| Op::delete(filings::id(number), Revision(1)));
-    for batch in Vec::from_iter(deletes).chunks(10_000) {
-        client.write(Index::Keyword, batch.to_vec().into()).await.unwrap();
-    }
+    let deletes = (FIRST_BIG..next).map(|number| Op::delete(filings::id(number), Revision(1)));
+    let deletes = Vec::from_iter(deletes);
+    let batches = deletes.chunks(10_000).map(|batch| client.write(Index::Keyword, batch.to_vec().into()));
+    futures::future::try_join_all(batches).await.unwrap();
     sleep(seconds(60)).await;
     put(next).await.unwrap();
     erase_one(&client).await;
