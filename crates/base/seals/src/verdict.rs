@@ -1,8 +1,8 @@
 //! What the orders make of one keyword row. No other code decides what a filter covers.
 
 use tidemark_core::{
-    Cause, Commit, CommitStamp, DocKey, Doubt, PutVersion, Revision, Sealing, Settled, limits::MAX_REVISION,
-    record::Delete,
+    Cause, Commit, CommitStamp, Digest, DocKey, Doubt, PutVersion, Revision, Sealing, Settled,
+    limits::MAX_REVISION, record::Delete,
 };
 
 use crate::{
@@ -179,6 +179,30 @@ impl Orders {
             Source::Backup { at, old_cluster } => self.judge_restored(row, at, old_cluster),
             Source::Handover { last } => self.judge_lost(row, last),
         }
+    }
+
+    /// Whether a row from a backup or a handover is stored whatever its verdict. It is if an order has put it in doubt, or
+    /// if an admin has found it public and no order has come since.
+    pub fn leave_to_admin(
+        &self,
+        row: &Row,
+        source: Source,
+        doubts: &[Doubt],
+        settled: &[Settled],
+        digest: impl FnOnce() -> Option<Digest>,
+    ) -> bool {
+        let (Source::Backup { at, .. } | Source::Handover { last: at }) = source else { return false };
+        let hides_it = |doubt: &Doubt| {
+            matches!(doubt.cause, Cause::Rule(_) | Cause::EndedSeal(_))
+                && row.version.revision <= doubt.through
+        };
+        let digest = std::cell::LazyCell::new(digest);
+        let has_seen_it =
+            |it: &&StandingOrder| (it.is_swept || it.is_swept_by_ancestor) && it.order.created <= at.time;
+        doubts.iter().any(hides_it)
+            || settled.iter().filter_map(|it| it.public).any(|public| Some(public) == *digest)
+                && self.standing.matching(row.fields).iter().all(has_seen_it)
+                && Self { ended: self.ended.clone(), ..Self::default() }.judge(row, source).admits
     }
 
     /// An order also covers a cited revision that no index has any more, which its sweep could not find.

@@ -93,6 +93,7 @@ impl<'a> Restore<'a> {
         }
         let are_seals_missing = self.seals_missing || is_closed_since;
         self.cluster.judge_untested(&followed).await?;
+        followed.restore_later_settlements(self.cluster).await?;
         self.inherit_roles(&followed.seals).await?;
         self.inherit_receipt_keys(&followed.seals, are_seals_missing).await?;
         sealing.await_sweeps().await?;

@@ -55,7 +55,7 @@ impl<'a> Sealing<'a> {
         puts.iter_mut().for_each(|put| put.stamp = self.lacking_stamp.unwrap_or(put.stamp));
     }
 
-    /// Adds the backup's deletes, veils, orders and ends to the cluster. Doing so again changes nothing.
+    /// Adds the backup's deletes, veils, doubts, orders and ends to the cluster. Doing so again changes nothing.
     pub async fn unite(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
         let send_deletes = async |(index, deletes): (Index, Vec<_>)| {
             progress.inc(deletes.len() as u64);
@@ -67,6 +67,7 @@ impl<'a> Sealing<'a> {
             self.send_veils(veils).await
         };
         backup.veils().try_for_each_concurrent(FILES_AT_ONCE, send_veils).await?;
+        backup.restore_doubts(self.cluster).await?;
         let SavedOrders { standing, ended } = backup.orders().await?;
         let unite = async |deadline| {
             Ok(self
@@ -148,6 +149,13 @@ impl<'a> Sealing<'a> {
         let mut covered =
             Vec::from_iter(puts.iter().filter(|put| !judge(put, OldCluster::HasReplaced).veils.is_empty()));
         let standings = &self.cluster.standings(covered.iter().map(|put| put.key)).await?;
+        covered.retain(|put| {
+            let Standing { doubts, settled, .. } = &standings[&put.key];
+            let source = Source::Backup { at: self.at, old_cluster: OldCluster::HasReplaced };
+            !orders.leave_to_admin(&row(put), source, doubts, settled, || {
+                tidemark_keyword::digest_of(&put.content).ok()
+            })
+        });
         // A row that was sealed already is restored as it is, since it counts in the statistics behind others' scores.
         covered.retain(|put| {
             let veils = self.first_veils.get(&put.key).map_or(&[][..], Vec::as_slice);

@@ -80,7 +80,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         lost_batches::lost_batches, lost_batches::give_up_batches,
         seals::seal, seals::finish_sweeps, seals::begin_refill, seals::end_refill,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
-        seals::export_seals, seals::import_seals
+        seals::doubts, seals::settle, seals::export_seals, seals::import_seals
     ),
     components(schemas(ErrorBody)),
     security((), ("key" = []))

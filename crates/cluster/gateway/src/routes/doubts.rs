@@ -14,6 +14,7 @@ use tidemark_core::{
     record::Delete,
 };
 use tidemark_log::Submission;
+use tidemark_seals::{ExportedFact, Fact};
 use tidemark_wire::{
     log::Look,
     shard::{InDoubt, ListDoubts, Standing},
@@ -203,7 +204,9 @@ impl Services {
                 Settled { key, nonce: doubt.nonce, public: (finding == Finding::Public).then_some(text.1) };
             to.facts.push(settled.into());
             match (finding, &doubt.if_sealed) {
-                (Finding::Public, _) => {}
+                (Finding::Public, _) => {
+                    listed.push_fact(&ExportedFact::new(Fact::FoundPublic(settled), Some(self.cluster)))
+                }
                 (Finding::Sealed, Sealing::Delete(revision)) => deleted = deleted.max(Some(*revision)),
                 (Finding::Sealed, Sealing::Veil(veil)) => {
                     _ = veils.insert(over_text(veil, doubt.through, filing))
@@ -212,7 +215,7 @@ impl Services {
         }
         if let Some(revision) = deleted {
             match &filing.id {
-                Some(id) => listed.push(id, revision),
+                Some(id) => listed.push_judged(id, revision),
                 None => listed.push_key(&written(key), revision),
             }
             to.deletes.push(Delete { key, revision });

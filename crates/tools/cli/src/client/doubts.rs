@@ -54,7 +54,7 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
     let filings = chosen(client, &args).await.context("nothing was settled")?;
     if args.ids.is_empty() && !filings.is_empty() && !args.yes {
         note(rows(&filings));
-        if !confirm(&format!("This settles {} as {word}.", count(filings.len() as u64, "filing")))? {
+        if !confirm(format!("This settles {} as {word}.", count(filings.len() as u64, "filing")))? {
             bail!("nothing was settled");
         }
     }

@@ -5,6 +5,7 @@ mod bucket;
 mod closed_output;
 mod cold_tombstones;
 mod corrections;
+mod doubts;
 mod histories;
 mod imports;
 mod late_writers;
