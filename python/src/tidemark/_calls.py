@@ -37,6 +37,8 @@ SEARCH_GRACE_SECONDS = 1.0
 READ_SECONDS = 11.0
 # A healthy gateway saves a write in a fraction of this. After it, another gateway is the better chance.
 SAVE_SECONDS = 4.0
+# A gateway's limit on the filings of one settlement.
+SETTLED_AT_ONCE = 200
 
 
 def path_part(text: str) -> str:
@@ -88,6 +90,7 @@ class Calls:
         *,
         seconds: float = ANSWER_SECONDS,
         reads: bool = False,
+        writes: bool = False,
         repeatable: bool = True,
     ) -> Call[Json]:
         def attempt(url: str, limit: float) -> Call[Json]:
@@ -95,7 +98,7 @@ class Calls:
 
         seconds_if_others = READ_SECONDS if reads or method == "GET" else seconds
         return self._fail_over(
-            attempt, seconds, seconds_if_others, repeatable=repeatable, is_write=method == "DELETE"
+            attempt, seconds, seconds_if_others, repeatable=repeatable, is_write=writes or method == "DELETE"
         )
 
     def _change(self, index: Index, method: str, path: str, body: Json | None = None) -> Call[Json]:
@@ -358,6 +361,31 @@ class Calls:
     def lift_seal_rule(self, id: str) -> Call[None]:
         """Stops a rule from sealing later filings. What it has sealed stays sealed."""
         yield from self._change("keyword", "DELETE", f"/v1/seal-rules/{path_part(id)}")
+
+    def doubts(self) -> Call[list[Json]]:
+        """The filings that are withheld until an admin settles them, each with its `id` and `doubts`."""
+        filings: list[Json] = []
+        after = ""
+        while True:
+            page = yield from self.send("GET", f"/v1/doubts{after}")
+            filings += page["filings"]
+            if page["cursor"] is None:
+                return filings
+            after = f"?cursor={path_part(page['cursor'])}"
+
+    def settle(self, filings: Iterable[Json], finding: Literal["public", "sealed"]) -> Call[None]:
+        """Settles filings as `doubts` listed them. It leaves any that have changed since, and then raises."""
+        filings = list(filings)
+        changed: set[str] = set()
+        for start in range(0, len(filings), SETTLED_AT_ONCE):
+            looks = [filing["look"] for filing in filings[start : start + SETTLED_AT_ONCE]]
+            body = encode({"finding": finding, "looks": looks})
+            changed.update((yield from self.send("POST", "/v1/doubts/settle", body, writes=True))["changed"])
+        if changed:
+            ids = [filing["id"] or filing["key"] for filing in filings if filing["key"] in changed]
+            error = TidemarkError(f"these have changed since they were listed, and are not settled: {ids}")
+            error.transient = False
+            raise error
 
     def holds_to_erase(self) -> Call[list[Hold]]:
         """The holds that `erase` would end, because they keep sealed content."""
