@@ -258,7 +258,9 @@ class Model:
             # A withheld filing is hidden at once, and deleted by the time that the driver has settled it.
             for doc in withheld_by_rules(record):
                 first = {key: times.copy() for key, times in first.items()}
-                for key, at in ("sent", record["start"]), ("acknowledged", record["end"]), ("commit", 0):
+                # An attempt whose answer was lost may have raised the doubt.
+                sent = min(it["start"] for it in records if it.get("batch") == record["batch"])
+                for key, at in ("sent", sent), ("acknowledged", record["end"]), ("commit", 0):
                     first[key][doc] = min(first[key][doc], at)
                 settled_by.setdefault(doc, math.inf)
                 self.settled_at.setdefault(doc, math.inf)
