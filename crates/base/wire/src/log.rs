@@ -1,6 +1,5 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
-mod arrival;
 mod look;
 mod put_check;
 
@@ -16,7 +15,6 @@ use tidemark_core::{
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
 
 pub use self::{
-    arrival::{Arrival, RevisionHashes},
     look::Look,
     put_check::{Findings, PutCheck, PutMark},
 };
@@ -67,7 +65,6 @@ pub struct Submit {
     pub index: Index,
     pub order: Arc<Order>,
     pub leads: Leads,
-    pub arrivals: Vec<Arrival>,
     /// The puts in its batch, against which later orders are checked.
     pub puts: Vec<PutMark>,
     pub checks: Vec<PutCheck>,
@@ -338,10 +335,7 @@ pub enum Rejection {
         "the records of past seals by filter have reached their limit of {bytes} bytes; seal by id or by rule"
     )]
     TooManyPastSeals { bytes: u32 },
-    /// The places of those among [`Submit::arrivals`]. Only a leader says this, and no state stores it.
-    #[error("other puts of the same revisions may have come at about the same time")]
-    MayHaveRivals(Vec<u32>),
-    /// These filings of [`Submit::look`] may have changed in the commits up to `through`. No state stores this either.
+    /// These filings of [`Submit::look`] may have changed in the commits up to `through`. Only a leader says this, and no state stores it.
     #[error("a filing that it would seal has changed since it was looked up")]
     Overtaken { keys: BTreeSet<DocKey>, through: Commit },
     /// One for each of [`Submit::checks`]. No state stores this either.

@@ -4,7 +4,6 @@ mod changed_filings;
 mod commit_clock;
 mod driver;
 mod holdback;
-mod recent_puts;
 mod resumption;
 mod slack;
 mod state;
@@ -26,8 +25,8 @@ use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Arrival, Decision, Hold, Kept, LastCommits, Leads, Look, Order, Owner, PutCheck, PutMark,
-        Records, SequencerStatus, Submit, Write,
+        Action, Decision, Hold, Kept, LastCommits, Leads, Look, Order, Owner, PutCheck, PutMark, Records,
+        SequencerStatus, Submit, Write,
     },
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
@@ -129,7 +128,6 @@ pub struct Sequencer {
 pub struct Waiting {
     order: Arc<Order>,
     leads: Leads,
-    arrivals: Vec<Arrival>,
     puts: Vec<PutMark>,
     checks: Vec<PutCheck>,
     look: Option<Look>,
@@ -178,7 +176,7 @@ impl Sequencer {
 
     /// Decides only by a tick that a majority has applied, also for an order that is already in a commit.
     pub async fn submit(&self, submit: Submit) -> Result<Decision, Refusal> {
-        let Submit { order, leads, arrivals, puts, checks, look, known_step, .. } = submit;
+        let Submit { order, leads, puts, checks, look, known_step, .. } = submit;
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
         if let Action::Write(write) = &order.action
@@ -202,8 +200,7 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ =
-            self.queue.send(Waiting { order, leads, arrivals, puts, checks, look, known_step, done, room });
+        let _ = self.queue.send(Waiting { order, leads, puts, checks, look, known_step, done, room });
         let outcome =
             outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))?;
         Ok(Decision { outcome, last_step: self.group.read(|state| state.last_step(self.index)) })

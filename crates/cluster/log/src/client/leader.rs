@@ -103,7 +103,6 @@ impl LogClient {
                 index,
                 order,
                 leads: Leads::new(),
-                arrivals: Vec::new(),
                 puts: Vec::new(),
                 checks: Vec::new(),
                 look: None,

@@ -12,7 +12,7 @@ use tidemark_seals::RulesVersion;
 use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
-    log::{Action, Arrival, Leads, Look, Order, PutCheck, PutMark, Screening, StoreBatch, Submit, Write},
+    log::{Action, Leads, Look, Order, PutCheck, PutMark, Screening, StoreBatch, Submit, Write},
 };
 use tokio::time::Instant;
 
@@ -45,8 +45,7 @@ pub struct Submission {
     pub last_commit: Option<LastCommit>,
     /// One for each writer's batch that the puts come from.
     pub checks: Vec<PutCheck>,
-    pub arrivals: Vec<Arrival>,
-    /// How often the leader has suspected it of a rival, or a batch that it was joined with.
+    /// How often the leader has turned it away for its puts, or for those of a batch that it was joined with.
     pub times_turned_away: usize,
 }
 
@@ -81,7 +80,6 @@ impl LogClient {
             screened,
             look,
             last_commit,
-            arrivals,
             checks,
             times_turned_away: _,
         } = submission;
@@ -115,7 +113,6 @@ impl LogClient {
             index,
             order: Arc::new(Order { id, expires, action: Action::Write(write) }),
             leads,
-            arrivals,
             checks,
             puts: marks,
             look,

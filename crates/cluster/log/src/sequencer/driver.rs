@@ -30,7 +30,6 @@ use super::{
     changed_filings::ChangedFilings,
     commit_clock::CommitClock,
     holdback::Holdback,
-    recent_puts::RecentPuts,
     resumption,
     slack::Slack,
     state::{Outcome, Readings, Rules, State, Tick, sole_order},
@@ -105,8 +104,7 @@ impl Driver {
         let (mut proposed, mut gap) = (started, SHORTEST_GAP);
         let (mut has_announced_skip, mut held_over) = (false, None);
         let mut last_stamped = Timestamp::default();
-        let mut recent_puts_term = None;
-        let mut recent_puts = RecentPuts::after(Commit::NEVER);
+        let mut changed_term = None;
         let mut changed = ChangedFilings::default();
         let mut winners = Winners::after(Commit::ZERO);
         loop {
@@ -140,9 +138,8 @@ impl Driver {
             (proposed, gap) = (Instant::now(), gap_after(&waiting));
             let term = self.group.status().borrow().leading;
             let newest = self.group.read(State::newest);
-            if term.is_none() || term != recent_puts_term {
-                recent_puts_term = term;
-                recent_puts = RecentPuts::after(if term.is_some() { newest.commit } else { Commit::NEVER });
+            if term.is_none() || term != changed_term {
+                changed_term = term;
                 changed = ChangedFilings::default();
             }
             changed.continue_from(newest.commit);
@@ -169,9 +166,7 @@ impl Driver {
                 continue;
             }
             self.refuse_stepped_over(&mut waiting);
-            let (waiting, overtaken) = self.part_overtaken(&changed, waiting);
-            let (waiting, mut suspects) = self.part_suspects(&mut recent_puts, waiting);
-            suspects.extend(overtaken);
+            let (waiting, mut suspects) = self.part_overtaken(&changed, waiting);
             let (waiting, left_out) = self.part_by_checks(&winners, waiting);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
@@ -220,10 +215,9 @@ impl Driver {
                         changed
                             .note_commit(commit, landed.clone().flat_map(|(it, _)| it.changes()).collect());
                     }
-                    let writes = landed.clone().filter_map(|(it, _)| Some((it.write()?, &it.puts[..])));
+                    let writes = landed.filter_map(|(it, _)| Some((it.write()?, &it.puts[..])));
                     winners.note_commit(commit, writes, &|stamp| self.lifted(stamp));
                     suspects.extend(left_out.into_iter().map(|it| self.with_findings(&winners, it)));
-                    recent_puts.note_commit(commit, landed.flat_map(|(waiting, _)| &waiting.arrivals));
                     let mut answers = Vec::from_iter(waiting.into_iter().zip(ticked.outcomes));
                     answers.extend(self.turn_away(suspects));
                     self.acknowledge(position, answers);
@@ -231,7 +225,6 @@ impl Driver {
                 // A deposed leader's entry may still be committed by a voter that has it.
                 Err(_) => {
                     counted = None;
-                    recent_puts.note_unknown_outcome();
                     winners.note_unknown_outcome();
                     changed = ChangedFilings::default();
                     refuse(waiting.into_iter().chain(left_out), &lost_majority(self.index));
@@ -285,20 +278,6 @@ impl Driver {
             }
         }
         (clear, overtaken)
-    }
-
-    /// Takes out the orders whose puts may have rivals.
-    fn part_suspects(&self, recent: &mut RecentPuts, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
-        let undecided = self.group.read(|state| {
-            Vec::from_iter(
-                all.iter().map(|it| if state.has_decided(&it.order) { &[] } else { &it.arrivals[..] }),
-            )
-        });
-        let places = recent.suspects(&undecided);
-        let (clear, suspects): (Vec<_>, _) =
-            all.into_iter().zip(places).partition(|(_, places)| places.is_empty());
-        let suspects = suspects.into_iter().map(|(it, places)| (it, Rejection::MayHaveRivals(places)));
-        (clear.into_iter().map(|(waiting, _)| waiting).collect(), suspects.collect())
     }
 
     fn lifted(&self, stamp: PutStamp) -> PutStamp {

@@ -1,4 +1,4 @@
-"""A documented limit. A writer's draft, sent without `stamp` as in the first example of api.md, is held up in a proxy. The
+"""A writer's draft, sent without `stamp` as in the first example of api.md, is held up in a proxy. The
 writer retries, and then redacts. The proxy's copy arrives last, and the redacted name is back. --control sends stamps."""
 
 import json
@@ -46,9 +46,12 @@ def main():
         )
     c.must("POST", "/v1/indexes/keyword/write", draft)
     time.sleep(0.5)
-    assert (
-        c.must("POST", "/v1/indexes/keyword/write", batch("the informant is [redacted]"))["superseded"] == []
-    )
+    redaction = batch("the informant is [redacted]")
+    code, answer = c.call("POST", "/v1/indexes/keyword/write", redaction)
+    if code == 409 and answer["error"]["code"] == "needs_stamp":
+        stamp = c.write("keyword", [])["commit"]
+        answer = c.must("POST", "/v1/indexes/keyword/write", redaction | {"stamp": stamp})
+    assert answer["superseded"] == []
     time.sleep(0.5)
     release.set()
     holder.join(40)

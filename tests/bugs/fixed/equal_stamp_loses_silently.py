@@ -1,4 +1,4 @@
-"""A documented limit. Two writers take their stamps at the same moment and get the same one. The second writer's redaction,
+"""Two writers take their stamps at the same moment and get the same one. The second writer's redaction,
 sent after the draft was confirmed, gets a plain 200 and is dropped. --control takes its stamp after the draft."""
 
 from concurrent.futures import ThreadPoolExecutor
