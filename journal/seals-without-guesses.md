@@ -36,7 +36,7 @@ So every put is screened under the state in which it lands.
 | A rule, with a new revision | Deleted for ever | Veiled, and a doubt over all revisions |
 | A rule, under a known revision | Veiled. Before the sweep it is deleted if the row that it replaces matches too | The same, with a doubt for that delete during a refill |
 | Another cluster's rule | A doubt in place of the delete or veil | The same |
-| A rule, by a value in doubt | A doubt through its revision | The same |
+| A rule, by a value in doubt | A doubt in place of the delete or veil | The same |
 | An ended seal | Shown | During a refill only: a doubt through its revision |
 | Nothing, but a `--through` seal had found its filing in a rule's docket | A doubt over all revisions | The same |
 

@@ -430,7 +430,7 @@ mod tests {
         let row = Row { key: DocKey::of("a"), version, fields: r#"{"docket": ["d0", "d1", "d2"]}"# };
         let delivery = Delivery { watermark: Some(Timestamp(-1)), ..Delivery::default() };
         let verdict = book.orders().judge(&row, Source::Writer { filing: Filing::default(), delivery });
-        assert_eq!((verdict.admits, verdict.veils.len(), verdict.doubts.len()), (false, 1, 1));
+        assert_eq!((verdict.admits, verdict.veils.len(), verdict.doubts.len()), (false, 1, 3));
         assert!(verdict.veils[0].covers(version, || row.fields));
     }
 }

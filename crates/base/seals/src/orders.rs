@@ -134,14 +134,15 @@ impl StandingOrders {
         found.into_iter().map(|place| &self.orders[place]).collect()
     }
 
-    /// A rule that matches the fields by some reading of their values.
-    pub(crate) fn doubting(&self, json: &str) -> Option<&StandingOrder> {
+    /// The rules that match the fields only by another reading of their values.
+    pub(crate) fn doubting(&self, json: &str) -> Vec<&StandingOrder> {
         if self.is_empty() {
-            return None;
+            return Vec::new();
         }
         let fields = Filter::read_fields(json);
         let candidates = self.index.get_or_init(|| self.build_index()).doubts.candidates(&fields);
-        candidates.into_iter().map(|place| &self.orders[place]).find(|it| it.order.filter.may_match(&fields))
+        let rules = candidates.into_iter().map(|place| &self.orders[place]);
+        rules.filter(|it| it.order.filter.may_match(&fields) && !it.order.filter.matches(&fields)).collect()
     }
 
     /// A rule that a filing matched when it was deleted through this revision, by its [`traces`].

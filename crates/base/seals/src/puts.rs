@@ -5,18 +5,22 @@
 //! | A rule, with a new revision | A delete for ever. If it may be old history, a veil and a doubt over all revisions |
 //! | A rule, under a known revision | A veil |
 //! | Another cluster's rule, which may have been lifted there | A doubt in place of each of those |
-//! | A rule, by a value in doubt | A doubt through its revision |
-//! | An ended order, during a refill | The same |
+//! | A rule, by a value in doubt | The same |
+//! | An ended order, during a refill | A doubt through its revision |
 //! | Nothing, but it passes a veil and may be one of its drafts | The same |
 //! | Nothing, but its filing was last seen in a rule's docket | A doubt over all revisions |
 
 use std::cmp::Reverse;
 
 use tidemark_core::{
-    Cause, Digest, DocKey, Doubt, PutStamp, PutVersion, Revision, Sealing, Settled, Timestamp,
+    Cause, Digest, DocKey, Doubt, Filter, PutStamp, PutVersion, Revision, Sealing, Settled, Timestamp,
+    ValueHash,
 };
 
 use crate::{Orders, Row, Seals, StandingOrder, Veil, Verdict, order::short_hash, verdict::FOREVER};
+
+/// So that overlapping orders can't multiply a batch's size without bound.
+const MOST_DOUBTS: usize = 16;
 
 /// What the cluster has of a filing, apart from the put that is judged.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +69,7 @@ impl Orders {
     /// Whether some order matches the put, or might have meant it.
     pub fn concern(&self, row: &Row) -> bool {
         !self.standing.matching(row.fields).is_empty()
-            || self.standing.doubting(row.fields).is_some()
+            || !self.standing.doubting(row.fields).is_empty()
             || (self.standing.is_refilling && self.ended.covering_replayed(row).next().is_some())
     }
 
@@ -84,13 +88,12 @@ impl Orders {
         // One veil hides the put, as in a sweep. A veil for each order would let overlapping rules multiply a batch's size.
         let widest = verdict.veils.into_iter().max_by_key(|veil| (veil.version, Reverse(veil.weight())));
         verdict.veils = Vec::from_iter(widest);
-        if verdict.admits && !is_shown && !orders.iter().any(|it| it.order.is_rule()) {
-            verdict.doubts.extend(self.doubt_unmatched(row, filing, delivery.digest));
+        if verdict.admits && !is_shown && !filing.seals.covers(row.version, || row.fields) {
+            verdict.doubts.extend(self.other_doubts(row, filing, delivery.digest));
         }
-        let is_known =
-            |new: &Doubt| filing.doubts.iter().any(|it| it.cause == new.cause && it.through >= new.through);
-        let widest = verdict.doubts.into_iter().max_by_key(|doubt| doubt.through);
-        verdict.doubts = Vec::from_iter(widest.filter(|it| !is_known(it)));
+        // An open doubt is no reason to drop these, since it may be settled before the put lands.
+        verdict.doubts.sort_by_key(|doubt| Reverse(doubt.through));
+        verdict.doubts.truncate(MOST_DOUBTS);
         verdict.beyond(filing.seals)
     }
 
@@ -117,11 +120,9 @@ impl Orders {
         }
     }
 
-    /// For a put that no rule surely matches.
-    fn doubt_unmatched(&self, row: &Row, filing: Filing, digest: Digest) -> Option<Doubt> {
-        if filing.seals.covers(row.version, || row.fields) {
-            return None;
-        }
+    /// Each other reason for which a put may be sealed. An admin may settle them one at a time.
+    fn other_doubts(&self, row: &Row, filing: Filing, digest: Digest) -> Vec<Doubt> {
+        let mut doubts = Vec::new();
         let was_public = filing.settled.iter().any(|it| it.public == Some(digest));
         let may_hide_it = |veil: &&Veil| {
             veil.may_have_draft(row.version.revision, digest) && (veil.drafts.is_some() || !was_public)
@@ -130,7 +131,7 @@ impl Orders {
             // This covers the put by its stamp, and leaves a later correction.
             let stamp = PutStamp(row.version.stamp.0.saturating_add(1));
             let version = PutVersion { stamp, ..row.version };
-            return Some(row.doubt(
+            doubts.push(row.doubt(
                 Cause::EarlierText,
                 Sealing::Veil(Veil { version, drafts: Some([digest].into()), ..veil.clone() }),
             ));
@@ -140,23 +141,37 @@ impl Orders {
             && filing.seals.vectors_through(false) <= deleted
             && let Some(rule) = self.standing.traced(filing.settled, deleted)
         {
-            return Some(rule.doubt(row.key, row.version));
+            doubts.push(rule.doubt(row.key, row.version));
         }
-        if let Some(rule) = self.standing.doubting(row.fields) {
-            let if_sealed = match filing.is_new_revision(row) {
-                true => Sealing::Delete(FOREVER),
-                false => Sealing::Veil(row.veil_for(rule)),
-            };
-            return Some(row.doubt(Cause::Value(rule.order.id.into()), if_sealed));
+        doubts.extend(self.standing.doubting(row.fields).into_iter().map(|rule| {
+            let cause = Cause::Value(rule.order.id.into());
+            match filing.is_new_revision(row) {
+                true => doubt(row.key, row.version, FOREVER, cause, Sealing::Delete(FOREVER)),
+                false => row.doubt(cause, Sealing::Veil(row.veil_of_own_values(rule))),
+            }
+        }));
+        if self.standing.is_refilling {
+            let is_cleared = |nonce| filing.settled.iter().any(|it| it.nonce == nonce);
+            let ended = self
+                .ended
+                .covering_replayed(row)
+                .filter(|(order, _)| !is_cleared(order.id.clearance(digest)));
+            doubts.extend(ended.map(|(order, matched)| {
+                row.doubt(Cause::EndedSeal(order.id.into()), Sealing::Veil(row.veil(matched)))
+            }));
         }
-        let mut ended = self.standing.is_refilling.then(|| self.ended.covering_replayed(row))?;
-        let is_cleared = |nonce| filing.settled.iter().any(|it| it.nonce == nonce);
-        let (order, matched) = ended.find(|(order, _)| !is_cleared(order.id.clearance(digest)))?;
-        Some(row.doubt(Cause::EndedSeal(order.id.into()), Sealing::Veil(row.veil(matched))))
+        doubts
     }
 }
 
 impl Row<'_> {
+    /// For a rule that none of its values surely meets. A veil with no values would cover its corrections too.
+    fn veil_of_own_values(&self, rule: &StandingOrder) -> Veil {
+        let mut fields = Filter::read_fields(self.fields);
+        fields.retain(|name, _| rule.order.filter.0.iter().any(|(field, _)| field == name));
+        self.veil(ValueHash::all_of(&fields).into_iter().collect())
+    }
+
     fn doubt(&self, cause: Cause, if_sealed: Sealing) -> Doubt {
         doubt(self.key, self.version, self.version.revision, cause, if_sealed)
     }

@@ -123,3 +123,14 @@ fn a_late_copy_of_a_veiled_put_deletes_nothing_during_a_later_seal() {
         assert!(story.split(", ").all(|step| world.play("c", step)), "{story}");
     }
 }
+
+/// A settlement names the doubts that its admin saw, and a put may land just after it.
+#[test]
+fn every_put_and_every_rule_has_a_doubt_of_its_own() {
+    for (story, doubts) in [("put a 1 D, put a 2 D", 2), ("seal d, put a 1 D", 2)] {
+        let mut world = World::default();
+        world.play("old", "seal D");
+        assert!(format!("import old, {story}").split(", ").all(|step| world.play("c", step)));
+        assert_eq!(world.clusters["c"].doubts(DocKey::of("a")).len(), doubts, "{story}");
+    }
+}

@@ -62,11 +62,8 @@ impl Gateway {
             None => (services.views.acknowledged().await?.keyword, None),
         };
         // A seal's dry run must find a filing that an admin may yet call public.
-        let doubted = if past_revisions && !in_doubt && caller == Caller::Operator {
-            Doubted::Listed
-        } else {
-            Doubted::Hidden
-        };
+        let doubted =
+            if past_revisions && caller == Caller::Operator { Doubted::Listed } else { Doubted::Hidden };
         let Page { found, last, .. } =
             match services.list(Listing { filter, past_revisions, in_doubt, doubted, least }, after).await {
                 // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.

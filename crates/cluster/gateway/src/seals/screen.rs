@@ -17,7 +17,9 @@ use tidemark_core::{
     Timestamp, limits::MAX_REVISION, record::Put,
 };
 use tidemark_log::Submission;
-use tidemark_seals::{Delivery, Filing, Orders, Row, Seals, Source, StandingOrders, Verdict};
+use tidemark_seals::{
+    Delivery, ExportedFact, Fact, Filing, Orders, Row, Seals, Source, StandingOrders, Verdict,
+};
 use tidemark_wire::{
     log::Look,
     shard::{ExportPuts, Standing},
@@ -285,7 +287,9 @@ impl Services {
             to.veils.push(veil);
         }
         for doubt in verdict.doubts {
-            to.facts.push(Doubt { id: Some(id.into()), ..doubt }.into());
+            let doubt = Doubt { id: Some(id.into()), ..doubt };
+            listed.push_fact(&ExportedFact::new(Fact::Doubt(doubt.clone()), Some(self.cluster)));
+            to.facts.push(doubt.into());
         }
         to.facts.extend(verdict.traces.into_iter().map(Into::into));
     }
