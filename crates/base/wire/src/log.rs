@@ -161,7 +161,7 @@ pub enum Action {
     NoteLoss(Index, CommitStamp),
     /// Closes the index until the restore's [`StandIn`] is removed.
     BeginRestore(Box<RestoreTerms>),
-    /// See [`tidemark_core::Closure::CatchingUp`].
+    /// Closes the index until its writers have caught up. Only the logs of 0.4.0 have it.
     AwaitWriters,
     /// Interrupts a working index, so that it resumes without these batches, which no log node has.
     GiveUpBatches(BTreeSet<BatchId>),

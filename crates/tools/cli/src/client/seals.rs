@@ -110,7 +110,7 @@ fn note_imported(rules: &[SealRule]) -> &'static str {
     if !rules.iter().any(|rule| rule.imported) {
         return "";
     }
-    "\nAn imported rule only veils what matches. To let it delete for ever, run its `seal … --forever` here."
+    "\nAn imported rule only hides what matches. To let it delete for ever, run its `seal … --forever` here."
 }
 
 pub(super) fn json(value: &impl Serialize) -> String {
