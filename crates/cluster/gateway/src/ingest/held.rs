@@ -68,20 +68,23 @@ pub async fn look_up(
 ) -> Option<Found> {
     let (at, standings) = standings_with_patience(services, index, &puts, least).await?;
     let lifts = services.lifts_for(index, &standings, |(put, _)| (put.key, put.stamp)).await.ok()?;
-    let (mut held, mut to_compare) = (BTreeMap::new(), Vec::new());
+    let (mut held, mut to_compare, mut behind_veils) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (put, now) in standings {
         let stamp = if is_stamped { lifts.stamp(put.key, put.stamp) } else { PutStamp::ZERO };
-        let hides = |veil: &Veil| {
-            (PutVersion { stamp, ..put.version() }) < veil.covers_below()
-                && veil.version < PutVersion::whole(put.revision)
+        let is_behind_veil = |stamp| {
+            let hides = |veil: &Veil| {
+                (PutVersion { stamp, ..put.version() }) < veil.covers_below()
+                    && veil.version < PutVersion::whole(put.revision)
+            };
+            index == Index::Keyword && now.veils.iter().any(hides)
         };
         if now.sealed >= put.revision || now.held[index] > Some(put.revision) {
             held.insert(put.key, Held::Nothing);
         } else if now.held[index] == Some(put.revision) && now.stamps[index] >= stamp {
             to_compare.push(put);
+            behind_veils.extend(is_behind_veil(now.stamps[index]).then_some(put.key));
         } else {
-            let is_hidden = index == Index::Keyword && now.veils.iter().any(hides);
-            held.insert(put.key, if is_hidden { Held::Veil } else { Held::Nothing });
+            held.insert(put.key, if is_behind_veil(stamp) { Held::Veil } else { Held::Nothing });
         }
     }
     if !to_compare.is_empty() {
@@ -90,6 +93,12 @@ pub async fn look_up(
         let to_compare = &to_compare;
         let attempt = |pin| async move { compare(services, &pin, index, to_compare.clone()).await };
         held.extend(services.views.pinned(&wanted, attempt).await.unwrap_or_default());
+    }
+    // A copy of the held row has lost too, if a later put has left only its veil.
+    for key in behind_veils {
+        if let Some(same @ Held::Same) = held.get_mut(&key) {
+            *same = Held::Veil;
+        }
     }
     Some(Found { at, held })
 }

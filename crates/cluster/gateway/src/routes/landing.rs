@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use tidemark_api::{ApiError, ErrorCode, Landing};
 use tidemark_core::{Commit, Index};
-use tidemark_log::{LastCommit, LogClient};
+use tidemark_log::{LastCommit, LogClient, Submission};
+use tokio::time::Instant;
 
-use crate::{gateway::Gateway, ingest::SUBMIT_TIMEOUT, view::Views};
+use crate::{error::from_log, gateway::Gateway, ingest::SUBMIT_TIMEOUT, view::Views};
 
 /// A change does not depend on other indexes. If their voters take longer, its session goes unchecked.
 const SESSION_PATIENCE: Duration = Duration::from_millis(250);
@@ -66,7 +67,13 @@ impl Gateway {
         if self.last_commit().is_some() {
             return Ok(self.clone());
         }
-        let seen = self.services()?.views.pass_within(SUBMIT_TIMEOUT).await?;
+        // A barrier won't do: just after a restart, its commits are from before the numbers jump.
+        let log = &self.services()?.log;
+        let now = log
+            .submit(Index::Keyword, Submission::default(), Instant::now() + SUBMIT_TIMEOUT)
+            .await
+            .map_err(from_log)?;
+        let known_step = log.last_step(Index::Keyword);
         if let Some(harm) = harm.await? {
             return Err(ApiError::invalid(format!(
                 "this call would {harm}, and without `land_within` it may be a late copy of an earlier one. Nothing was \
@@ -74,10 +81,7 @@ impl Gateway {
                  `\"land_within\": 100`"
             )));
         }
-        let last = LastCommit {
-            commit: Commit(seen.newest.keyword.commit.0 + COMMITS_AFTER_CHECK),
-            known_step: seen.terms.numbering.steps.keyword.last(),
-        };
+        let last = LastCommit { commit: Commit(now.commit.0 + COMMITS_AFTER_CHECK), known_step };
         Ok(self.landing_by(Some((Index::Keyword, last))))
     }
 

@@ -548,7 +548,9 @@ async fn a_lost_correction_of_a_moved_vector_is_kept_through_a_second_recovery()
 
 async fn correct(client: &Client, number: u64, of: u64) {
     for index in Index::ALL {
-        write(client, index, put_as(index, number, of)).await.unwrap();
+        let stamp = Some(client.write(index, Vec::new().into()).await.unwrap().commit);
+        let put = vec![put_as(index, number, of)].into();
+        client.write(index, tidemark_api::WriteRequest { stamp, ..put }).await.unwrap();
     }
 }
 

@@ -80,7 +80,7 @@ fn of_batches_that_waited_while_the_log_was_trimmed_only_the_overtaken_are_refus
         cluster.until_healthy(seconds(60)).await.unwrap();
         write(&client, Index::Keyword, put("back", "draft")).await.unwrap();
 
-        let waited = ids.iter().map(|id| write(&client, Index::Keyword, put(id, "draft")));
+        let waited = ids.iter().map(|id| client.write(Index::Keyword, vec![put(id, "draft")].into()));
         let fresh = async {
             for number in 0..40 {
                 let write = write(&client, Index::Keyword, put(&format!("fresh-{number}"), "draft"));

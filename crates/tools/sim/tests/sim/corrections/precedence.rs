@@ -160,3 +160,26 @@ async fn new_revisions_and_their_retries_do_not_wait_for_a_shard_that_lags_by_a_
     assert!(began.elapsed() < seconds(1), "{:?}", began.elapsed());
     assert_eq!(outcome(&client, INDEX, put("a", "other")).await, "superseded");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_held_text_is_reported_if_a_later_put_has_veiled_it() {
+    let (_cluster, client) = loaded(one_shard()).await;
+    let rule = serde_json::from_str(r#"{"filter": {"docket": "sealed"}}"#).unwrap();
+    client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
+    client.write(INDEX, put("a", "held")).await.unwrap();
+    let fields = Fields::from_json(r#"{"docket": "sealed"}"#.into()).ok();
+    let misfiled = vec![Op::put_text("a", Revision(1), "held", fields)].into();
+    client.write(INDEX, stamped(&client, misfiled).await).await.unwrap();
+    assert_eq!(outcome(&client, INDEX, put("a", "held")).await, "superseded");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late draft has won")]
+async fn a_return_to_the_held_text_without_a_stamp_beats_a_draft_that_is_still_on_its_way() {
+    let (_cluster, client) = loaded(one_shard()).await;
+    client.write(INDEX, put("a", "held")).await.unwrap();
+    let draft = stamped(&client, put("a", "draft")).await;
+    assert_eq!(outcome(&client, INDEX, put("a", "held")).await, "saved");
+    client.write(INDEX, draft).await.unwrap();
+    assert_eq!(text_of(&client, "a").await.as_deref(), Some("held"), "the late draft has won");
+}
