@@ -6,7 +6,7 @@
 
 **Cause.** The audit log gave only the error's code as the outcome, and `unavailable` may mean that a change was saved.
 
-**Fix.** Every batch that the log or the gateway's queue refuses for good has the outcome `not saved`.
+**Fix.** A refused request for a rule had the same fault. Every such request, and every batch, that the log or the gateway's queue refuses for good has the outcome `not saved`.
 
 **Test.** `an_import_repeats_no_delete_that_the_log_refused`, and `tests/bugs/fixed/audit_import_lands_refused_copy.py`.
 

@@ -14,7 +14,7 @@ use tidemark_seals::{ExportedFact, Fact};
 
 use self::keeper::Announcement;
 pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, keep_with};
-use crate::error::unavailable;
+use crate::{error::unavailable, ingest::Unsaved};
 
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
 const EVENT_BYTES: usize = 8 << 10;
@@ -117,6 +117,21 @@ impl Audit {
         let result = call.await;
         audit.end(result.as_ref().map_or_else(|error| error.code.to_string(), describe));
         result
+    }
+
+    /// As [`Self::around`], for a change that an import of the log must not repeat if it was refused for good.
+    pub(crate) async fn around_save(
+        self,
+        save: impl Future<Output = Result<(), Unsaved>>,
+    ) -> Result<(), ApiError> {
+        let audit = self.recorded().await?;
+        let result = save.await;
+        audit.end(match result.clone() {
+            Ok(()) => "done".into(),
+            Err(Unsaved::Other(error)) => error.code.to_string(),
+            Err(refusal) => format!("{NOT_SAVED}, as it was refused with {}", ApiError::from(refusal).code),
+        });
+        Ok(result?)
     }
 }
 

@@ -316,8 +316,9 @@ impl Gateway {
             audit.around(gateway.change_orders(change), |()| "done".into()).await?;
             return find().await.map_err(unfinished);
         }
+        let log = gateway.log_for_change()?;
         let audit = Audit::begin("add seal rule", format!("{id} {}", as_json(filter)));
-        audit.around(gateway.change_orders(change), |()| "done".into()).await?;
+        audit.around_save(async { Ok(log.change_orders(change, soon()).await.map(drop)?) }).await?;
         let rule = find().await.map_err(unfinished)?;
         Audit::of_facts(services.cluster, rule.clone().map(Fact::Standing).as_slice()).end("done".into());
         Ok(rule)

@@ -146,6 +146,7 @@ async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_r
     assert_says(&failure, &["NOT in force", r#"{"docket":["sealed"]}"#]);
     new.load(&[in_docket(0, 2, "open"), in_docket(2, 1, "sealed")]).await;
     crate::closure::open(&new).await;
+    crate::refills::settle_as_public(&new, &[2]).await;
     assert_eq!(shown(&new).await, names(0..3));
     let opened = new.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([1]));

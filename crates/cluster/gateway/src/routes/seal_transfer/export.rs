@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealPage, SealQuery};
-use tidemark_core::{Commits, Index};
+use tidemark_core::{Commits, Digest, Index};
 use tidemark_seals::{ExportedFact, ExportedVeil, Fact, OrderId};
 use tidemark_wire::{
     seals::Position,
@@ -182,18 +182,10 @@ async fn add_filings(
     Ok(Position::next(filings.get(PAGE as usize - 1).map(|last| last.key), slots.end))
 }
 
-/// Its open doubts, those that an admin has found public, and the traces of its dockets. The other settlements are about
-/// rows that it may no longer show.
-fn doubts_of(Stocked { doubts, settled, deleted_revision, .. }: &Stocked) -> Vec<Fact> {
-    let open = doubts.iter().filter(|it| {
-        Some(it.through) > *deleted_revision && !settled.iter().any(|end| end.nonce == it.nonce)
-    });
-    let settlements = settled.iter().filter_map(|&it| {
-        match (doubts.iter().any(|doubt| doubt.nonce == it.nonce), it.public) {
-            (true, Some(_)) => Some(Fact::FoundPublic(it)),
-            (false, None) => Some(Fact::Note(it)),
-            (true, None) | (false, Some(_)) => None,
-        }
-    });
-    open.cloned().map(Fact::Doubt).chain(settlements).collect()
+/// An importer takes a finding only for a doubt and a text that it has itself, so one that is out of date does no harm.
+fn doubts_of(Stocked { doubts, settled, .. }: &Stocked) -> Vec<Fact> {
+    let settlements = settled.iter().filter(|it| it.public != Some(Digest::default()));
+    let settlements =
+        settlements.map(|&it| if it.public.is_some() { Fact::FoundPublic(it) } else { Fact::Note(it) });
+    doubts.iter().cloned().map(Fact::Doubt).chain(settlements).collect()
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use tidemark_api::{ApiError, SealImport};
 use tidemark_core::{
-    Commit, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Sealing, limits::MAX_BATCH_OPS,
+    Commit, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Sealing, Settled, limits::MAX_BATCH_OPS,
 };
 use tidemark_log::Submission;
 use tidemark_seals::{Additions, ExportedFact, ExportedVeil, Fact, Kinship, OwnFiling};
@@ -87,6 +87,13 @@ impl Lineage {
             match exported.fact.clone() {
                 Fact::Veil(veil) => veils.push(self.placed(veil.into(), exported, filing)),
                 Fact::ExportedVeil(veil) => veils.push(self.placed(veil, exported, filing)),
+                // A doubt that was settled as sealed there may hide another text here, which that cluster's veil leaves.
+                Fact::Note(settled)
+                    if filing.doubts.iter().all(|it| it.nonce != settled.nonce)
+                        && !filing.settled.contains(&settled) =>
+                {
+                    settlements.push(settled.into())
+                }
                 Fact::FoundPublic(settled) if filing.is_settled_by(settled) => {
                     settlements.push(settled.into())
                 }
@@ -138,7 +145,9 @@ async fn unite(
     for exported in facts {
         match &exported.fact {
             Fact::Standing(_) | Fact::Ended(_) => orders.push(exported),
-            Fact::FoundPublic(settled) => judged.entry(settled.key).or_default().push(exported),
+            Fact::FoundPublic(settled) | Fact::Note(settled @ Settled { public: None, .. }) => {
+                judged.entry(settled.key).or_default().push(exported)
+            }
             Fact::Veil(veil) | Fact::ExportedVeil(ExportedVeil { veil, .. }) => {
                 if veil.rests_on_stamps() || veil.is_of_one_put() {
                     judged.entry(veil.key).or_default().push(exported);
