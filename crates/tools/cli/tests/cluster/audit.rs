@@ -151,6 +151,8 @@ async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_r
     let opened = new.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([1]));
 
+    desk.run(&new, &format!("seals settle {} --sealed", name(0))).await.unwrap();
+    desk.run(&new, "seals caught-up").await.unwrap();
     desk.run(&new, "seal --where docket=sealed --forever").await.unwrap();
     desk.run(&new, "seals import --audit-log log").await.unwrap();
 }
