@@ -248,6 +248,9 @@ while client.call(async |gateway| gateway.finish_sweeps().await).await.unwrap().
         },
     )
     .await;
+    story.cluster.boot(&story.witness);
+    until_closed(&story.client).await;
+    story.cluster.kill(&story.witness);
     story.force_recovery().await;
     let since = story
         .client
