@@ -5,7 +5,6 @@
 
 mod closure;
 mod commit_fault;
-mod doubts;
 mod erasure;
 mod error;
 mod fields;
@@ -25,12 +24,8 @@ mod vector;
 mod waiver;
 mod write;
 
-pub use closure::{Closed, OpenRequest, Refill};
+pub use closure::{Closed, OpenRequest};
 pub use commit_fault::{CommitFault, CommitFaultKind};
-pub use doubts::{
-    DoubtCause, DoubtPage, DoubtQuery, DoubtedFiling, Finding, ListedDoubt, SettleRequest, SettleResponse,
-    Withheld,
-};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState, HoldsToErase};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use fields::{FieldRoles, FieldRolesRequest};

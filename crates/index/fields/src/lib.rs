@@ -11,7 +11,6 @@ mod dictionary;
 mod extents;
 mod field_test;
 mod json;
-mod listing;
 mod matcher;
 mod order;
 mod segment;

@@ -22,7 +22,6 @@ use zerocopy::{
 use crate::{
     column_index::{ColumnIndex, shared, sorted},
     extents::Extents,
-    listing::KeptVerdicts,
     shapes::{Shapes, ShapesDraft},
     sweep::{Codes, Column},
     term,
@@ -68,7 +67,6 @@ pub struct FieldsSegment {
     data: Paged,
     /// By the field's place.
     made: Box<[Made]>,
-    pub(crate) verdicts: KeptVerdicts,
 }
 
 /// What is made of a field when a filter first needs it.
@@ -116,7 +114,6 @@ impl FieldsSegment {
             term_bytes: sections.paged(TERM_BYTES)?,
             data: sections.paged(DATA)?,
             made: entries::<FieldEntry>(&fields).iter().map(|_| Made::default()).collect(),
-            verdicts: KeptVerdicts::default(),
             fields,
         };
         let last = entries::<FieldEntry>(&segment.fields).last().copied().unwrap_or_default();

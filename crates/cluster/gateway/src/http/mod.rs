@@ -4,6 +4,7 @@ mod access;
 mod body;
 mod connection;
 mod console;
+mod dating;
 mod erasure;
 mod fields;
 mod lost_batches;

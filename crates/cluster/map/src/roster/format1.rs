@@ -88,7 +88,6 @@ impl From<History> for super::History {
             changes_from,
             checksum,
             ring: Default::default(),
-            left_out: Default::default(),
         }
     }
 }

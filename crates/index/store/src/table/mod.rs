@@ -8,7 +8,6 @@
 //! queues may still have its ordinal. That does no harm: the new document's versions are born after all of them.
 
 mod document;
-mod doubts;
 mod entry;
 mod key_map;
 pub mod packed;
@@ -16,7 +15,6 @@ mod removals;
 mod tombstone;
 mod unusual;
 mod varints;
-mod vector_marks;
 mod veils;
 mod version;
 

@@ -126,7 +126,7 @@ fn write_wide(row: &[f32], out: &mut [u8]) -> f32 {
 }
 
 /// A document's content, read in place.
-pub(crate) struct Document<'a> {
+pub(super) struct Document<'a> {
     dims: usize,
     form: Form,
     scales: &'a [F32],

@@ -2,7 +2,6 @@
 
 mod audit_log;
 pub mod check;
-mod doubts;
 pub mod erase;
 pub mod fields;
 mod filter;
