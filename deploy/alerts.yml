@@ -116,6 +116,11 @@ groups:
         for: 1m
         annotations:
           summary: No running log node has some of the {{ $labels.index }} index's puts. Run tidemark admin lost-batches.
+      - alert: TidemarkDoubts
+        expr: max(tidemark_doubts) > 0
+        for: 5m
+        annotations:
+          summary: Some filings are withheld until an admin says whether they are sealed. Run `tidemark seals doubts`.
       - alert: TidemarkBackupNotFollowing
         expr: max by (backup) (tidemark_backup_lag_commits) > 1000
         for: 1m

@@ -7,7 +7,6 @@ Follow them soon: most earlier leads were real. For the open bugs of seals, star
 
 ## Seals and erasure
 
-- `erase` may not end a hold that was placed between a correction's text and its new vectors (`find_veiled`), so the draft's vectors stay.
 - Seals that are imported before a restore stay `Unswept` (`unite_ended`), so a lossy restore may veil nothing for them. One try gave no verdict, as its control failed too.
 - An import sends lifts first and rules last, so a rule that was lifted and made again does not stand in between, or after an interruption.
 - A follower may keep a `Withdrawn` end that the cluster has replaced with a swept one (`SavedOrders::follow`).
@@ -23,8 +22,8 @@ Follow them soon: most earlier leads were real. For the open bugs of seals, star
 
 - A key is checked only at a request's head, so a body that arrives after its revocation is saved.
 - A `write:keyword` key can list ids by any filter, through a seal's `documents`.
-- A search key can tell that a public filing had a veiled draft, since its vector is given only without `at`.
 - A log file that ends in a torn line may be appended to with no line break.
+- A late copy whose caller has hung up may be audited as `unknown`, whatever its `land_within`.
 - Seen once: deletes got 503 after a FIFO that was given as `--log-file` was made anew.
 - An S3 store that takes `If-Match` and ignores it is not detected.
 - A nightly `backup follow --once` may add a whole copy of all deletes each time (`copy_tombstones`).
@@ -33,7 +32,7 @@ Follow them soon: most earlier leads were real. For the open bugs of seals, star
 
 - After old disks on most voters, a shard may hand over a lost draft whose stamp is above its correction's.
 - A shard that followed a lost recovery may not make the cluster close.
-- With 4,096 writers, a recovery's stand-in may make an index refuse every write.
+- `open` may not wait for a shard that is down, if it joined only in the lost commits.
 - A paused gateway may store a batch only on log nodes that already show as `drained`.
 - A child with a stale map may offer a basis after a recovery that forgets its split, and block the running parent. Two runs switched after about a minute with a parent up.
 - A child on a full disk can't write `store/served`, so its split may stay in `retiring`.
@@ -59,17 +58,17 @@ Follow them soon: most earlier leads were real. For the open bugs of seals, star
 ## Clients and import
 
 - `--follow` and `--bookmark` may print "0 new filings" for a stalled index, with no staleness.
-- Python's `seal(through=N)` returns nothing when nothing matches, where the command fails.
 - `seals rules --json` may [name a field twice](bugs/receipt-drops-a-condition.md). It does not for the two ends of a range.
 - Seen: import does not retry its first call for the status, whatever `--patience` is.
-- Seen: after a put in doubt, import advises running it again to resume, which fails alike.
 - The CourtListener command in the docs omits some columns of text, so an opinion may be imported empty.
-- Seen in dry runs: footnote marks such as `3, 4` become words, and a picked list of two numbers is refused.
-- Seen once: `.GZ` stays in an id, gzip that is padded with zeros is called damaged, and `--ignore html` does nothing beside `--text-column 'html|plain'`.
+- Seen in a dry run: a picked list of two numbers is refused.
+- Seen once: gzip that is padded with zeros is called damaged.
 
 ## Not measured or tested
 
 - The cost of an erasure that drops all garbage, of reading puts back for `"wait": "searchable"`, and of look-ups past 512 MiB of tombstones' filters.
+- The cost of the look-up that every keyword batch makes once a cluster has had a seal by filter, and of the further round to the shards for a request with `at` or a cursor.
+- That a shard counts the puts that wait in the log against its room. Real Hudi, Iceberg and Paimon files without their logs.
 - The bound on parked searches at 2 million filings. It was tried at 300,000.
 - Pages of passages outside the Supreme Court's reports.
 - The same bits on other processors, short memory, and faults on partitions of over 1.7 million rows.

@@ -1,5 +1,7 @@
 # The leader keeps apart two puts whose order is in doubt
 
+This design has been [replaced](bugs/order-from-timing.md).
+
 ## The problem
 With [dating by the voters](dating-by-voters.md), writers that send no `stamp` were less protected than in 0.3.0.
 

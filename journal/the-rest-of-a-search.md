@@ -66,7 +66,7 @@ gateway that had once gone wide stayed there. They are now 85%, and 1.4 times th
 On a machine with four times more work than cores, the allocator and the runtimes together saved a gateway nothing at 800 searches a second (550 and 608 against 558 and 608), and the shards' task threads 23 and 16%.
 Medians were 84 and 24 ms against 58 and 22. A third pair missed its searches on both sides. Under writes alone the gateway took 6% less and the log nodes 3%, once.
 
-**The price.** Sockets stay with the narrow runtime, because [dating a request](../crates/cluster/gateway/src/http/dating.rs) rests on one queue of the kernel's reports. So on the wide runtime each packet wakes two
+**The price.** Sockets stay with the narrow runtime, because dating a request, [since deleted](bugs/order-from-timing.md), rested on one queue of the kernel's reports. So on the wide runtime each packet wakes two
 threads, and a gateway takes about a tenth more CPU than it did. Waking time includes waiting for a core, so nodes on a crowded machine go wide early. That is on purpose: there, a single thread saturated at a quarter of a core.
 A task that runs for long without yielding holds up its node's others. It mostly did before, since tokio's spare workers do not look at the sockets while the worker that last did is busy.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The leader checks such a look, and each of a sweep's, in an empty write before anything is announced.
 
-One case stays open. A correction lands between that check and the delete, the outcome is never logged, and the log is imported. In 0.4.0 that race deleted the correction at once. [The design](../seals-without-guesses.md#imports) ends it.
+One case stays open. A correction lands between that check and the delete, the outcome is never logged, and the log is imported. In 0.4.0 that race deleted the correction at once. [The design](../seals-without-guesses.md#the-other-parts) ends it.
 
 **Test.** `no_delete_is_announced_for_a_put_that_a_confirmed_revision_has_replaced`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The writer sent its deletes alone only after a 429 or 503.
 
-**Fix.** It does so after this refusal too.
+**Fix.** The refusal is gone. Such a put is saved and withheld, and the writer raises `Withheld` once it has saved the rest.
 
 **Test.** `test_a_put_in_doubt_holds_up_no_delete`.
 

@@ -77,7 +77,6 @@ def test_a_call_whose_answer_is_lost_is_not_reported_as_refused(url, monkeypatch
     assert (lost[0].is_success, is_refused) == (True, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="POST /v1/fields takes no `land_within`")
 def test_a_late_copy_undoes_no_change_of_roles(url, monkeypatch):
     send, sent = httpx.Client.send, []
     monkeypatch.setattr(httpx.Client, "send", lambda http, it: sent.append(it) or send(http, it))

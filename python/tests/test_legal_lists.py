@@ -79,6 +79,17 @@ def test_a_chain_has_what_a_change_of_roles_makes_match(url, client):
 SORTED = {"sort": {"n": "asc"}}
 
 
+def test_a_filing_that_is_listed_again_folds_no_new_one(url, client):
+    case = filing("gideon", citation=["372 U.S. 335", "83 S. Ct. 792"], n=-1)
+    load(url, [case, *(filing(f"old-{n}", "83 S. Ct. 792", n=n, docket=n) for n in range(12))])
+    since = client.search("372 U.S. 335").at
+    new = [filing(f"new-{n}", "372 U.S. 335", n=20 + n, docket=n % 10) for n in range(12)]
+    load(url, [case | {"revision": 2}, *new])
+    pages = client.pages("372 U.S. 335", ranking="legal", since=since, collapse="docket", limit=3, **SORTED)
+    listed = [hit.id for page in pages for hit in page.hits]
+    assert listed == ["gideon", "old-10", "old-11", *(f"new-{n}" for n in range(10))]
+
+
 @pytest.mark.parametrize(
     ("volume", "order"),
     [(301, SORTED), (302, SORTED | {"collapse": "docket"}), (303, SORTED | {"since": "0.0.0"})],

@@ -4,9 +4,16 @@ from tidemark import TidemarkError
 from tidemark._calls import Calls
 
 
-def erasure(number, began, phase, state="erased", doubted_holds=()):
+def erasure(number, began, phase, state="erased", doubted_holds=(), spared=()):
     nodes, holds = [{"state": state}], [{"id": id} for id in doubted_holds]
-    return {"number": number, "began": began, "phase": phase, "nodes": nodes, "doubted_holds": holds}
+    return {
+        "number": number,
+        "began": began,
+        "phase": phase,
+        "nodes": nodes,
+        "doubted_holds": holds,
+        "spared": spared,
+    }
 
 
 def wait_through(*answers):
@@ -42,3 +49,8 @@ def test_a_wait_goes_on_until_each_node_is_clean_or_away():
 def test_a_wait_fails_and_names_the_holds_that_keep_an_old_codebook():
     with pytest.raises(TidemarkError, match="a-matter"):
         wait_through((2, "noon", "finished", "waiting", ["a-matter"]))
+
+
+def test_a_wait_fails_and_names_the_filings_whose_vectors_were_spared():
+    with pytest.raises(TidemarkError, match="a-motion"):
+        wait_through((2, "noon", "finished", "erased", [], ["a-motion"]))

@@ -1,7 +1,7 @@
 import pytest
 from conftest import running_cluster
 
-from tidemark import ApiError, Client, Delete, Put, TidemarkError
+from tidemark import ApiError, Client, Delete, Put, TidemarkError, Withheld
 
 
 @pytest.fixture(scope="module")
@@ -48,12 +48,12 @@ def test_a_seal_without_an_extent_is_refused(client):
         client.seal({"docket": "three"}, through=None)
 
 
-def test_a_writer_names_a_put_that_a_rule_may_mean_and_saves_none_of_its_batch(client):
+def test_a_writer_names_a_put_that_a_rule_may_mean_and_saves_the_rest(client):
     client.seal({"docket": "24-cv-7"}, through="forever")
     doubtful, public = (Put(id, 1, text="x", fields={"docket": id}) for id in ("24-CV-7", "24-cv-8"))
-    with pytest.raises(ApiError, match='"24-CV-7"'):
+    with pytest.raises(Withheld, match="24-CV-7"):
         client.writer("keyword").write([doubtful, public])
-    assert readable(client, doubtful.id, public.id) == []
+    assert readable(client, doubtful.id, public.id) == [public.id]
 
 
 def test_a_put_in_doubt_holds_up_no_delete(client):
@@ -61,8 +61,29 @@ def test_a_put_in_doubt_holds_up_no_delete(client):
     writer.write(Put(id, 1, text="x") for id in ids)
     client.seal({"docket": "24-cv-70"}, through="forever")
     doubtful = Put("24-CV-70", 1, text="x", fields={"docket": "24-CV-70"})
-    for ops in ([Delete(ids[0], 1), doubtful], [Delete(ids[1], 1)]):
-        with pytest.raises(ApiError, match="values_in_doubt"):
-            writer.write(ops)
+    with pytest.raises(Withheld):
+        writer.write([Delete(ids[0], 1), doubtful])
+    writer.write([Delete(ids[1], 1)])
     assert readable(client, *ids) == []
-    assert writer.discard() == [doubtful]
+    assert writer.discard() == []
+
+
+def test_an_admin_settles_the_withheld_filings_that_have_not_changed(client):
+    client.seal({"docket": "24-cv-700"}, through="forever")
+    ids = ["public", "sealed", "changed"]
+
+    def withhold(ids, revision):
+        with pytest.raises(Withheld) as raised:
+            client.write(
+                "keyword", [Put(id, revision, text="x", fields={"docket": "24-CV-700"}) for id in ids]
+            )
+        assert {(put.id, put.cause) for put in raised.value.puts} == {(id, "value") for id in ids}
+
+    withhold(ids, 1)
+    listed = {filing["id"]: filing for filing in client.doubts()}
+    withhold(["changed"], 2)
+    client.settle([listed["sealed"]], "sealed")
+    with pytest.raises(TidemarkError, match=r"not settled: \['changed'\]"):
+        client.settle([listed["public"], listed["changed"]], "public")
+    assert readable(client, *ids) == ["public"]
+    assert [filing["id"] for filing in client.doubts() if filing["id"] in ids] == ["changed"]

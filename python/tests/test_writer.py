@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import tidemark
-from tidemark import ApiError, Client, Delete, NotSaved, Put, Unreachable
+from tidemark import ApiError, Client, Delete, NotSaved, Put, TidemarkError, Unreachable
 
 NOON = datetime(2027, 1, 5, 12, tzinfo=UTC)
 CODES = {400: "invalid_request", 429: "index_lagging", 503: "unavailable"}
@@ -43,6 +43,7 @@ class Gateway(BaseHTTPRequestHandler):
             "commit": commit,
             "commit_time": self.server.commit_time.isoformat(),
             "session": f"{commit}.0.0",
+            "withheld": [op | {"cause": "value"} for op in batch["ops"] if op.get("text") == "doubtful"],
         }
         self.send_response(status)
         self.end_headers()
@@ -291,3 +292,26 @@ def test_a_call_with_a_bad_watermark_keeps_its_ops(gateway):
         writer.write([Delete("a", 1)], complete_through=NOON.replace(tzinfo=None))
     writer.write(complete_through=NOON)
     assert gateway.seen == [(200, ["a"], True)]
+
+
+def test_withheld_puts_are_raised_once_all_is_saved(gateway, monkeypatch):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    writer, ops = gateway.client.writer("keyword", "w"), [put("a", "doubtful"), put("b")]
+    with pytest.raises(TidemarkError, match="withheld") as raised:
+        writer.write(ops, complete_through=NOON)
+    assert raised.value.puts == [tidemark.WithheldPut("a", 1, "value")]
+    writer.write()
+    assert gateway.seen == [(200, ["a"], False), (200, ["b"], True)]
+    with pytest.raises(tidemark.Withheld):
+        gateway.client.write("keyword", ops)
+
+
+def test_neither_an_error_nor_discard_loses_the_report_of_a_withheld_put(gateway, monkeypatch, caplog):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    writer, gateway.script = gateway.client.writer("keyword"), [200, 400]
+    with pytest.raises(ApiError):
+        writer.write([put("a", "doubtful"), put("b")])
+    assert "withheld" in caplog.text
+    assert writer.discard() == [put("b")]
+    with pytest.raises(tidemark.Withheld):
+        writer.write()

@@ -73,6 +73,8 @@ class View:
         present = wanted & (self.lowest > self.deleted)
         texts = self.states["keyword"].versions
         sure = present & (self.lowest > self.seals.may) & (texts > self.seals.may_veil)
+        for index in INDEXES[1:]:
+            sure &= ~self.seals.may_seal_vectors(index, self.states[index])
         possible = (
             present & (self.lowest > self.seals.must) & (texts > self.seals.must_veil) & ~self.seals.ruled
         )

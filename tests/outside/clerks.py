@@ -89,19 +89,22 @@ class Story:
     def send(self, index: str, change: Change, is_stored: bool = True, is_copy: bool = False) -> None:
         run = self.run
         if (index, change) not in self.stamps:
-            self.stamps[index, change] = run.stamp(index) if self.is_stamped else {}
+            corrects = any((to, sent.put) == (index, change.put) for to, sent in self.stamps)
+            self.stamps[index, change] = run.stamp(index) if self.is_stamped or corrects else {}
         stamp = self.stamps[index, change]
         body = {"ops": run.pool.ops(index, [change])} | stamp
         body |= {"wait": "searchable"} if random.random() < 0.3 else {}
-        summary = {"changes": [change] if is_stored else [], "is_copy": is_copy} | stamp
+        summary = {
+            "changes": [change] if is_stored else [],
+            "is_copy": is_copy,
+            "waits": "wait" in body,
+        } | stamp
         notes = {} if is_stored else {"veils": [change]}
         run.write(index, body, summary, **notes)
-        # Requests without stamps count as simultaneous within 20 ms.
-        time.sleep(0.03)
 
     def send_late_copies(self) -> None:
-        """As a proxy might. Without stamps they would be new puts, so none is sent."""
-        for index, change in random.sample(list(self.stamps), 3) if self.is_stamped else ():
+        """As a proxy might, each with the stamp that it first had, if any."""
+        for index, change in random.sample(list(self.stamps), 3):
             self.send(index, change, is_copy=True)
             self.run.read(index, [self.doc], {"session": self.run.saved}, after_copy=True)
         self.look()
@@ -144,7 +147,11 @@ class Story:
             run.repeat(old, **notes)
             run.reopen(old)
             for index, commit in numbers(old["answer"]["session"]).items():
-                run.read(index, [self.doc], {"at": commit}, key=random.choice([None, *run.analyst_keys]))
+                # Without the correction in its session, a read may still hide the vectors that it uses.
+                texts = {} if index == "keyword" else {"session": f"{numbers(run.saved)['keyword']}.0.0"}
+                run.read(
+                    index, [self.doc], {"at": commit, **texts}, key=random.choice([None, *run.analyst_keys])
+                )
         run.get(self.doc, run.saved)
         run.read(random.choice(INDEXES), [self.doc], {"session": run.saved})
         run.search(self.query() | {"session": run.saved})

@@ -61,7 +61,8 @@ class Erasures:
                         is_public = doc >= len(sealed) or (
                             change.put > sealed[doc] and change.version > veiled[doc]
                         )
-                        (kept if is_late or is_public else put).update((str(doc), f"{doc} {change.version}"))
+                        may_stay = is_late or is_public or self.model.settled_at.get(doc, 0) > began
+                        (kept if may_stay else put).update((str(doc), f"{doc} {change.version}"))
         return put - kept
 
     def traces(self, path: Path) -> Iterator[Verdict]:

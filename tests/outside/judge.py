@@ -116,7 +116,7 @@ class Judge:
             yield from self.staleness.of_commits(record)
             if kind not in ("write", "stamp"):
                 yield from self.answer(record, Seals(self.model, record))
-            elif "superseded" in record["answer"]:
+            elif kind == "write":
                 yield from reads.superseded(self.model, record)
 
     def answer(self, record: Json, seals: Seals) -> Iterator[Verdict]:
@@ -233,6 +233,9 @@ class Judge:
             seals = Seals(self.model, record)
             may_be_deleted = min(state.held[doc] for state in states.values()) <= seals.may[doc]
             yield "full.found", may_be_deleted or states["keyword"].versions[doc] <= seals.may_veil[doc], doc
+            return
+        if status == 409 and error.get("code") == "needs_stamp" and record["kind"] == "write":
+            yield from reads.needs_stamp(self.model, record)
             return
         proper = error.get("code") in REFUSALS.get(status, ()) and (status != 429 or record["retry_after"])
         yield "errors.code", proper and (error["code"] != "too_stale" or "stages" in error), error

@@ -24,6 +24,8 @@ Verdict = tuple[str, Json, object]
 FOREVER = 2**31 - 1
 CHECKPOINT_CHANGES = 20_000
 RETENTION_SECONDS = 60
+# A session can take a search this many commits past those that every partition can serve.
+COMMITS_AHEAD = 6
 
 
 def seconds(timestamp: str) -> float:
@@ -128,6 +130,12 @@ def reported(record: Json) -> dict[str, Json]:
     )
 
 
+def withheld_by_rules(record: Json) -> set[int]:
+    is_saved = record["kind"] == "write" and record["status"] == 200
+    puts = record["answer"].get("withheld", []) if is_saved else []
+    return {number(put["id"]) for put in puts if put["cause"] == "rule"}
+
+
 def gather(records: list[Json]) -> list[Batch]:
     """Every batch that may have been saved."""
     batches: dict[int, Batch] = {}
@@ -139,6 +147,10 @@ def gather(records: list[Json]) -> list[Batch]:
             if status == 200:
                 batch.acknowledged, batch.commit = record["end"], record["answer"]["commit"]
                 batch.commit_time = seconds(record["answer"]["commit_time"])
+                # A rule veils the put that it withholds, so that is not stored.
+                unstored = withheld_by_rules(record)
+                stored = [it for it in batch.request["changes"] if not (it[1] and it[0] in unstored)]
+                batch.request = batch.request | {"changes": stored}
             else:
                 batch.in_doubt = True
     return list(batches.values())
@@ -187,6 +199,11 @@ class Model:
                     (record["end"], max(stage["commit"], stage.get("deletes_through", 0)))
                 )
         self.seen = {index: Sightings(sightings[index]) for index in INDEXES}
+        searches = [record for record in records if record["kind"] == "search" and record["status"] == 200]
+        self.readable = {
+            index: Sightings((r["end"], reported(r)[index]["commit"] - COMMITS_AHEAD) for r in searches)
+            for index in INDEXES
+        }
         batches = gather(records)
         named = [doc for record in records for doc in record.get("docs", [record.get("doc", 0)])]
         named += [number(id_) for record in records for id_ in record["request"].get("ids", [])]
@@ -202,6 +219,7 @@ class Model:
         self.ruled_at = np.full(self.documents, math.inf)
         self.sweepable_at = np.full(self.documents, math.inf)
         self.swept_through = np.zeros(self.documents, np.int32)
+        self.settled_at: dict[int, float] = {}
         for batch in self.deletes_by_filters(records):
             batches.append(batch)
             self.batches["keyword"].append(batch)
@@ -235,6 +253,20 @@ class Model:
     def deletes_by_filters(self, records: list[Json]) -> Iterator[Batch]:
         """A seal by filter deletes a filing that matches once both exist, at a commit that nobody is told."""
         first = {key: times["keyword"] for key, times in self.first.items()}
+        settled_by: dict[int, float] = {}
+        for record in records:
+            # A withheld filing is hidden at once, and deleted by the time that the driver has settled it.
+            for doc in withheld_by_rules(record):
+                first = {key: times.copy() for key, times in first.items()}
+                # An attempt whose answer was lost may have raised the doubt.
+                sent = min(it["start"] for it in records if it.get("batch") == record["batch"])
+                for key, at in ("sent", sent), ("acknowledged", record["end"]), ("commit", 0):
+                    first[key][doc] = min(first[key][doc], at)
+                settled_by.setdefault(doc, math.inf)
+                self.settled_at.setdefault(doc, math.inf)
+            if "settles" in record and record["status"] == 200:
+                doc = number(record["settles"])
+                settled_by[doc], self.settled_at[doc] = record["answer"]["commit"], record["end"]
         for seal, made in sweeps(records, "docs"):
             through = seal["request"].get("through", FOREVER)
             later = (reported(record).get("keyword", {}) for record in records if record["start"] > made)
@@ -252,7 +284,7 @@ class Model:
                     sent=both_sent,
                     in_doubt=True,
                     acknowledged=max(made, first["acknowledged"][doc]),
-                    commit=max(swept_by, first["commit"][doc]),
+                    commit=max(swept_by, first["commit"][doc], settled_by.get(doc, 0)),
                 )
 
     def is_unknown(self, index: str, commit: int) -> bool:
@@ -289,6 +321,16 @@ class Seals:
         self.may_veil = model.veils["sent"].through(record["end"]).versions
         self.ruled = model.ruled_at < record["start"]
         self.may_be_swept = model.sweepable_at < record["end"]
+        self.model, self.record = model, record
+
+    def may_seal_vectors(self, index: str, state: State) -> Flags:
+        """The documents whose vectors in this state may be a veiled draft's, and replaced since."""
+        newest = self.model.received[index].through(self.record["end"])
+        return np.asarray((state.versions <= self.may_veil) & (state.versions < newest.versions))
+
+    def must_seal_vectors(self, index: str, doc: int, version: int) -> bool:
+        readable = self.model.readable[index].highest_by(self.record["start"])
+        return bool(self.must_veil[doc] >= version < self.model.saved[index].through(readable).versions[doc])
 
     def shown(self, doc: int, hit: Json) -> Iterator[Verdict]:
         yield "sealed.shown", min(hit["revisions"].values()) > self.must[doc], (doc, hit["revisions"])
@@ -297,7 +339,14 @@ class Seals:
             yield "veiled.shown", version_of(hit) > self.must_veil[doc], hit
 
     def may_cover(self, doc: int, hit: Json) -> bool:
-        return bool(min(hit["revisions"].values()) <= self.may[doc] or version_of(hit) <= self.may_veil[doc])
+        if min(hit["revisions"].values()) <= self.may[doc] or version_of(hit) <= self.may_veil[doc]:
+            return True
+        return any(
+            self.may_veil[doc] >= hit["revisions"][index] * DRAFTS
+            and self.may_seal_vectors(index, self.model.saved[index].through(stage["commit"]))[doc]
+            for index, stage in reported(self.record).items()
+            if index != "keyword"
+        )
 
     def surely_public(self, keyword: State) -> Flags:
         """The documents with no delete at all, and no veil over the text that this state has."""

@@ -17,8 +17,8 @@ def possibly_new(model: Model, index: str, since: int, commit: int, state: State
             return False
         if not batch.in_doubt:
             return since < batch.commit <= commit
-        # An unanswered attempt may land at any later time, but with a stamp it loses to its own retry.
-        return batch.after < commit and (since < batch.commit or "stamp" not in batch.request)
+        # An unanswered attempt may land at any later time, but it loses to its own retry.
+        return batch.after < commit and since < batch.commit
 
     return put_by(list(filter(may_have_won, model.batches[index])), state)
 

@@ -209,6 +209,7 @@ LIES: dict[str, Lie] = {
     "stamps.hit": in_hits(first_draft_wins),
     "stamps.read": read_drafts("final", lambda draft: draft and draft - 1),
     "stamps.late_copy": read_drafts("after_copy", lambda draft: draft and 0),
+    "stamps.needed": lambda record: record["status"] == 409 and record["request"].update(stamp=1),
     "stamps.superseded": lambda record: record["answer"]["superseded"].clear(),
     "veiled.shown": as_before("repeats"),
     "veiled.receipt": as_before("cites"),

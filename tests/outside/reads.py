@@ -38,33 +38,48 @@ def read(model: Model, record: Json, state: State, seals: Seals) -> Iterator[Ver
 
 
 def veiling(model: Model, record: Json, doc: int, state: State, seals: Seals) -> tuple[bool, bool]:
-    """Whether a veil must keep the content back, and whether it may. Vectors go by the text of their time."""
+    """Whether a veil must keep the content back, and whether it may."""
     index, request = record["index"], record["request"]
     if not seals.may_veil[doc]:
         return False, False
     if index == "keyword":
         return state.versions[doc] <= seals.must_veil[doc], state.versions[doc] <= seals.may_veil[doc]
-    latest = (
-        min(record["end"], model.seen[index].first_seen(request["at"] + 1))
-        if "at" in request
-        else record["end"]
-    )
-    newest_text = model.received["keyword"].through(latest).versions[doc]
+    newest_text = model.received["keyword"].through(record["end"]).versions[doc]
     oldest_text = (
         model.saved["keyword"].through(numbers(request.get("session", "0.0.0"))["keyword"]).versions[doc]
     )
     vectors = state.puts[doc] * DRAFTS
-    return max(vectors, newest_text) <= seals.must_veil[doc], max(vectors, oldest_text) <= seals.may_veil[doc]
+    return (
+        max(vectors, newest_text) <= seals.must_veil[doc]
+        or seals.must_seal_vectors(index, doc, state.versions[doc]),
+        max(vectors, oldest_text) <= seals.may_veil[doc] or seals.may_seal_vectors(index, state)[doc],
+    )
 
 
 def superseded(model: Model, record: Json) -> Iterator[Verdict]:
-    """Judges only a clerk's stamped batch, which has one put of a filing that nobody else writes."""
-    if not record["request"].keys() >= {"is_copy", "stamp"} or "veils" in record:
+    """Judges only a clerk's batch, which has one put of a filing that nobody else writes."""
+    request, answer = record["request"], record["answer"]
+    if "is_copy" not in request or "veils" in record or answer.get("unchecked"):
         return
-    change = Change(*record["request"]["changes"][0])
-    state = model.saved[record["index"]].through(record["answer"]["commit"])
+    change = Change(*request["changes"][0])
+    held = model.saved[record["index"]].through(answer["commit"]).versions[change.doc]
     seals = Seals(model, record)
-    has_lost = state.versions[change.doc] > change.version
-    if has_lost or (change.put > seals.may[change.doc] and change.version > seals.may_veil[change.doc]):
-        listed = record["answer"]["superseded"]
+    has_lost = held > change.version
+    may_be_deleted = change.put <= seals.may[change.doc]
+    # Only a batch that waits need hear of a higher revision or a delete.
+    if not request["waits"] and (held // DRAFTS > change.put or may_be_deleted):
+        return
+    if has_lost or not (may_be_deleted or change.version <= seals.may_veil[change.doc]):
+        listed = answer.get("superseded", [])
         yield "stamps.superseded", listed == ([name(change.doc)] if has_lost else []), (change, listed)
+
+
+def needs_stamp(model: Model, record: Json) -> Iterator[Verdict]:
+    """Only a late copy of a draft without a stamp may be refused, once that draft has been corrected."""
+    request = record["request"]
+    passed = request.get("is_copy", False) and "stamp" not in request
+    if passed:
+        change = Change(*request["changes"][0])
+        sent = (Change(*row) for batch in model.batches[record["index"]] for row in batch.request["changes"])
+        passed = any(other[:2] == change[:2] and other.draft != change.draft for other in sent)
+    yield "stamps.needed", passed, record["answer"]

@@ -1,7 +1,7 @@
 """Client for the Tidemark search cluster. `Client` blocks; `AsyncClient` is the same for asyncio."""
 
 from ._async import AsyncClient, AsyncWriter
-from ._errors import ApiError, NotSaved, TidemarkError, TooStale, Unreachable
+from ._errors import ApiError, NotSaved, TidemarkError, TooStale, Unreachable, Withheld
 from ._requests import Delete, Op, Put, Query
 from ._results import (
     Document,
@@ -15,6 +15,7 @@ from ._results import (
     SearchWarning,
     Snippet,
     Stage,
+    WithheldPut,
 )
 from ._session import Commits, Index
 from ._sync import Client, Writer
@@ -45,5 +46,7 @@ __all__ = [
     "TidemarkError",
     "TooStale",
     "Unreachable",
+    "Withheld",
+    "WithheldPut",
     "Writer",
 ]

@@ -50,6 +50,8 @@ class AsyncClient(BaseClient[AsyncConnections]):
     seal = _awaited(Calls.seal)
     seal_rules = _awaited(Calls.seal_rules)
     lift_seal_rule = _awaited(Calls.lift_seal_rule)
+    doubts = _awaited(Calls.doubts)
+    settle = _awaited(Calls.settle)
     holds_to_erase = _awaited(Calls.holds_to_erase)
     erase = _awaited(Calls.erase)
     erasure = _awaited(Calls.erasure)

@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 import httpx
 
 from ._connections import Outcome
-from ._errors import ApiError, TidemarkError, TooStale, Unreachable
+from ._errors import ApiError, TidemarkError, TooStale, Unreachable, Withheld
 from ._landing import Landing
 from ._requests import Op, Put, Query, encode, encode_op, encode_write, several
 from ._results import Document, Held, Hold, Json, OpenedReceipt, Page, Saved
@@ -37,6 +37,8 @@ SEARCH_GRACE_SECONDS = 1.0
 READ_SECONDS = 11.0
 # A healthy gateway saves a write in a fraction of this. After it, another gateway is the better chance.
 SAVE_SECONDS = 4.0
+# A gateway's limit on the filings of one settlement.
+SETTLED_AT_ONCE = 200
 
 
 def path_part(text: str) -> str:
@@ -88,6 +90,7 @@ class Calls:
         *,
         seconds: float = ANSWER_SECONDS,
         reads: bool = False,
+        writes: bool = False,
         repeatable: bool = True,
     ) -> Call[Json]:
         def attempt(url: str, limit: float) -> Call[Json]:
@@ -95,7 +98,7 @@ class Calls:
 
         seconds_if_others = READ_SECONDS if reads or method == "GET" else seconds
         return self._fail_over(
-            attempt, seconds, seconds_if_others, repeatable=repeatable, is_write=method == "DELETE"
+            attempt, seconds, seconds_if_others, repeatable=repeatable, is_write=writes or method == "DELETE"
         )
 
     def _change(self, index: Index, method: str, path: str, body: Json | None = None) -> Call[Json]:
@@ -191,7 +194,10 @@ class Calls:
         encoded = [encode_op(op) for op in ops]
         has_puts = any(isinstance(op, Put) for op in ops)
         stamp = (yield from self.take_stamp(index, given)) if has_puts else None
-        return (yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait))
+        saved = yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait)
+        if saved.withheld:
+            raise Withheld(list(saved.withheld))
+        return saved
 
     def take_stamp(self, index: Index, given: float) -> Call[int]:
         """A stamp for puts that the caller gave at that time, by the monotonic clock."""
@@ -356,6 +362,31 @@ class Calls:
         """Stops a rule from sealing later filings. What it has sealed stays sealed."""
         yield from self._change("keyword", "DELETE", f"/v1/seal-rules/{path_part(id)}")
 
+    def doubts(self) -> Call[list[Json]]:
+        """The filings that are withheld until an admin settles them, each with its `id` and `doubts`."""
+        filings: list[Json] = []
+        after = ""
+        while True:
+            page = yield from self.send("GET", f"/v1/doubts{after}")
+            filings += page["filings"]
+            if page["cursor"] is None:
+                return filings
+            after = f"?cursor={path_part(page['cursor'])}"
+
+    def settle(self, filings: Iterable[Json], finding: Literal["public", "sealed"]) -> Call[None]:
+        """Settles filings as `doubts` listed them. It leaves any that have changed since, and then raises."""
+        filings = list(filings)
+        changed: set[str] = set()
+        for start in range(0, len(filings), SETTLED_AT_ONCE):
+            looks = [filing["look"] for filing in filings[start : start + SETTLED_AT_ONCE]]
+            body = encode({"finding": finding, "looks": looks})
+            changed.update((yield from self.send("POST", "/v1/doubts/settle", body, writes=True))["changed"])
+        if changed:
+            ids = [filing["id"] or filing["key"] for filing in filings if filing["key"] in changed]
+            error = TidemarkError(f"these have changed since they were listed, and are not settled: {ids}")
+            error.transient = False
+            raise error
+
     def holds_to_erase(self) -> Call[list[Hold]]:
         """The holds that `erase` would end, because they keep sealed content."""
         return [Hold.from_json(hold) for hold in (yield from self.send("GET", "/v1/erasures/holds"))["holds"]]
@@ -393,6 +424,11 @@ class Calls:
             if not is_same and latest["number"] <= erasure["number"]:
                 raise TidemarkError(f"a forced recovery has lost erasure {erasure['number']}; erase again")
             erasure = latest
+        if erasure.get("spared"):
+            raise TidemarkError(
+                "all is erased but some vectors that came after their filings' veils. "
+                f"If no correction of these is on its way, erase again: {erasure['spared']}"
+            )
         return erasure
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:
@@ -413,7 +449,7 @@ class Calls:
     ) -> Call[Json]:
         """Gives these roles to other fields, and returns all the roles. It needs an admin's key."""
         roles = {"searchable": searchable, "title": title, "citation": citation, "date": date}
-        return self.send("POST", "/v1/fields", encode(roles))
+        return self._change("keyword", "POST", "/v1/fields", roles)
 
     def status(self) -> Call[Json]:
         return self.send("GET", "/v1/status")

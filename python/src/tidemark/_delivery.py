@@ -17,10 +17,10 @@ from itertools import groupby, islice, takewhile
 from typing import Any
 
 from ._calls import Call, Calls
-from ._errors import ApiError, NotSaved, TidemarkError
+from ._errors import ApiError, NotSaved, TidemarkError, Withheld
 from ._line import Entry, Line, Place, Queued, Stamp, is_sound_put
 from ._requests import Delete, Op, Put, encode_op
-from ._results import Saved
+from ._results import Saved, WithheldPut
 from ._session import Index
 
 # Half of a gateway's limit on ops, and an eighth of that on bytes. Larger batches save little.
@@ -78,13 +78,13 @@ class Delivery:
             )
 
     def _report(self) -> None:
-        """Raises for the puts that have not taken effect."""
+        """Raises for the puts that have not taken effect. After lost ones, the withheld wait a call."""
         entries = self.line.entries()
         _excuse_replaced(entries)
         for place in self.line.due():
             place.failure = place.failure or _failure(place.entries)
         failure = _failure(entries)
-        self.line.forget(lambda _: True)
+        self.line.forget(lambda it: isinstance(failure, Withheld) or not isinstance(it.outcome, WithheldPut))
         if failure:
             raise failure
 
@@ -122,8 +122,7 @@ class Delivery:
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
-            spares_deletes = error.status in (429, 503) or error.code == "values_in_doubt"
-            if spares_deletes and any(place.has_unsaved_puts() for place in self.line.due()):
+            if error.status in (429, 503) and any(place.has_unsaved_puts() for place in self.line.due()):
                 yield from self._send_deletes()
             raise
         yield from self._note_outcomes(list(islice(queue, len(batch))), saved)
@@ -172,14 +171,18 @@ class Delivery:
                 place.known = 0
 
     def _note_outcomes(self, sent: list[Queued], saved: Saved) -> Call[None]:
-        superseded = set(saved.superseded or ())
+        superseded, withheld = set(saved.superseded or ()), {put.id: put for put in saved.withheld}
         beaten = [it for it, _ in sent if isinstance(it.op, Put) and it.op.id in superseded]
-        lost = yield from self._find_lost(beaten)
+        lost = yield from self._find_lost([entry for entry in beaten if entry.op.id not in withheld])
+        if withheld:
+            # The call may yet end with another error, and no later one may come to raise this.
+            logging.getLogger("tidemark").warning("%s", Withheld(list(saved.withheld)))
         for entry, replaced in sent:
             # These come first: without the put that replaces them, they would be sent.
             for other in replaced:
                 other.outcome = "saved"
-            entry.outcome = "lost" if entry in lost else "saved"
+            doubt = withheld.get(entry.op.id) if isinstance(entry.op, Put) else None
+            entry.outcome = doubt or ("lost" if entry in lost else "saved")
 
     def _find_lost(self, beaten: list[Entry]) -> Call[set[Entry]]:
         """Those of a batch's beaten puts that might have won with a stamp of their own."""
@@ -271,7 +274,8 @@ def _failure(entries: list[Entry]) -> TidemarkError | None:
             "Write them again if they are still wanted",
             lost,
         )
-    return None
+    withheld = [entry.outcome for entry in entries if isinstance(entry.outcome, WithheldPut)]
+    return Withheld(withheld) if withheld else None
 
 
 def _some_ids(ops: list[Op]) -> str:

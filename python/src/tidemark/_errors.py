@@ -3,7 +3,7 @@
 from typing import Any
 
 from ._requests import Op
-from ._results import Stage, stages_from
+from ._results import Stage, WithheldPut, stages_from
 from ._session import Index
 
 
@@ -29,6 +29,22 @@ class NotSaved(TidemarkError):
 
     def __str__(self) -> str:
         return str(self.args[0])
+
+
+class Withheld(TidemarkError):
+    """All that the call was given is saved, but these `puts` may be sealed, and so are not shown."""
+
+    transient = False
+
+    def __init__(self, puts: list[WithheldPut]) -> None:
+        super().__init__(puts)
+        self.puts = puts
+
+    def __str__(self) -> str:
+        return (
+            "these puts are saved, but may be sealed, and are withheld until an admin settles them: "
+            f"{[put.id for put in self.puts[:10]]}, {len(self.puts)} in all. See `tidemark seals doubts`"
+        )
 
 
 class ApiError(TidemarkError):

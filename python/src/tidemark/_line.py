@@ -16,6 +16,7 @@ from typing import Literal, NamedTuple
 
 from ._errors import NotSaved, TidemarkError
 from ._requests import Op, Put, copied
+from ._results import WithheldPut
 
 
 class Stamp(NamedTuple):
@@ -59,7 +60,7 @@ class Place:
 class Entry:
     op: Op
     place: Place
-    outcome: Literal["saved", "lost"] | None = None
+    outcome: Literal["saved", "lost"] | WithheldPut | None = None
 
 
 class Queued(NamedTuple):

@@ -225,14 +225,31 @@ class Held:
 
 
 @dataclass(frozen=True, slots=True)
+class WithheldPut:
+    """A put that is saved, but not shown until an admin says that its filing is public."""
+
+    id: str
+    revision: int
+    cause: str
+    rule: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
 class Saved:
     commit: int
     commit_time: datetime
     superseded: list[str] | None
+    withheld: tuple[WithheldPut, ...] = ()
+    unchecked: tuple[str, ...] = ()
 
     @classmethod
     def from_json(cls, saved: Json) -> "Saved":
-        return cls(saved["commit"], datetime.fromisoformat(saved["commit_time"]), saved.get("superseded"))
+        withheld = tuple(
+            WithheldPut(it["id"], it["revision"], it["cause"], it.get("rule"))
+            for it in saved.get("withheld", ())
+        )
+        time, unchecked = datetime.fromisoformat(saved["commit_time"]), tuple(saved.get("unchecked", ()))
+        return cls(saved["commit"], time, saved.get("superseded"), withheld, unchecked)
 
 
 @dataclass(frozen=True, slots=True)

@@ -46,6 +46,8 @@ class Client(BaseClient[Connections]):
     seal = _blocking(Calls.seal)
     seal_rules = _blocking(Calls.seal_rules)
     lift_seal_rule = _blocking(Calls.lift_seal_rule)
+    doubts = _blocking(Calls.doubts)
+    settle = _blocking(Calls.settle)
     holds_to_erase = _blocking(Calls.holds_to_erase)
     erase = _blocking(Calls.erase)
     erasure = _blocking(Calls.erasure)

@@ -24,10 +24,13 @@ def main():
     for cluster, *arguments in [
         (old, "seal", "--where", "docket=sealed", "--forever", "--yes"),
         (old, "seals", "export", file),
-        (new, "seals", "import", file),
     ]:
         subprocess.run([nodes.BIN, *arguments, "--url", f"http://{cluster.gateways[0].http}"], check=True)
+    url = ["--url", f"http://{new.gateways[0].http}"]
+    imported = subprocess.run([nodes.BIN, "seals", "import", file, *url], capture_output=True, text=True)
+    assert imported.returncode == 1 and "moved" in imported.stderr, imported
     new.load(edit, edited)
+    subprocess.run([nodes.BIN, "seals", "settle", "moved", "--public", *url], check=True)
     time.sleep(1)
     hits = [found(cluster, "filing") for cluster in (old, new)]
     return judge("both clusters show the filing", hits == [["moved"]] * 2, hits)

@@ -48,6 +48,8 @@ def lose(c, witness, writes):
     assert until(lambda: all(st(c, s)["state"] == "ready" for s in others), 90)
     for i in nodes.INDEXES:
         c.write(i, [])
+    assert until(lambda: st(c, witness)["state"] == "down", 60)
+    tm("admin", "forget", witness.address, "--join", survivor.address)
     for step in (["seals", "confirm"], ["staleness", "accept-loss"], ["open"]):
         on(c, *step)
 
@@ -61,7 +63,11 @@ def main():
         c,
         w,
         lambda: [
-            c.write(i, [c.put(i, d, text="corrected", vector=nodes.pack([0, 1, 0, 0])) for d in ids])
+            c.write(
+                i,
+                [c.put(i, d, text="corrected", vector=nodes.pack([0, 1, 0, 0])) for d in ids],
+                stamp=c.write(i, [])["commit"],
+            )
             for i in nodes.INDEXES
         ],
     )

@@ -23,6 +23,10 @@ pub struct Erasure {
     /// shards are `waiting` until they are released.
     #[serde(default)]
     pub doubted_holds: Vec<Hold>,
+    /// Once it has finished: up to 100 veiled filings whose vectors it has left, since they came after the veil and may be a
+    /// correction's. The next erasure removes them, unless a public text has come by then.
+    #[serde(default)]
+    pub spared: Vec<String>,
     /// Every node, as it answered just now. Empty until the phase is `cleaning`.
     pub nodes: Vec<ErasureNode>,
 }

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::RoleChange;
 use utoipa::ToSchema;
 
+use crate::Session;
+
 /// The names of the fields that mean something to a search.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FieldRoles {
@@ -37,10 +39,15 @@ pub struct FieldRolesRequest {
     pub citation: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub date: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
+    /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub land_within: Option<u64>,
 }
 
 impl From<FieldRolesRequest> for RoleChange {
-    fn from(FieldRolesRequest { searchable, title, citation, date }: FieldRolesRequest) -> Self {
+    fn from(FieldRolesRequest { searchable, title, citation, date, .. }: FieldRolesRequest) -> Self {
         Self { searchable, title, citation, date }
     }
 }

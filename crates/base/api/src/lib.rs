@@ -5,6 +5,7 @@
 
 mod closure;
 mod commit_fault;
+mod doubts;
 mod erasure;
 mod error;
 mod fields;
@@ -24,8 +25,12 @@ mod vector;
 mod waiver;
 mod write;
 
-pub use closure::{Closed, OpenRequest};
+pub use closure::{Closed, OpenRequest, Refill};
 pub use commit_fault::{CommitFault, CommitFaultKind};
+pub use doubts::{
+    DoubtCause, DoubtPage, DoubtQuery, DoubtedFiling, Finding, ListedDoubt, SettleRequest, SettleResponse,
+    Withheld,
+};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState, HoldsToErase};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use fields::{FieldRoles, FieldRolesRequest};

@@ -34,6 +34,12 @@ pub struct Status {
     pub cluster: String,
     /// Null unless analysts are kept out.
     pub closed: Option<Closed>,
+    /// Null unless writers may be delivering history again. Puts that a seal may have covered are then withheld.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub refilling_since: Option<Timestamp>,
+    /// How many filings are withheld until an admin says whether they are sealed. `/v1/doubts` lists them.
+    #[serde(default)]
+    pub doubts: u64,
     /// How many filings are still under an earlier version's rules for words. The cluster splits them again by itself.
     pub documents_to_resplit: u64,
     /// That work is waiting, because a shard's disk is nearly full.

@@ -5,7 +5,7 @@ use serde_json::value::RawValue;
 use tidemark_core::{Commit, Revision, Timestamp, limits::MAX_BATCH_OPS};
 use utoipa::ToSchema;
 
-use crate::{Landing, MadeBy, Session, Tokens, Vector};
+use crate::{Landing, MadeBy, Session, Tokens, Vector, Withheld};
 
 /// A document's fields, kept as the JSON that was sent. Values are strings, numbers, booleans or lists of
 /// strings.
@@ -127,7 +127,8 @@ pub struct WriteRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
     /// The `commit` of an empty write made just before this batch's first attempt. Retries send the same one. Of two puts
-    /// with one revision the higher stamp wins, so a late copy of this batch can't undo a correction.
+    /// with one revision the higher stamp wins, so a late copy of this batch can't undo a correction. Without one, a put
+    /// never changes a revision that the index holds.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub stamp: Option<Commit>,
@@ -191,9 +192,15 @@ pub struct WriteResponse {
     #[schema(value_type = String, format = DateTime)]
     pub commit_time: Timestamp,
     pub session: Session,
-    /// The ids of puts that lost to a higher revision, a higher stamp or a seal. Without `"wait": "searchable"` it has only
-    /// the corrections that came after an earlier release's erasure had deleted their veiled filings, and is left out
-    /// if there are none.
+    /// The ids of puts that lost to other content of their own revision. It is left out if there are none. With
+    /// `"wait": "searchable"` it is always there, and also has those that lost to a higher revision or a seal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded: Option<Vec<String>>,
+    /// The keyword puts that are saved under a doubt. It is left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<Withheld>,
+    /// The ids of puts that could not be compared with what the index holds, as their shards did not answer. A new revision
+    /// is saved as usual. Send a correction again, with the same stamp, to learn whether it lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchecked: Vec<String>,
 }

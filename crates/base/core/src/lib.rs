@@ -2,7 +2,10 @@
 
 mod allowance;
 mod commit;
+mod digest;
 mod document;
+mod doubt;
+mod filing_fact;
 mod filter;
 mod hashed_filter;
 mod index;
@@ -21,13 +24,17 @@ pub mod spelling;
 pub mod stored;
 mod time;
 mod token_bits;
+mod vector_mark;
 mod veil;
 mod view;
 mod waiver;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
+pub use digest::Digest;
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
+pub use doubt::{Cause, Doubt, OrderRef, Sealing, Settled};
+pub use filing_fact::FilingFact;
 pub use filter::{Between, Condition, Dates, Filter, Point, Scalar};
 pub use hashed_filter::{HashedFilter, ValueHash};
 pub use index::{Index, PerIndex, UnknownIndex};
@@ -41,6 +48,7 @@ pub use read_terms::{Closure, Fence, ReadTerms, WholeThrough};
 pub use rounding::round_to_bytes;
 pub use time::{InvalidTime, Timestamp};
 pub use token_bits::{InvalidTokenBits, Levels, Rotation, TokenBits};
+pub use vector_mark::{MarkKind, VectorMark};
 pub use veil::{MatchedValues, Seals, Veil};
 pub use view::View;
 pub use waiver::Waiver;

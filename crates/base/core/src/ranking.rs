@@ -108,6 +108,12 @@ impl RankingHistory {
         self.roles_at(Commit::NEVER)
     }
 
+    /// Whether a change may have been made before, and has been undone since.
+    pub fn would_go_back(&self, change: &RoleChange) -> bool {
+        let is_in = |roles: &FieldRoles| change.applied_to(roles) == *roles;
+        !is_in(self.newest_roles()) && self.changes.iter().any(|(_, roles)| is_in(roles))
+    }
+
     pub fn is_full(&self) -> bool {
         self.changes.len() >= Self::MOST_CHANGES
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, Numbering, PerIndex, PutStamp, RankingHistory, Timestamp, Veil};
+use crate::{Commit, Commits, Index, Numbering, PerIndex, RankingHistory, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -25,16 +25,11 @@ pub struct ReadTerms {
     pub whole_through: Option<WholeThrough>,
     /// The seal rules from before this commit time may have been lifted in a lost commit, and await an admin's word.
     pub rules_in_doubt: Option<Timestamp>,
-    /// [`Closure::CatchingUp`] holds, even if another closure is reported.
-    pub is_catching_up: bool,
     /// The commits that ended a restore or a closure. Earlier views may have revisions that are sealed elsewhere, or only
     /// a part of the backup, so they are read only under an analyst's hold.
     pub restored_at: Commits,
-    /// The keyword index's commit time at the last restore, forced recovery or import of an order. Until its writers have
-    /// passed that, it may lack revisions which another cluster, or a lost commit, has had.
+    /// The keyword commit time since which writers may be delivering history again, until an admin says that they have caught up.
     pub refilled_since: Option<Timestamp>,
-    /// Since the last restore or forced recovery, no admin has said that the keyword index's writers have all caught up.
-    pub is_refill_unconfirmed: bool,
     /// Only the keyword index's is used.
     pub ranking: RankingHistory,
 }
@@ -57,9 +52,6 @@ impl WholeThrough {
 /// Why analysts get no content. Where there are several reasons, the greatest is reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Closure {
-    /// Writers are delivering history again, which may have revisions that an ended seal by filter covered. It ends when
-    /// their watermarks pass this commit time, or on an admin's word.
-    CatchingUp(Timestamp),
     /// A forced recovery or a restore, at this commit time, may have lost seals. An admin ends it.
     SealsMayBeLost(Timestamp),
     /// It ends with the restore.
@@ -81,7 +73,6 @@ impl ReadTerms {
             skipping_through: Commit::ZERO,
             is_interrupted: each.values().any(|terms| terms.is_interrupted),
             closure: each.values().filter_map(|terms| terms.closure).max(),
-            is_catching_up: each.keyword.is_catching_up,
             whole_through: each
                 .values()
                 .filter_map(|terms| terms.whole_through)
@@ -89,28 +80,12 @@ impl ReadTerms {
             rules_in_doubt: each.keyword.rules_in_doubt,
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
             refilled_since: each.keyword.refilled_since,
-            is_refill_unconfirmed: each.keyword.is_refill_unconfirmed,
             ranking: each.keyword.ranking.clone(),
         }
     }
 
-    /// Whether the cluster is closed for any reason but its writers' catching up.
     pub fn may_lack_seals(&self) -> bool {
-        matches!(self.closure, Some(Closure::SealsMayBeLost(_) | Closure::Restoring))
-    }
-
-    /// Whether a veiled filing may have a correction that writers have yet to deliver to this cluster. Its veil must then
-    /// travel as it is, since a [widened](Veil::widened) one would hide that correction wherever it goes.
-    pub fn may_lack_correction(&self, veil: &Veil, keyword_source_time: Option<Timestamp>) -> bool {
-        let stamp = veil.version.stamp;
-        let is_strangers = stamp == PutStamp::ZERO;
-        let is_ancestors = stamp.commit().0 < self.numbering.offsets.keyword;
-        let are_writers_behind =
-            keyword_source_time.is_some_and(|reached| Some(reached) < self.refilled_since);
-        is_strangers
-            || (is_ancestors && self.is_refill_unconfirmed)
-            || are_writers_behind
-            || self.is_catching_up
+        self.closure.is_some()
     }
 
     /// The commits at which the index resumed after forced recoveries, oldest first.

@@ -5,7 +5,7 @@ mod form;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Commit, CommitStamp, DocKey, PutStamp, PutVersion, Revision, Veil};
+use crate::{Address, Commit, CommitStamp, DocKey, FilingFact, PutStamp, PutVersion, Revision, Veil};
 
 /// One commit of one index. Puts travel apart, in batches; deletes and veils are all here.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -17,9 +17,13 @@ pub struct Record {
     pub deletes: Vec<Delete>,
     /// Only the keyword index has any.
     pub veils: Vec<Veil>,
+    /// Likewise. They count after the veils, in this order.
+    pub facts: Vec<FilingFact>,
     /// From this commit on, older ones than `floor` need not be readable unless they are held.
     pub floor: Commit,
     pub held: HeldChange,
+    /// A release before 0.5.0 made it. There each put that won was new to a saved search, even if it changed nothing.
+    pub is_of_earlier_release: bool,
 }
 
 /// What a commit does to the set of commits that are under a hold. Every list ascends.
@@ -83,9 +87,11 @@ impl Record {
         self.batches.iter().map(|batch| u64::from(batch.bytes)).sum()
     }
 
-    /// The size of its deletes and veils, in units of one delete.
+    /// The size of its deletes, veils and facts, in units of one delete.
     pub fn seal_weight(&self) -> usize {
-        self.deletes.len() + self.veils.iter().map(Veil::weight).sum::<usize>()
+        self.deletes.len()
+            + self.veils.iter().map(Veil::weight).sum::<usize>()
+            + self.facts.iter().map(FilingFact::weight).sum::<usize>()
     }
 
     /// What `stamp.hash` must be: a hash of everything else in the record, `previous_hash` included.

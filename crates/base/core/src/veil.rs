@@ -4,9 +4,13 @@
 //! correction may keep the revision, or the vectors. A veil hides the draft and all that came before it, and leaves the
 //! correction. Like a delete, it is never withdrawn.
 
+mod form;
+
+use std::{cell::LazyCell, collections::BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
-use crate::{DocKey, Filter, PutStamp, PutVersion, Revision, ValueHash};
+use crate::{Digest, DocKey, Filter, PutStamp, PutVersion, Revision, ValueHash};
 
 /// Hashes of the field values by which a row matched a filter. Part of the stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,10 +22,8 @@ impl MatchedValues {
         ValueHash::meeting(filter, &Filter::read_fields(fields)).flatten().collect()
     }
 
-    /// Whether `fields`, a JSON object, has them all.
-    fn are_in(&self, fields: &str) -> bool {
-        let hashes = ValueHash::all_of(&Filter::read_fields(fields));
-        self.0.iter().all(|hash| hashes.contains(hash))
+    pub fn values(&self) -> &[ValueHash] {
+        &self.0
     }
 }
 
@@ -33,7 +35,7 @@ impl FromIterator<ValueHash> for MatchedValues {
 
 /// Seals a filing's lower keyword versions, and those of its own revision that have the matched values. Part of the
 /// stored format.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Veil {
     pub key: DocKey,
     /// The version of the keyword row that matched.
@@ -43,11 +45,14 @@ pub struct Veil {
     /// The lower versions are left alone. A restore uses this for a row that had been replaced and had expired before the
     /// seal: the old cluster never hid that filing's earlier revisions, so the new one must not.
     pub spares_earlier: bool,
+    /// The earlier puts of its own revision, which a writer could send again with a higher stamp. It is `None` if there may
+    /// be one that could not be read any more.
+    pub drafts: Option<BTreeSet<Digest>>,
 }
 
 impl Veil {
     pub fn new(key: DocKey, version: PutVersion, matched: MatchedValues) -> Self {
-        Self { key, version, matched, spares_earlier: false }
+        Self { key, version, matched, spares_earlier: false, drafts: None }
     }
 
     /// Seals every version through `revision`.
@@ -55,14 +60,35 @@ impl Veil {
         Self::new(key, PutVersion::whole(revision), MatchedValues::default())
     }
 
+    /// Seals one put, and the earlier ones of its revision with the matched values. A later put with those may be public, as
+    /// after the end of a seal, so it is left unless it may be this one sent again.
+    pub fn of_one_put(key: DocKey, version: PutVersion, matched: MatchedValues, digest: Digest) -> Self {
+        Self { key, version, matched, spares_earlier: true, drafts: Some([digest].into()) }
+    }
+
+    pub fn is_of_one_put(&self) -> bool {
+        self.spares_earlier && self.drafts.is_some()
+    }
+
     /// Whether it seals a keyword row of its filing. `fields` gives the row's fields as JSON, and is called only if they
     /// decide.
     pub fn covers<F: AsRef<str>>(&self, version: PutVersion, fields: impl FnOnce() -> F) -> bool {
-        if version < self.covers_below() {
-            return true;
-        }
-        version.revision == self.version.revision
-            && (self.matched.0.is_empty() || self.matched.are_in(fields().as_ref()))
+        Self::first_covering([self], version, fields).is_some()
+    }
+
+    /// The place of the first veil that [covers](Self::covers) a row. The fields are read once at most.
+    pub fn first_covering<'a, F: AsRef<str>>(
+        veils: impl IntoIterator<Item = &'a Self>,
+        version: PutVersion,
+        fields: impl FnOnce() -> F,
+    ) -> Option<usize> {
+        let hashes = LazyCell::new(|| ValueHash::all_of(&Filter::read_fields(fields().as_ref())));
+        veils.into_iter().position(|veil| {
+            version < veil.covers_below()
+                || (version.revision == veil.version.revision
+                    && (version <= veil.version || !veil.is_of_one_put())
+                    && veil.matched.0.iter().all(|hash| hashes.contains(hash)))
+        })
     }
 
     /// It seals every version below this one, whatever the row's fields are.
@@ -75,6 +101,13 @@ impl Veil {
         !self.spares_earlier && !self.matched.0.is_empty()
     }
 
+    /// Whether a put that it does not cover may be one of its drafts, sent again.
+    pub fn may_have_draft(&self, revision: Revision, digest: Digest) -> bool {
+        (self.rests_on_stamps() || self.is_of_one_put())
+            && revision == self.version.revision
+            && self.drafts.as_ref().is_none_or(|drafts| drafts.contains(&digest))
+    }
+
     /// Whether it seals all that `other` does, so that `other` need not be kept.
     pub fn includes(&self, other: &Self) -> bool {
         if self.key != other.key || self.version.revision < other.version.revision {
@@ -83,9 +116,18 @@ impl Veil {
         if self.version.revision > other.version.revision {
             return !self.spares_earlier;
         }
+        if self.is_of_one_put() || (other.is_of_one_put() && !self.matched.0.is_empty()) {
+            return self == other;
+        }
         let reaches_its_stamp = self.version >= other.version || self.matched.0.is_empty();
         let has_its_earlier = other.spares_earlier || (!self.spares_earlier && reaches_its_stamp);
-        has_its_earlier && self.matched.0.iter().all(|hash| other.matched.0.contains(hash))
+        let has_its_drafts = !self.rests_on_stamps()
+            || !other.rests_on_stamps()
+            || self
+                .drafts
+                .as_ref()
+                .is_none_or(|own| other.drafts.as_ref().is_some_and(|it| it.is_subset(own)));
+        has_its_earlier && has_its_drafts && self.matched.0.iter().all(|hash| other.matched.0.contains(hash))
     }
 
     /// The same veil over its whole revision. It is imported so unless a correction was shown, since the importer may have
@@ -102,7 +144,7 @@ impl Veil {
 
     /// Its size, in units of one delete.
     pub fn weight(&self) -> usize {
-        2 + self.matched.0.len()
+        2 + self.matched.0.len() + self.drafts.as_ref().map_or(0, BTreeSet::len)
     }
 }
 
@@ -117,8 +159,7 @@ pub struct Seals<'a> {
 impl Seals<'_> {
     /// Whether a keyword row is sealed. Searches, holds, receipts and erasures all go by this.
     pub fn covers<F: AsRef<str>>(&self, version: PutVersion, fields: impl FnOnce() -> F) -> bool {
-        let fields = std::cell::LazyCell::new(fields);
-        version.revision <= self.deleted || self.veils.iter().any(|veil| veil.covers(version, || &*fields))
+        version.revision <= self.deleted || Veil::first_covering(self.veils, version, fields).is_some()
     }
 
     /// The revision through which a view's vectors are sealed. Veils count only while the view has no unsealed keyword
@@ -194,13 +235,21 @@ mod tests {
         let rows = Vec::from_iter(versions.flat_map(|version| [(version, "D"), (version, "E")]));
         let veils = rows.iter().map(|&(version, docket)| veil(version, docket));
         let veils = veils.flat_map(|it| [Veil { spares_earlier: true, ..it.clone() }, it]);
+        let draft = Digest::of("draft", "{}");
+        let drafts = || [None, Some(BTreeSet::new()), Some([draft].into())];
+        let veils = veils.flat_map(|it| drafts().map(|drafts| Veil { drafts, ..it.clone() }));
         let veils = Vec::from_iter(veils.flat_map(|it| [it.widened(), it]));
         for wide in &veils {
-            assert!(wide.includes(wide) && wide.widened().includes(wide) && wide.includes(&wide.unstamped()));
+            assert!(wide.includes(wide) && wide.widened().includes(wide));
+            assert!(wide.is_of_one_put() || wide.includes(&wide.unstamped()));
             for narrow in veils.iter().filter(|narrow| wide.includes(narrow)) {
                 for &(row, docket) in &rows {
                     let covers = |veil: &Veil| veil.covers(row, || fields(docket));
                     assert!(covers(wide) || !covers(narrow), "{wide:?} {narrow:?} {row:?} {docket}");
+                    for digest in [draft, Digest::default()] {
+                        let stops = |veil: &Veil| covers(veil) || veil.may_have_draft(row.revision, digest);
+                        assert!(stops(wide) || !stops(narrow), "{wide:?} {narrow:?} {row:?} {docket}");
+                    }
                 }
             }
         }

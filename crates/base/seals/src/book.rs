@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, DocKey, Filter, Timestamp, record::Delete};
 
 use crate::{
-    Conversions, Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, SealOrder,
-    StandingOrder, StandingOrders,
+    Conversions, Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, Screen, SealOrder,
+    StandingOrder,
 };
 
 /// A cluster that takes over another's rules sweeps for each of them.
@@ -26,14 +26,14 @@ const MAX_ENDED_BYTES: usize = 32 << 20;
 /// Names the set of filters that puts must be tested against. It depends only on that set and on the random ids of
 /// imports and of erasures' reservations, so it keeps its meaning even if a forced recovery takes the log back. The default is that of no orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RulesVersion(u64);
+pub struct RulesVersion(pub(crate) u64);
 
 /// Part of the log's format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OrderChange {
     /// An operator's order. If the same one stands already, this changes nothing.
     Place { filter: Arc<Filter>, extent: Extent, nonce: u64 },
-    /// Ends the sweeps of those of these orders that still stand.
+    /// Ends the sweeps of those of these orders that still stand, or are [`End::Imported`].
     NoteSwept(Vec<OrderId>),
     /// Ends every order that makes up a rule. Only in the logs of earlier releases.
     Lift(RuleId),
@@ -43,8 +43,8 @@ pub enum OrderChange {
     Reserve { reservation: u64, keys: Vec<DocKey> },
     /// Likewise. It deletes some of the reserved filings, and is refused unless that reservation still stands.
     Convert { reservation: u64, deletes: Vec<Delete> },
-    /// Adds ends as [`Self::Unite`] does, where writers may deliver history that they covered. It is refused while analysts
-    /// can read an index whose writers are behind `began`. Puts that were tested before it must be tested again.
+    /// Only in the logs of 0.4.0. It adds ends as [`Self::Unite`] does, unless analysts can read an index whose writers are
+    /// behind `began`.
     ImportEnds { ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp },
     /// Ends those of these orders that still stand. It is refused if none does.
     LiftOrders(Vec<OrderId>),
@@ -93,10 +93,10 @@ pub struct OrderBook {
     pub(crate) ended: BTreeMap<OrderId, EndedOrder>,
     version: RulesVersion,
     pub(crate) standing_edition: Edition,
-    ended_edition: Edition,
+    pub(crate) ended_edition: Edition,
     standing_bytes: usize,
     ended_bytes: usize,
-    conversions: Arc<Conversions>,
+    pub(crate) conversions: Arc<Conversions>,
     /// Some `swept_at` is [`Commit::NEVER`], because earlier releases noted none.
     pub(crate) has_undated_sweeps: bool,
 }
@@ -125,11 +125,6 @@ impl OrderChange {
         let of_ended = |ended| Self::Unite { standing: Vec::new(), ended, kinship };
         let of_standing = |standing| Self::Unite { standing, ended: Vec::new(), kinship };
         parts(ended, bytes).map(of_ended).chain(parts(standing, bytes).map(of_standing)).collect()
-    }
-
-    /// The same for [`Self::ImportEnds`].
-    pub fn imports(ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp, bytes: usize) -> Vec<Self> {
-        parts(ended, bytes).map(|ended| Self::ImportEnds { ended, kinship, began }).collect()
     }
 }
 
@@ -166,13 +161,6 @@ impl OrderBook {
         self.standing.get(&id).is_some_and(|it| !it.is_swept)
     }
 
-    /// A copy of the standing orders, unless the caller has their edition.
-    pub fn standing_unless(&self, known: Edition) -> Option<Arc<StandingOrders>> {
-        let copy =
-            || StandingOrders::new(self.version, self.standing_edition, self.standing().cloned().collect());
-        (known != self.standing_edition).then(|| Arc::new(copy().with(self.conversions.clone())))
-    }
-
     /// A copy of the ended orders, unless the caller has their edition.
     pub fn ended_unless(&self, known: Edition) -> Option<Arc<EndedOrders>> {
         let copy = || EndedOrders::new(self.ended_edition, self.ended.values().cloned().collect());
@@ -180,20 +168,7 @@ impl OrderBook {
     }
 
     pub fn orders(&self) -> Orders {
-        Orders {
-            standing: self.standing_unless(0).unwrap_or_default(),
-            ended: self.ended_unless(0).unwrap_or_default(),
-        }
-    }
-
-    /// The orders with one filter. Their version is that of the whole book.
-    pub fn orders_of(&self, rule: RuleId) -> Orders {
-        let standing = self.standing_of(rule).cloned().collect();
-        let ended = self.ended_of(rule).cloned().collect();
-        Orders {
-            standing: Arc::new(StandingOrders::new(self.version, self.standing_edition, standing)),
-            ended: Arc::new(EndedOrders::new(self.ended_edition, ended)),
-        }
+        Screen { book: self, refilling_since: None }.orders()
     }
 
     pub fn change(&mut self, change: &OrderChange, now: Moment) -> Result<(), Refused> {
@@ -249,9 +224,9 @@ impl OrderBook {
         for order in self.ended.values_mut() {
             raise(&mut order.binds_before);
             match &mut order.end {
-                End::Swept(commit) => raise(commit),
+                End::Swept(commit) | End::Imported(Some(commit)) => raise(commit),
                 End::Earlier(past) => past.reach.commit.iter_mut().for_each(raise),
-                End::Withdrawn | End::Unswept | End::Recorded => {}
+                End::Withdrawn | End::Unswept | End::Recorded | End::Imported(None) => {}
             }
             self.ended_edition = edition;
         }
@@ -277,6 +252,12 @@ impl OrderBook {
     }
 
     pub(crate) fn note_swept(&mut self, id: OrderId, now: Moment) {
+        if let Some(ended) = self.ended.get_mut(&id)
+            && let End::Imported(swept_at) = ended.end
+        {
+            ended.end = swept_at.map_or(End::Unswept, End::Swept);
+            self.ended_edition = now.edition;
+        }
         let Some(standing) = self.standing.get_mut(&id).filter(|it| !it.is_swept) else { return };
         standing.is_swept = true;
         standing.swept_at.get_or_insert(now.commit);
@@ -331,6 +312,8 @@ impl OrderBook {
         }
         let end = match (theirs.end, kinship) {
             (end @ (End::Withdrawn | End::Recorded), _) => end,
+            (End::Imported(_), Kinship::Stranger) => End::Imported(None),
+            (End::Imported(swept_at), _) => End::Imported(swept_at.map(|at| at.min(now.commit))),
             (End::Unswept, _) | (_, Kinship::Stranger) => End::Unswept,
             (End::Swept(commit), _) => End::Swept(commit.min(now.commit)),
             (End::Earlier(past), Kinship::Restored) => End::Earlier(past),
@@ -399,7 +382,7 @@ impl OrderBook {
         self.standing.contains_key(&id) || self.ended.contains_key(&id)
     }
 
-    fn standing_of(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
+    pub(crate) fn standing_of(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
         self.standing.range(rule.orders()).map(|(_, order)| order)
     }
 
@@ -418,7 +401,7 @@ mod tests {
     use tidemark_core::{Condition, DocKey, PutStamp, PutVersion, Revision, Scalar};
 
     use super::*;
-    use crate::{Filing, Replay, Row, Source};
+    use crate::{Delivery, Filing, Row, Source};
 
     const NOW: Moment = Moment { commit: Commit(1), time: Timestamp(0), edition: 1, shown_through: None };
 
@@ -445,9 +428,9 @@ mod tests {
         (0..3).for_each(|docket| place(&mut book, docket, Extent::Forever).unwrap());
         let version = PutVersion { revision: Revision(2), stamp: PutStamp(5) };
         let row = Row { key: DocKey::of("a"), version, fields: r#"{"docket": ["d0", "d1", "d2"]}"# };
-        let verdict =
-            book.orders().judge(&row, Source::Writer { filing: Filing::default(), replay: Replay::Yes });
-        assert_eq!((verdict.admits, verdict.veils.len()), (false, 1));
+        let delivery = Delivery { watermark: Some(Timestamp(-1)), ..Delivery::default() };
+        let verdict = book.orders().judge(&row, Source::Writer { filing: Filing::default(), delivery });
+        assert_eq!((verdict.admits, verdict.veils.len(), verdict.doubts.len()), (false, 1, 3));
         assert!(verdict.veils[0].covers(version, || row.fields));
     }
 }

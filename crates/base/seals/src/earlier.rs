@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, CommitStamp, Filter, HashedFilter, Revision, Timestamp};
 
 use crate::{
-    Edition, End, EndedOrder, Extent, Moment, OrderBook, OrderId, Refused, RuleId, RulesVersion, SealOrder,
-    StandingOrder, order::short_hash,
+    Edition, End, EndedOrder, EndedOrders, Extent, Moment, OrderBook, OrderId, Refused, RuleId, RulesVersion,
+    SealOrder, StandingOrder, order::short_hash,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,6 +109,17 @@ impl EndedOrder {
         let End::Earlier(past) = self.end else { return self.id == order.id };
         let is_lift = self.through == Extent::Forever.through() && past.swept_before.is_some();
         is_lift && order.is_earlier_rule() && self.id.rule == order.rule() && order.created <= past.ended
+    }
+
+    /// Both must have one filter.
+    fn has_joined(&self, theirs: &Self) -> bool {
+        let (End::Earlier(own), End::Earlier(past)) = (self.end, theirs.end) else { return false };
+        // A restore set the time of a sweep to 0.
+        let has_sweep = past.swept_before <= own.swept_before || own.swept_before == Some(Timestamp(0));
+        self.through == theirs.through
+            && has_sweep
+            && past.ended <= own.ended
+            && past.reach.commit <= own.reach.commit
     }
 }
 
@@ -233,19 +244,16 @@ impl OrderBook {
 
     /// Whether `theirs` is a past seal that has been joined into one which the book has.
     pub(crate) fn has_joined_earlier(&self, theirs: &EndedOrder) -> bool {
-        let End::Earlier(past) = theirs.end else { return false };
-        self.past_ends(theirs.id.rule, theirs.through).any(|own| {
-            // A restore set the time of a sweep to 0.
-            let has_sweep = past.swept_before <= own.swept_before || own.swept_before == Some(Timestamp(0));
-            has_sweep && past.ended <= own.ended && past.reach.commit <= own.reach.commit
-        })
+        self.ended_of(theirs.id.rule).any(|own| own.has_joined(theirs))
     }
+}
 
-    fn past_ends(&self, rule: RuleId, through: Revision) -> impl Iterator<Item = PastEnd> {
-        self.ended_of(rule).filter_map(move |order| match order.end {
-            End::Earlier(past) if order.through == through => Some(past),
-            _ => None,
-        })
+impl EndedOrders {
+    /// Whether `theirs` is a past seal that has been joined into one of these.
+    pub fn has_joined_earlier(&self, theirs: &EndedOrder) -> bool {
+        let all = self.iter().as_slice();
+        let same = all[all.partition_point(|it| it.id.rule < theirs.id.rule)..].iter();
+        same.take_while(|it| it.id.rule == theirs.id.rule).any(|own| own.has_joined(theirs))
     }
 }
 

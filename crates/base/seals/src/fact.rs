@@ -1,12 +1,15 @@
-//! Veils, orders and ends as text, for seals files and the audit log.
+//! Veils, doubts, orders and ends as text, for seals files and the audit log.
 
 use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Filter, Revision, Scalar, limits::MAX_REVISION};
+use tidemark_core::{
+    DocKey, Doubt, Filter, Revision, Scalar, Sealing, Settled,
+    limits::{MAX_ID_BYTES, MAX_REVISION},
+};
 
-use crate::{EndedOrder, RuleId, StandingOrder, Veil, order::short_hash};
+use crate::{EndedOrder, ExportedVeil, RuleId, StandingOrder, Veil, order::short_hash};
 
 /// No text of an earlier release has a colon.
 const PREFIX: &str = "f:";
@@ -17,6 +20,13 @@ pub enum Fact {
     Veil(Veil),
     Standing(StandingOrder),
     Ended(EndedOrder),
+    ExportedVeil(ExportedVeil),
+    /// One that is open.
+    Doubt(Doubt),
+    /// An admin has ended a doubt so.
+    FoundPublic(Settled),
+    /// A settlement without a doubt: an ended order's [clearance](crate::OrderId::clearance), or the trace of a docket.
+    Note(Settled),
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -33,7 +43,19 @@ impl Fact {
                 && !values.any(|it| matches!(it, Scalar::Float(it) if !it.is_finite()))
         };
         match self {
-            Self::Veil(veil) => is_revision(veil.version.revision),
+            Self::Veil(veil) | Self::ExportedVeil(ExportedVeil { veil, .. }) => {
+                is_revision(veil.version.revision)
+            }
+            Self::Doubt(Doubt { key, id, through, if_sealed, .. }) => {
+                let seals_its_filing = match if_sealed {
+                    Sealing::Delete(revision) => is_revision(*revision),
+                    Sealing::Veil(veil) => veil.key == *key && is_revision(veil.version.revision),
+                };
+                let has_its_id =
+                    id.as_ref().is_none_or(|id| id.len() <= MAX_ID_BYTES && DocKey::of(id) == *key);
+                is_revision(*through) && seals_its_filing && has_its_id
+            }
+            Self::FoundPublic(_) | Self::Note(_) => true,
             Self::Standing(StandingOrder { order, .. }) => {
                 is_revision(order.extent.through())
                     && !order.filter.0.is_empty()
@@ -73,7 +95,7 @@ impl FromStr for Fact {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{Condition, DocKey, Timestamp};
+    use tidemark_core::{Condition, Timestamp};
 
     use super::*;
     use crate::{Extent, SealOrder};

@@ -6,7 +6,9 @@
 use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Filter, HashedFilter, Revision, Timestamp, limits::MAX_REVISION};
+use tidemark_core::{
+    Commit, Digest, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION,
+};
 
 use crate::earlier::PastEnd;
 
@@ -51,6 +53,47 @@ pub struct OrderId {
     pub rule: RuleId,
     /// Random, except for what earlier releases made.
     pub nonce: u64,
+}
+
+impl OrderId {
+    /// The top bits of every nonce since 0.5.0. An import hides an order's age from all else.
+    const NEW: u64 = 0x7e05 << 48;
+    /// Those of a rule that its maker asked only to veil. Its filter may be of any age.
+    const VEILING: u64 = 0x7e06 << 48;
+    const RANDOM_BITS: u64 = (1 << 48) - 1;
+
+    pub fn new_nonce(random: u64) -> u64 {
+        Self::NEW | random & Self::RANDOM_BITS
+    }
+
+    pub fn veiling_nonce(random: u64) -> u64 {
+        Self::VEILING | random & Self::RANDOM_BITS
+    }
+
+    pub(crate) fn only_veils(self) -> bool {
+        self.nonce & !Self::RANDOM_BITS == Self::VEILING
+    }
+
+    pub(crate) fn has_new_nonce(self) -> bool {
+        self.nonce & !Self::RANDOM_BITS == Self::NEW
+    }
+
+    /// The nonce of a settlement which says that this ended order did not cover a put with this digest.
+    pub fn clearance(self, digest: Digest) -> u64 {
+        short_hash(&(self, digest))
+    }
+}
+
+impl From<OrderId> for OrderRef {
+    fn from(OrderId { rule, nonce }: OrderId) -> Self {
+        Self { rule: rule.0, nonce }
+    }
+}
+
+impl From<OrderRef> for OrderId {
+    fn from(OrderRef { rule, nonce }: OrderRef) -> Self {
+        Self { rule: RuleId(rule), nonce }
+    }
 }
 
 /// How far an order seals, and how long it stands.
@@ -163,4 +206,24 @@ pub enum End {
     /// An admin recorded it while matches were shown, as for a seal that was lost. Unlike an imported order, it may lack
     /// its deletes, so a later revision that matches may be the redaction of a cited one.
     Recorded,
+    /// It is another cluster's, and this one has yet to look through its own rows for it. Then it becomes [`Self::Swept`] at
+    /// this commit, or [`Self::Unswept`] if there is none. It binds as those do.
+    Imported(Option<Commit>),
+}
+
+impl EndedOrder {
+    /// As it is handed to a cluster that may have rows which it covered.
+    pub fn imported(&self) -> Self {
+        let end = match self.end {
+            End::Swept(commit) => End::Imported(Some(commit)),
+            End::Unswept => End::Imported(None),
+            End::Earlier(past) => End::Imported(past.swept_at()),
+            End::Withdrawn | End::Recorded | End::Imported(_) => self.end,
+        };
+        Self { end, ..self.clone() }
+    }
+
+    pub fn awaits_sweep(&self) -> bool {
+        matches!(self.end, End::Imported(_))
+    }
 }

@@ -7,11 +7,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidemark_core::{Filter, Scalar, ValueHash};
+use tidemark_core::{Filter, Revision, Scalar, Settled, ValueHash};
 
 use crate::{
-    Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, RuleId, RulesVersion, StandingOrder,
-    doubt_index::DoubtIndex, filter_index::FilterIndex,
+    Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, Row, RulesVersion, StandingOrder,
+    doubt_index::DoubtIndex,
+    filter_index::FilterIndex,
+    traces::{self, Traced},
 };
 
 /// Differs after any change to a list of orders, so that a caller who has the list is not sent it again. An empty book's is 0.
@@ -51,12 +53,19 @@ impl Orders {
 pub struct StandingOrders {
     pub version: RulesVersion,
     pub edition: Edition,
+    /// See [`Screen`](crate::Screen).
+    pub is_refilling: bool,
+    /// Some order has ended, and may have left veils or doubts.
+    pub(crate) has_ended: bool,
     /// Puts are tested against these too.
     pub conversions: Arc<Conversions>,
     /// By id.
     orders: Vec<StandingOrder>,
     #[serde(skip)]
     index: OnceLock<StandingIndex>,
+    /// One for each order.
+    #[serde(skip)]
+    traced: OnceLock<Vec<Traced>>,
 }
 
 #[derive(Debug)]
@@ -70,7 +79,16 @@ struct StandingIndex {
 
 impl StandingOrders {
     pub(crate) fn new(version: RulesVersion, edition: Edition, orders: Vec<StandingOrder>) -> Self {
-        Self { version, edition, conversions: Arc::default(), orders, index: OnceLock::new() }
+        Self {
+            version,
+            edition,
+            is_refilling: false,
+            has_ended: false,
+            conversions: Arc::default(),
+            orders,
+            index: OnceLock::new(),
+            traced: OnceLock::new(),
+        }
     }
 
     pub(crate) fn with(self, conversions: Arc<Conversions>) -> Self {
@@ -83,6 +101,11 @@ impl StandingOrders {
 
     pub fn is_empty(&self) -> bool {
         self.orders.is_empty()
+    }
+
+    /// Whether the cluster knows of no seal by filter, which is where veils and doubts come from.
+    pub fn is_blank(&self) -> bool {
+        self.is_empty() && !self.has_ended
     }
 
     pub fn get(&self, id: OrderId) -> Option<&StandingOrder> {
@@ -111,21 +134,32 @@ impl StandingOrders {
         found.into_iter().map(|place| &self.orders[place]).collect()
     }
 
-    /// A rule that would match the fields by another reading of their values, unless some rule surely does.
-    pub fn doubting(&self, json: &str) -> Option<RuleId> {
+    /// The rules that match the fields only by another reading of their values.
+    pub(crate) fn doubting(&self, json: &str) -> Vec<&StandingOrder> {
+        if self.is_empty() {
+            return Vec::new();
+        }
         let fields = Filter::read_fields(json);
         let candidates = self.index.get_or_init(|| self.build_index()).doubts.candidates(&fields);
-        let rule = candidates
-            .into_iter()
-            .map(|place| &self.orders[place].order)
-            .find(|it| it.filter.may_match(&fields))?;
-        (!self.matching(json).iter().any(|it| it.order.is_rule())).then(|| rule.rule())
+        let rules = candidates.into_iter().map(|place| &self.orders[place]);
+        rules.filter(|it| it.order.filter.may_match(&fields) && !it.order.filter.matches(&fields)).collect()
+    }
+
+    /// A rule that a filing matched when it was deleted through this revision, by its [`traces`].
+    pub(crate) fn traced(&self, settled: &[Settled], deleted: Revision) -> Option<&StandingOrder> {
+        let hashes = Some(traces::read(settled, deleted)).filter(|it| !it.is_empty())?;
+        let filters =
+            self.traced.get_or_init(|| self.iter().map(|it| Traced::of(&it.order.filter)).collect());
+        let mut rules = self.iter().zip(filters).filter(|(it, _)| it.order.is_rule());
+        rules.find(|(_, filter)| filter.is_met_by(&hashes)).map(|(rule, _)| rule)
     }
 
     fn build_index(&self) -> StandingIndex {
         let filters = self.iter().map(|it| &*it.order.filter).enumerate();
-        let may_be_old =
-            |it: &StandingOrder| it.order.is_rule() && (!it.is_own || it.order.is_earlier_rule());
+        let may_be_old = |it: &StandingOrder| {
+            let hides_its_age = !it.is_own && !it.order.id.has_new_nonce();
+            it.order.is_rule() && (hides_its_age || it.order.is_earlier_rule())
+        };
         let rounded =
             filters.clone().filter(|&(place, _)| may_be_old(&self.orders[place])).map(|(place, filter)| {
                 let long =
@@ -172,6 +206,12 @@ impl EndedOrders {
 
     pub fn get(&self, id: OrderId) -> Option<&EndedOrder> {
         self.orders.binary_search_by_key(&id, |it| it.id).ok().map(|place| &self.orders[place])
+    }
+
+    /// The orders that covered a row, if it is from before them.
+    pub(crate) fn covering_replayed(&self, row: &Row) -> impl Iterator<Item = (&EndedOrder, MatchedValues)> {
+        let matching = self.matching(row.fields).into_iter();
+        matching.filter(|(order, _)| order.may_cover_replays() && row.version.revision <= order.through)
     }
 
     /// The orders that match a row's fields, each with the values by which it does.
@@ -224,6 +264,15 @@ mod tests {
         assert_eq!(matches(Scalar::Float(case.parse().unwrap()), case), 1);
         assert_eq!(matches(Scalar::Text(case.into()), case), 1);
         assert_eq!(matches(Scalar::Text(case.into()), "9400111899223197428491"), 0);
+    }
+
+    #[test]
+    fn an_imported_rule_of_this_release_rounds_nothing() {
+        let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Float(2f64.powi(64))]))]);
+        let order =
+            SealOrder::new(filter.into(), Extent::Forever, Timestamp(5), OrderId::new_nonce(u64::MAX));
+        let orders = StandingOrders::new(RulesVersion::default(), 1, vec![StandingOrder::foreign(order)]);
+        assert!(orders.matching(r#"{"case": 18446744073709551617}"#).is_empty());
     }
 
     #[test]

@@ -11,49 +11,24 @@ use crate::{
     earlier::{PastSeal, Reach},
 };
 
-/// A fact, and the cluster whose stamps and commits it names. Its text is one word, `FACT~CLUSTER`, with two
-/// tildes for an uncorrected veil. A veil's recoveries come before its cluster: `FACT~1000500-2000900.CLUSTER`.
+/// A fact, and the cluster whose stamps and commits it names. Its text is one word, `FACT~CLUSTER`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ExportedFact {
     pub fact: Fact,
     /// Earlier releases did not name it.
     pub cluster: Option<u128>,
-    /// It is a veil, and its cluster showed no correction of the filing.
-    pub is_uncorrected: bool,
-    /// It is a veil, and its history's keyword index had resumed at these commits. They tell that history from the others
-    /// of its cluster. Earlier releases did not list them.
-    pub recoveries: Option<Vec<Commit>>,
 }
 
 impl ExportedFact {
     pub fn new(fact: Fact, cluster: Option<u128>) -> Self {
-        Self { fact, cluster, is_uncorrected: false, recoveries: None }
-    }
-
-    /// The fact as the cluster `importer` saves it. `is_kin` says that its stamps hold there.
-    ///
-    /// Another cluster may have stamped a revision's puts in any way, so there an uncorrected veil covers them all. Its own
-    /// cluster keeps it as it was, or an import would hide a correction that came after the export.
-    pub fn imported(self, importer: u128, is_kin: bool) -> Fact {
-        match self.fact {
-            Fact::Veil(veil) if self.is_uncorrected && self.cluster != Some(importer) => {
-                Fact::Veil(veil.widened())
-            }
-            Fact::Veil(veil) if !is_kin => Fact::Veil(veil.unstamped()),
-            fact => fact,
-        }
+        Self { fact, cluster }
     }
 }
 
 impl fmt::Display for ExportedFact {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.fact.fmt(f)?;
-        let tildes = if self.is_uncorrected { "~~" } else { "~" };
-        let Some(cluster) = self.cluster else { return Ok(()) };
-        let listed =
-            |commits: &Vec<Commit>| Vec::from_iter(commits.iter().map(|it| it.0.to_string())).join("-") + ".";
-        let recoveries = self.recoveries.as_ref().map(listed).unwrap_or_default();
-        write!(f, "{tildes}{recoveries}{cluster:032x}")
+        self.cluster.map_or(Ok(()), |cluster| write!(f, "~{cluster:032x}"))
     }
 }
 
@@ -61,31 +36,18 @@ impl FromStr for ExportedFact {
     type Err = InvalidFact;
 
     fn from_str(text: &str) -> Result<Self, InvalidFact> {
-        if let Some((fact, cluster)) = text.split_once('~') {
-            let is_uncorrected = cluster.starts_with('~');
-            let cluster = cluster.strip_prefix('~').unwrap_or(cluster);
-            let (recoveries, cluster) = match cluster.split_once('.') {
-                Some((list, cluster)) => (Some(commits_in(list).ok_or(InvalidFact)?), cluster),
-                None => (None, cluster),
-            };
-            let cluster = u128::from_str_radix(cluster, 16).ok().filter(|_| cluster.len() == 32);
-            return Ok(Self {
-                fact: fact.parse()?,
-                cluster: Some(cluster.ok_or(InvalidFact)?),
-                is_uncorrected,
-                recoveries,
-            });
+        if let Some((fact, rest)) = text.split_once('~') {
+            // 0.4.0 put notes before a veil's cluster, as in `~1000500-2000900.CLUSTER`.
+            let cluster = rest.rsplit(['~', '.']).next().filter(|it| it.len() == 32);
+            let cluster = cluster.and_then(|it| u128::from_str_radix(it, 16).ok()).ok_or(InvalidFact)?;
+            return Ok(Self::new(fact.parse()?, Some(cluster)));
         }
         let fact = match text.parse() {
-            Ok(rule @ Fact::Standing(_)) => rule,
+            Ok(fact @ (Fact::Standing(_) | Fact::Doubt(_))) => fact,
             _ => Fact::Ended(past_seal(text).ok_or(InvalidFact)?.into()),
         };
         if fact.is_lawful() { Ok(Self::new(fact, None)) } else { Err(InvalidFact) }
     }
-}
-
-fn commits_in(list: &str) -> Option<Vec<Commit>> {
-    list.split_terminator('-').map(|number| number.parse().ok().map(Commit)).collect()
 }
 
 /// Reads a past seal as 0.3.0 exported it. Its audit log added the time of the sweep, and a commit after a dot.
@@ -146,13 +108,10 @@ mod tests {
     #[test]
     fn a_word_that_is_cut_short_is_not_taken_for_another_clusters() {
         let fact = Fact::Veil(Veil::whole(DocKey::of("a"), Revision(3)));
-        let two = vec![Commit(1_000_500), Commit(2_000_900)];
-        for (is_uncorrected, recoveries) in
-            [(false, None), (true, None), (false, Some(vec![])), (true, Some(two))]
-        {
-            let exported = ExportedFact { fact: fact.clone(), cluster: Some(7), is_uncorrected, recoveries };
-            let text = exported.to_string();
-            assert_eq!(text.parse(), Ok(exported));
+        let exported = ExportedFact::new(fact, Some(7));
+        for between in ["~", "~~", "~.", "~~1000500-2000900."] {
+            let text = exported.to_string().replace('~', between);
+            assert_eq!(text.parse().as_ref(), Ok(&exported));
             assert!((0..text.len()).all(|length| text[..length].parse::<ExportedFact>().is_err()));
         }
     }

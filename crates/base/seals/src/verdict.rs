@@ -1,10 +1,15 @@
 //! What the orders make of one keyword row. No other code decides what a filter covers.
 
-use std::cmp::Reverse;
+use tidemark_core::{
+    Cause, Commit, CommitStamp, Digest, DocKey, Doubt, PutVersion, Revision, Sealing, Settled,
+    limits::MAX_REVISION, record::Delete,
+};
 
-use tidemark_core::{Commit, CommitStamp, DocKey, PutVersion, Revision, Timestamp, record::Delete};
+use crate::{
+    Delivery, End, EndedOrder, Filing, MatchedValues, Orders, Seals, StandingOrder, Veil, puts, traces,
+};
 
-use crate::{End, EndedOrder, MatchedValues, Orders, Seals, StandingOrder, Veil};
+pub(crate) const FOREVER: Revision = Revision(MAX_REVISION);
 
 /// One version of a filing in the keyword index.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -15,22 +20,12 @@ pub struct Row<'a> {
     pub fields: &'a str,
 }
 
-/// What the cluster has of a filing, apart from the row that is judged.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Filing<'a> {
-    pub seals: Seals<'a>,
-    /// The keyword version that it holds, sealed or not.
-    pub held: Option<PutVersion>,
-    /// That version is not sealed.
-    pub is_unsealed: bool,
-}
-
 /// Where a row comes from. Commits are the keyword index's, as clients see them.
 #[derive(Clone, Copy, Debug)]
 pub enum Source<'a> {
     Writer {
         filing: Filing<'a>,
-        replay: Replay,
+        delivery: Delivery,
     },
     Receipt(Citation<'a>),
     Backup {
@@ -42,16 +37,6 @@ pub enum Source<'a> {
         /// The replica's last lost commit.
         last: CommitStamp,
     },
-}
-
-/// Whether a writer is delivering history again, so that a revision which is new here may have been replaced long ago.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Replay {
-    No,
-    Yes,
-    /// A restore or a forced recovery at this time called for it, and the writer does not say how far it has come. Only the
-    /// rules from before then allow for that, or no rule would delete again.
-    Unannounced(Timestamp),
 }
 
 /// What is known of a receipt's hit.
@@ -75,18 +60,26 @@ pub enum OldCluster {
     HasReplaced,
 }
 
-/// Its veils and its delete must be saved in the same commit as the rows that were admitted with it.
+/// Its facts must be saved in the same commit as the rows that were admitted with it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Verdict {
     /// The row may be stored, or shown.
     pub admits: bool,
     pub veils: Vec<Veil>,
     pub delete: Option<Delete>,
+    /// Whoever saves them adds the filing's id. A row that is admitted under one is stored, but not shown.
+    pub doubts: Vec<Doubt>,
+    /// What a delete through a revision leaves of the filing's docket, for later rules.
+    pub traces: Vec<Settled>,
 }
 
 impl Verdict {
-    const ADMITTED: Self = Self { admits: true, veils: Vec::new(), delete: None };
-    const LEFT_OUT: Self = Self { admits: false, veils: Vec::new(), delete: None };
+    pub(crate) const ADMITTED: Self = Self::plain(true);
+    pub(crate) const LEFT_OUT: Self = Self::plain(false);
+
+    const fn plain(admits: bool) -> Self {
+        Self { admits, veils: Vec::new(), delete: None, doubts: Vec::new(), traces: Vec::new() }
+    }
 
     /// Deletes the filing of a match through a revision.
     fn delete(&mut self, found: &Veil, through: Revision) {
@@ -96,7 +89,7 @@ impl Verdict {
     }
 
     /// Veils a match. One above `through` stays, but its filing is in the docket, so the revisions up to there are sealed.
-    fn veil(&mut self, found: Veil, through: Revision) {
+    pub(crate) fn veil(&mut self, found: Veil, through: Revision) {
         if found.version.revision <= through {
             self.admits = false;
             self.veils.push(found);
@@ -106,23 +99,25 @@ impl Verdict {
     }
 
     /// Drops what would add nothing to `seals`.
-    fn beyond(mut self, seals: Seals) -> Self {
+    pub(crate) fn beyond(mut self, seals: Seals) -> Self {
         self.delete.take_if(|delete| delete.revision <= seals.deleted);
         let deleted = self.delete.map_or(seals.deleted, |delete| delete.revision);
         self.veils
             .retain(|new| new.version.revision > deleted && !seals.veils.iter().any(|it| it.includes(new)));
         self.veils.sort_unstable();
         self.veils.dedup();
+        self.doubts.retain(|doubt| doubt.through > deleted);
+        self.traces.retain(|_| self.delete.is_some() && deleted < FOREVER);
         self
     }
 }
 
 impl Row<'_> {
-    fn veil(&self, matched: MatchedValues) -> Veil {
+    pub(crate) fn veil(&self, matched: MatchedValues) -> Veil {
         Veil::new(self.key, self.version, matched)
     }
 
-    fn veil_for(&self, standing: &StandingOrder) -> Veil {
+    pub(crate) fn veil_for(&self, standing: &StandingOrder) -> Veil {
         self.veil(MatchedValues::of(&standing.order.filter, self.fields))
     }
 }
@@ -131,37 +126,83 @@ impl StandingOrder {
     /// What the sweep makes of a filing. `found` is the veil over its highest matching row that can still be read, and
     /// `is_held` is false if that row has been replaced.
     ///
-    /// While writers are behind, a row that is held may have been replaced long ago, so none is sealed for ever.
-    pub fn sweep(&self, found: Veil, is_held: bool, writers_are_behind: bool) -> Verdict {
+    /// During a refill a row that is held may have been replaced long ago, so none is deleted for ever.
+    pub fn sweep(&self, found: Veil, is_held: bool, is_refilling: bool) -> Verdict {
         let mut verdict = Verdict::ADMITTED;
         match is_held {
-            true => self.seal_latest(found, !writers_are_behind, &mut verdict),
+            true => self.seal_latest(found, is_refilling, &mut verdict),
             false => verdict.veil(found, self.order.extent.through()),
         }
         verdict
     }
 
+    /// Whether it is another cluster's rule. That one may have lifted it, so it must do nothing here that can't be undone.
+    pub fn may_be_lifted(&self) -> bool {
+        self.order.is_rule() && !self.is_own && !self.order.id.only_veils()
+    }
+
     /// Seals a filing whose latest known row matches. Only "for ever" rests on that being the newest revision at the
     /// source. Any other limit is the operator's word.
-    fn seal_latest(&self, found: Veil, is_surely_newest: bool, verdict: &mut Verdict) {
+    pub(crate) fn seal_latest(&self, found: Veil, may_be_history: bool, verdict: &mut Verdict) {
         let through = self.order.extent.through();
-        if self.is_own && (is_surely_newest || !self.order.is_rule()) {
-            verdict.delete(&found, through);
-        } else {
-            verdict.veil(found, through);
+        match (self.order.is_rule(), self.is_own) {
+            (true, false) if self.may_be_lifted() => {
+                verdict.doubts.push(self.doubt(found.key, found.version))
+            }
+            (true, true) if may_be_history => {
+                verdict.doubts.push(self.doubt(found.key, found.version));
+                verdict.veil(found, through);
+            }
+            (true, true) => verdict.delete(&found, through),
+            (false, true) => {
+                if found.version.revision <= through {
+                    verdict.traces.extend(traces::of(&found, self.order.rule(), through));
+                }
+                verdict.delete(&found, through);
+            }
+            (_, false) => verdict.veil(found, through),
         }
+    }
+
+    /// Withholds a filing that this rule may have sealed for ever.
+    pub(crate) fn doubt(&self, key: DocKey, raised: PutVersion) -> Doubt {
+        puts::doubt(key, raised, FOREVER, Cause::Rule(self.order.id.into()), Sealing::Delete(FOREVER))
     }
 }
 
 impl Orders {
     pub fn judge(&self, row: &Row, source: Source) -> Verdict {
         match source {
-            Source::Writer { filing, replay } => self.judge_put(row, filing, replay),
+            Source::Writer { filing, delivery } => self.judge_put(row, filing, delivery),
             Source::Receipt(citation) if self.withholds(row, citation) => Verdict::LEFT_OUT,
             Source::Receipt(_) => Verdict::ADMITTED,
             Source::Backup { at, old_cluster } => self.judge_restored(row, at, old_cluster),
             Source::Handover { last } => self.judge_lost(row, last),
         }
+    }
+
+    /// Whether a row from a backup or a handover is stored whatever its verdict. It is if an order has put it in doubt, or
+    /// if an admin has found it public and no order has come since.
+    pub fn leave_to_admin(
+        &self,
+        row: &Row,
+        source: Source,
+        doubts: &[Doubt],
+        settled: &[Settled],
+        digest: impl FnOnce() -> Option<Digest>,
+    ) -> bool {
+        let (Source::Backup { at, .. } | Source::Handover { last: at }) = source else { return false };
+        let hides_it = |doubt: &Doubt| {
+            matches!(doubt.cause, Cause::Rule(_) | Cause::EndedSeal(_))
+                && row.version.revision <= doubt.through
+        };
+        let digest = std::cell::LazyCell::new(digest);
+        let has_seen_it =
+            |it: &&StandingOrder| (it.is_swept || it.is_swept_by_ancestor) && it.order.created <= at.time;
+        doubts.iter().any(hides_it)
+            || settled.iter().filter_map(|it| it.public).any(|public| Some(public) == *digest)
+                && self.standing.matching(row.fields).iter().all(has_seen_it)
+                && Self { ended: self.ended.clone(), ..Self::default() }.judge(row, source).admits
     }
 
     /// An order also covers a cited revision that no index has any more, which its sweep could not find.
@@ -176,40 +217,6 @@ impl Orders {
         seals.covers(row.version, || row.fields)
             || self.standing.matching(row.fields).iter().any(|it| revision <= it.order.extent.through())
             || self.ended.matching(row.fields).iter().any(|(order, _)| binds(order))
-    }
-
-    fn judge_put(&self, row: &Row, filing: Filing, replay: Replay) -> Verdict {
-        let Filing { seals, held, is_unsealed } = filing;
-        let orders = self.standing.matching(row.fields);
-        if orders.is_empty() {
-            return Verdict::ADMITTED;
-        }
-        // A copy that comes late changes nothing. A veil would hide the filing's earlier revisions from receipts.
-        // A put that was veiled is not held, so its veil stands for it.
-        let has_overtaken = |veil: &Veil| {
-            let is_later = if veil.spares_earlier { !is_unsealed } else { veil.version >= row.version };
-            is_later && veil.covers(row.version, || row.fields)
-        };
-        let is_known_replaced = held >= Some(row.version) || seals.veils.iter().any(has_overtaken);
-        if is_known_replaced || row.version.revision <= seals.deleted {
-            return Verdict::LEFT_OUT;
-        }
-        let known = seals.vectors_through(false).max(held.unwrap_or_default().revision);
-        let mut verdict = Verdict::ADMITTED;
-        for order in orders {
-            let is_live = match replay {
-                Replay::No => true,
-                Replay::Yes => false,
-                Replay::Unannounced(since) => order.order.created > since,
-            };
-            // A sweep passes over a veiled filing, so a correction that overtakes the sweep must get its verdict.
-            let is_newest = row.version.revision > known || (is_unsealed && !order.is_swept);
-            order.seal_latest(row.veil_for(order), is_live && is_newest, &mut verdict);
-        }
-        // One veil hides the put, as in a sweep. A veil for each order would let overlapping rules multiply a batch's size.
-        let widest = verdict.veils.into_iter().max_by_key(|veil| (veil.version, Reverse(veil.weight())));
-        verdict.veils = Vec::from_iter(widest);
-        verdict.beyond(seals)
     }
 
     /// If the old cluster's sweep found the row, that sweep's veil or delete is restored too. If it did not, the row had
@@ -248,7 +255,7 @@ impl EndedOrder {
         at.commit < self.binds_before
             && match self.end {
                 End::Withdrawn => false,
-                End::Swept(_) | End::Unswept | End::Recorded => true,
+                End::Swept(_) | End::Unswept | End::Recorded | End::Imported(_) => true,
                 End::Earlier(past) => past.reach.includes(at.commit, at.time),
             }
     }
@@ -256,8 +263,10 @@ impl EndedOrder {
     /// Whether its sweep may have come after a receipt, in a history that had the receipt's rows.
     fn has_swept_history(&self, at: CommitStamp, parted_at: Option<Commit>) -> bool {
         match self.end {
-            End::Swept(swept) => at.commit < swept && parted_at.is_none_or(|parted_at| swept < parted_at),
-            End::Withdrawn | End::Unswept => false,
+            End::Swept(swept) | End::Imported(Some(swept)) => {
+                at.commit < swept && parted_at.is_none_or(|parted_at| swept < parted_at)
+            }
+            End::Withdrawn | End::Unswept | End::Imported(None) => false,
             End::Earlier(_) | End::Recorded => true,
         }
     }
@@ -280,8 +289,8 @@ impl EndedOrder {
         let (was_swept, was_learnt) = match self.end {
             _ if at.commit >= self.binds_before => return false,
             End::Withdrawn => return false,
-            End::Swept(swept) => (at.commit < swept, true),
-            End::Unswept | End::Recorded => (false, true),
+            End::Swept(swept) | End::Imported(Some(swept)) => (at.commit < swept, true),
+            End::Unswept | End::Recorded | End::Imported(None) => (false, true),
             End::Earlier(past) => (past.swept_after(at), past.used_after(at, self.through)),
         };
         match old_cluster {
@@ -294,8 +303,8 @@ impl EndedOrder {
 
     fn binds_lost_commit(&self, last: CommitStamp) -> bool {
         match self.end {
-            End::Withdrawn | End::Unswept | End::Recorded => false,
-            End::Swept(swept) => last.commit < swept,
+            End::Withdrawn | End::Unswept | End::Recorded | End::Imported(None) => false,
+            End::Swept(swept) | End::Imported(Some(swept)) => last.commit < swept,
             End::Earlier(past) => last.commit < self.binds_before && past.may_follow_loss(last, self.through),
         }
     }

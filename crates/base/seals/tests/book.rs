@@ -114,3 +114,17 @@ fn an_old_lift_keeps_out_the_old_rules_from_before_it_and_no_others() {
         assert_eq!(book.standing().len() == 1, stands);
     }
 }
+
+#[test]
+fn an_imported_end_binds_at_once_and_awaits_one_sweep() {
+    let order = SealOrder::new(docket(1), Extent::Through(Revision(1)), Timestamp(0), 7);
+    let theirs =
+        [StandingOrder { swept_at: Some(Commit(3)), ..StandingOrder::foreign(order) }.ended().imported()];
+    let awaits_sweep = |book: &OrderBook| book.orders().ended.iter().any(EndedOrder::awaits_sweep);
+    let mut book = OrderBook::default();
+    import(&mut book, &[], &theirs, 10);
+    assert!(awaits_sweep(&book) && !shows(&book, 9, 9));
+    book.change(&OrderChange::NoteSwept(vec![theirs[0].id]), at(11)).unwrap();
+    import(&mut book, &[], &theirs, 12);
+    assert!(!awaits_sweep(&book) && !shows(&book, 9, 9) && shows(&book, 10, 10));
+}

@@ -1,22 +1,22 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
-mod arrival;
 mod look;
+mod put_check;
 
 use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, Lift, Partition, PerIndex, PutVersion, RoleChange,
+    Commit, CommitStamp, Commits, DocKey, FilingFact, Index, Lift, Partition, PerIndex, RoleChange,
     SlotRange, Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
 
 pub use self::{
-    arrival::{Arrival, RevisionHashes},
     look::Look,
+    put_check::{Findings, PutCheck, PutMark},
 };
 use crate::{Address, Call, Link, batch::Slice};
 
@@ -65,9 +65,9 @@ pub struct Submit {
     pub index: Index,
     pub order: Arc<Order>,
     pub leads: Leads,
-    pub arrivals: Vec<Arrival>,
-    /// The filings that a keyword batch puts, against which later looks are checked.
-    pub put_versions: Vec<(DocKey, PutVersion)>,
+    /// The puts in its batch, against which later orders are checked.
+    pub puts: Vec<PutMark>,
+    pub checks: Vec<PutCheck>,
     pub look: Option<Look>,
     /// The order is turned away if the index has taken a later [step](tidemark_core::Steps) than this one.
     pub known_step: Option<Commit>,
@@ -161,7 +161,7 @@ pub enum Action {
     NoteLoss(Index, CommitStamp),
     /// Closes the index until the restore's [`StandIn`] is removed.
     BeginRestore(Box<RestoreTerms>),
-    /// See [`tidemark_core::Closure::CatchingUp`].
+    /// Closes the index until its writers have caught up. Only the logs of 0.4.0 have it.
     AwaitWriters,
     /// Interrupts a working index, so that it resumes without these batches, which no log node has.
     GiveUpBatches(BTreeSet<BatchId>),
@@ -181,6 +181,10 @@ pub enum Action {
     ChangeRoles(RoleChange),
     /// A partition's last replica lacks these commits. The next forced recovery counts them as lost.
     NoteLack(crate::recovery::Lack),
+    /// See [`tidemark_seals::Screen`].
+    BeginRefill,
+    /// Ends the refill, unless it has begun anew after this commit time.
+    EndRefill(Timestamp),
 }
 
 /// What an index must know of the backup that it is restored from.
@@ -260,6 +264,7 @@ pub struct Screening {
     /// Names the orders that its puts were tested against.
     pub version: Option<RulesVersion>,
     pub veils: Vec<Veil>,
+    pub facts: Vec<FilingFact>,
 }
 
 /// Formats 2 to 5 have an optional version here, which is encoded as the first two are.
@@ -268,28 +273,36 @@ enum StoredScreening {
     None,
     Version(RulesVersion),
     WithVeils(Option<RulesVersion>, Vec<Veil>),
+    WithFacts(Option<RulesVersion>, Vec<Veil>, Vec<FilingFact>),
 }
 
 impl From<StoredScreening> for Screening {
     fn from(stored: StoredScreening) -> Self {
         match stored {
             StoredScreening::None => Self::default(),
-            StoredScreening::Version(version) => Self { version: Some(version), veils: Vec::new() },
-            StoredScreening::WithVeils(version, veils) => Self { version, veils },
+            StoredScreening::Version(version) => Self { version: Some(version), ..Self::default() },
+            StoredScreening::WithVeils(version, veils) => Self { version, veils, facts: Vec::new() },
+            StoredScreening::WithFacts(version, veils, facts) => Self { version, veils, facts },
         }
     }
 }
 
 impl From<Screening> for StoredScreening {
-    fn from(Screening { version, veils }: Screening) -> Self {
-        Self::WithVeils(version, veils)
+    fn from(Screening { version, veils, facts }: Screening) -> Self {
+        if facts.is_empty() {
+            Self::WithVeils(version, veils)
+        } else {
+            Self::WithFacts(version, veils, facts)
+        }
     }
 }
 
 impl Write {
-    /// The size of its deletes and veils, in units of one delete.
+    /// The size of its deletes, veils and facts, in units of one delete.
     pub fn seal_weight(&self) -> usize {
-        self.deletes.len() + self.screening.veils.iter().map(Veil::weight).sum::<usize>()
+        let Screening { veils, facts, .. } = &self.screening;
+        self.deletes.len()
+            + veils.iter().map(Veil::weight).chain(facts.iter().map(FilingFact::weight)).sum::<usize>()
     }
 }
 
@@ -322,12 +335,12 @@ pub enum Rejection {
         "the records of past seals by filter have reached their limit of {bytes} bytes; seal by id or by rule"
     )]
     TooManyPastSeals { bytes: u32 },
-    /// The places of those among [`Submit::arrivals`]. Only a leader says this, and no state stores it.
-    #[error("other puts of the same revisions may have come at about the same time")]
-    MayHaveRivals(Vec<u32>),
-    /// These filings of [`Submit::look`] may have changed in the commits up to `through`. No state stores this either.
+    /// These filings of [`Submit::look`] may have changed in the commits up to `through`. Only a leader says this, and no state stores it.
     #[error("a filing that it would seal has changed since it was looked up")]
     Overtaken { keys: BTreeSet<DocKey>, through: Commit },
+    /// One for each of [`Submit::checks`]. No state stores this either.
+    #[error("other puts of the same revisions may have landed")]
+    MetOtherPuts(Vec<Findings>),
 }
 
 /// Keeps one commit of each index readable past the retention floor.

@@ -140,10 +140,14 @@ calls! {
     415 Search: Describe => Vec<Option<Facts>>;
     416 Search: ReadPassages => Vec<Option<Passages>>;
     419 Bulk: LackedDeletes => Vec<Delete>;
+    427 Bulk: ListDoubts => Vec<InDoubt>;
+    428 Bulk: ListSpared => Vec<String>;
+    429 Search: GetDueMarks => DueMarks;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
     432 Search: AnyPasses => bool;
     433 Bulk: ListGroups => ListedGroups;
+    437 Bulk: ListRows => ListedRows;
 }
 
 // Sent bare.

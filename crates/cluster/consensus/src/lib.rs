@@ -27,7 +27,7 @@ mod storage;
 mod voter;
 
 pub use admin::{ForcedRecovery, create, find_earlier_log, vouch_for_disks};
-pub use barrier::{Awaited, Barrier, Dating, LogTime, Mandate, Passed, SeenRosters};
+pub use barrier::{Barrier, Mandate, Passed, SeenRosters};
 pub use clock::VoterClocks;
 pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError};
 pub use format::FormatError;

@@ -9,7 +9,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
-use tidemark_core::{Allowances, Index, PerIndex, Timestamp};
+use tidemark_core::{Allowances, PerIndex, Timestamp};
 use tidemark_wire::{Address, Call, Link, Refusal};
 
 use crate::{
@@ -237,10 +237,7 @@ impl Call for Remind {
 
 /// One voter's part of a barrier, for all three indexes.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ask {
-    /// Also asks for the ages of one index's commits, over this span.
-    pub recent: Option<(Index, Duration)>,
-}
+pub(crate) struct Ask;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Answer {
@@ -251,10 +248,6 @@ pub(crate) struct Answer {
     pub indexes: PerIndex<Option<Knowledge>>,
     /// As of each index's stamp.
     pub allowances: PerIndex<Arc<Allowances>>,
-    pub recent: Vec<crate::LogTime>,
-    /// When the call began and ended. The caller fills this in.
-    #[serde(skip)]
-    pub call: Option<std::ops::Range<tokio::time::Instant>>,
 }
 
 impl Call for Ask {

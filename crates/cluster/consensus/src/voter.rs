@@ -98,15 +98,11 @@ impl Voter {
             std::future::ready(Ok(()))
         });
         let voter = self.clone();
-        router.route(move |ask: Ask, _| {
+        router.route(move |Ask, _| {
             let mut answer = Answer { clock: voter.0.host.env.now(), ..Answer::default() };
             for index in Index::ALL {
                 let Some(replica) = voter.replica(GroupId::Sequencer(index)) else { continue };
                 let Some((known, allowances)) = replica.knowledge() else { continue };
-                if let Some((_, span)) = ask.recent.filter(|(asked, _)| *asked == index) {
-                    answer.recent = replica.recent_commits(span);
-                    answer.recent.retain(|it| it.commit <= known.stamp.commit);
-                }
                 (answer.indexes[index], answer.allowances[index]) = (Some(known), allowances);
             }
             let rosters = answer.indexes.values().flatten().map(|known| &known.roster);

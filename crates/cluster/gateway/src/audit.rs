@@ -14,7 +14,7 @@ use tidemark_seals::{ExportedFact, Fact};
 
 use self::keeper::Announcement;
 pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, keep_with};
-use crate::error::unavailable;
+use crate::{error::unavailable, ingest::Unsaved};
 
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
 const EVENT_BYTES: usize = 8 << 10;
@@ -26,6 +26,7 @@ const REPEATED_BYTES: usize = 256;
 pub const ABOUT_TO: &str = "about to ";
 pub const DELETE: &str = "delete";
 pub const AND_MORE: &str = "and the rest of its list";
+pub const IF_UNCHANGED: &str = "(if-unchanged)";
 pub const NOT_SAVED: &str = "not saved";
 pub const KEEP_ORDER: &str = "keep seal order";
 pub const END_ORDER: &str = "withhold from receipts";
@@ -50,8 +51,10 @@ impl Audit {
         let lines = || deletes.deletes.iter().chain(&deletes.veils);
         let mut audit = Self::announce(lines().map(|line| (DELETE, format!("{index}:{}", line.entries))));
         let abridge = |Line { entries, first_bytes }: &Line| {
-            (entries.len() > first_bytes + REPEATED_BYTES)
-                .then(|| format!("{index}:{} {AND_MORE}", &entries[..*first_bytes]))
+            // An import must know the outcome of each delete that a later put could have turned away.
+            (entries.len() > first_bytes + REPEATED_BYTES
+                && !(index == Index::Keyword && entries.contains(IF_UNCHANGED)))
+            .then(|| format!("{index}:{} {AND_MORE}", &entries[..*first_bytes]))
         };
         audit.abridged = lines().map(abridge).collect();
         audit
@@ -62,7 +65,7 @@ impl Audit {
         Self::of_exported(facts.iter().map(|fact| ExportedFact::new(fact.clone(), Some(cluster))))
     }
 
-    /// The same for any cluster's facts. Veils are left out, since they are listed with the deletes of their commit.
+    /// The same for any cluster's facts. Those of single filings are left out, since they are listed with the deletes of their commit.
     pub fn of_exported(facts: impl Iterator<Item = ExportedFact>) -> Self {
         let mut events = Vec::new();
         for exported in facts {
@@ -71,7 +74,7 @@ impl Audit {
                 Fact::Ended(ended) => {
                     (END_ORDER, format!("{} through {} part", ended.id.rule, ended.through))
                 }
-                Fact::Veil(_) => continue,
+                _ => continue,
             };
             let text = exported.to_string();
             let parts = text.len().div_ceil(EVENT_BYTES);
@@ -114,6 +117,21 @@ impl Audit {
         let result = call.await;
         audit.end(result.as_ref().map_or_else(|error| error.code.to_string(), describe));
         result
+    }
+
+    /// As [`Self::around`], for a change that an import of the log must not repeat if it was refused for good.
+    pub(crate) async fn around_save(
+        self,
+        save: impl Future<Output = Result<(), Unsaved>>,
+    ) -> Result<(), ApiError> {
+        let audit = self.recorded().await?;
+        let result = save.await;
+        audit.end(match result.clone() {
+            Ok(()) => "done".into(),
+            Err(Unsaved::Other(error)) => error.code.to_string(),
+            Err(refusal) => format!("{NOT_SAVED}, as it was refused with {}", ApiError::from(refusal).code),
+        });
+        Ok(result?)
     }
 }
 
@@ -167,13 +185,22 @@ struct Line {
 }
 
 impl DeleteList {
-    /// Deletes are repeated by copying from the log, so an id that can't be written as it is gets its key too.
     pub fn push(&mut self, id: &str, revision: Revision) {
+        self.push_with(id, revision, "");
+    }
+
+    /// For the delete of a rule or a sweep, which is saved only if the filing has not been put since it was judged.
+    pub fn push_judged(&mut self, id: &str, revision: Revision) {
+        self.push_with(id, revision, IF_UNCHANGED);
+    }
+
+    /// Deletes are repeated by copying from the log, so an id that can't be written as it is gets its key too.
+    fn push_with(&mut self, id: &str, revision: Revision, condition: &str) {
         let quoted = on_one_line(&serde_json::to_string(id).expect("text is plain data"));
-        add(&mut self.deletes, format_args!(" {quoted}@{revision}"));
+        add(&mut self.deletes, format_args!(" {quoted}@{revision}{condition}"));
         if quoted.contains('\\') {
-            let seal = Seal::new(Index::Keyword, Delete { key: DocKey::of(id), revision });
-            self.push_key(&seal.key, revision);
+            let Seal { key, .. } = Seal::new(Index::Keyword, Delete { key: DocKey::of(id), revision });
+            add(&mut self.deletes, format_args!(" key:{key}@{revision}{condition}"));
         }
     }
 
@@ -186,6 +213,11 @@ impl DeleteList {
     pub fn push_veil(&mut self, id: Option<&str>, veil: &ExportedFact) {
         let quoted = id.map(|id| on_one_line(&serde_json::to_string(id).expect("text is plain data")));
         add(&mut self.veils, format_args!(" veil({})={veil}", quoted.unwrap_or_default()));
+    }
+
+    /// For any imported fact about one filing.
+    pub fn push_fact(&mut self, fact: &ExportedFact) {
+        add(&mut self.veils, format_args!(" fact()={fact}"));
     }
 
     pub fn without_veils(self) -> Self {

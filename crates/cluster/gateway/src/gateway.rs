@@ -52,9 +52,8 @@ impl Gateway {
         gateway.parts.env.spawn(async move {
             match Services::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
                 Ok(services) => {
-                    let watcher = Self { parts: parts.clone(), last_commit: None };
                     let services = parts.services.get_or_init(|| services);
-                    futures::future::join(services.watch_sweeps(), watcher.watch_closure(services)).await;
+                    services.watch_sweeps().await;
                 }
                 Err(error) => tracing::error!(%error, "the gateway cannot join the cluster"),
             }

@@ -25,5 +25,4 @@ mod view;
 
 pub use encoder::QueryEncoder;
 pub use gateway::Gateway;
-pub use ingest::{Head, Moment};
 pub use routes::{reading::Caller, status::split_status};

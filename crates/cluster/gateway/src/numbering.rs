@@ -101,6 +101,11 @@ impl OuterCursor {
     }
 }
 
+/// The newest commits that a search's cursor rests on, as clients count.
+pub fn seen_by_cursor(request: &SearchRequest) -> Commits {
+    request.cursor.as_deref().and_then(OuterCursor::read).map(|cursor| cursor.outer).unwrap_or_default()
+}
+
 /// A request that names commits.
 pub trait Incoming: Sized {
     /// The highest numbers that it names.
@@ -111,12 +116,11 @@ pub trait Incoming: Sized {
 
 impl Incoming for SearchRequest {
     fn highest(&self) -> Commits {
-        let of_cursor = self.cursor.as_deref().and_then(OuterCursor::read).map(|cursor| cursor.outer);
         self.at
             .unwrap_or_default()
             .merge(self.session.unwrap_or_default().0)
             .merge(self.since.unwrap_or_default().0)
-            .merge(of_cursor.unwrap_or_default())
+            .merge(seen_by_cursor(self))
     }
 
     fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {

@@ -142,7 +142,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
             routes += 1;
         }
     }
-    assert_eq!(routes, 36);
+    assert_eq!(routes, 40);
 }
 
 #[tokio::test]

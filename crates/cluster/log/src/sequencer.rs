@@ -4,10 +4,10 @@ mod changed_filings;
 mod commit_clock;
 mod driver;
 mod holdback;
-mod recent_puts;
 mod resumption;
 mod slack;
 mod state;
+mod winners;
 
 use std::{
     collections::BTreeSet,
@@ -25,8 +25,8 @@ use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Arrival, Decision, Hold, Kept, LastCommits, Leads, Look, Order, Owner, Records,
-        SequencerStatus, Submit,
+        Action, Decision, Hold, Kept, LastCommits, Leads, Look, Order, Owner, PutCheck, PutMark, Records,
+        SequencerStatus, Submit, Write,
     },
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
@@ -128,8 +128,8 @@ pub struct Sequencer {
 pub struct Waiting {
     order: Arc<Order>,
     leads: Leads,
-    arrivals: Vec<Arrival>,
-    put_versions: Vec<Change>,
+    puts: Vec<PutMark>,
+    checks: Vec<PutCheck>,
     look: Option<Look>,
     known_step: Option<Commit>,
     done: oneshot::Sender<Result<Outcome, Refusal>>,
@@ -137,13 +137,16 @@ pub struct Waiting {
 }
 
 impl Waiting {
+    fn write(&self) -> Option<&Write> {
+        if let Action::Write(write) = &self.order.action { Some(write) } else { None }
+    }
+
     fn changes(&self) -> impl Iterator<Item = Change> {
-        let write = if let Action::Write(write) = &self.order.action { Some(write) } else { None };
-        let seals = write.into_iter().flat_map(|write| {
+        let seals = self.write().into_iter().flat_map(|write| {
             let deletes = write.deletes.iter().map(|it| (it.key, PutVersion::whole(it.revision)));
             deletes.chain(write.screening.veils.iter().map(|it| (it.key, it.version)))
         });
-        self.put_versions.iter().copied().chain(seals)
+        self.puts.iter().map(|put| (put.key, put.version)).chain(seals)
     }
 }
 
@@ -173,7 +176,7 @@ impl Sequencer {
 
     /// Decides only by a tick that a majority has applied, also for an order that is already in a commit.
     pub async fn submit(&self, submit: Submit) -> Result<Decision, Refusal> {
-        let Submit { order, leads, arrivals, put_versions, look, known_step, .. } = submit;
+        let Submit { order, leads, puts, checks, look, known_step, .. } = submit;
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
         if let Action::Write(write) = &order.action
@@ -197,8 +200,7 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ =
-            self.queue.send(Waiting { order, leads, arrivals, put_versions, look, known_step, done, room });
+        let _ = self.queue.send(Waiting { order, leads, puts, checks, look, known_step, done, room });
         let outcome =
             outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))?;
         Ok(Decision { outcome, last_step: self.group.read(|state| state.last_step(self.index)) })
@@ -252,7 +254,7 @@ impl Sequencer {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(|state| ChangedOrders {
-            standing: state.seal_orders().standing_unless(known.standing),
+            standing: state.screen().standing_unless(known.standing),
             ended: known.ended.and_then(|known| state.seal_orders().ended_unless(known)),
         }))
     }
@@ -261,7 +263,7 @@ impl Sequencer {
     pub async fn orders_of(&self, rule: RuleId) -> Result<Orders, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| state.seal_orders().orders_of(rule)))
+        Ok(self.group.read(|state| state.screen().orders_of(rule)))
     }
 
     /// Reflects every order that has been acknowledged.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::{FormatError, GroupId, StateMachine};
+use tidemark_core::stored::or_default;
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Identity, InitCluster, MapUpdate, Member, NodeState, Role, Settings},
@@ -162,8 +163,11 @@ pub(crate) enum Command {
     Init(InitCluster),
     Change(Change),
     CompleteRing(CompleteRing),
-    /// A recovery was forced. Going on with a change of voters would wait for the dead, or draw in nodes that it left out.
+    /// What formats 3 and 4 have for a forced recovery.
     EndChangeOfVoters,
+    /// A recovery was forced on these survivors. It ends any change of voters, which would wait for the dead, or draw in
+    /// nodes that it left out.
+    NoteRecovery(BTreeSet<Address>),
 }
 
 /// Empty until `init`.
@@ -183,6 +187,10 @@ pub(crate) struct History {
     changes_from: u64,
     checksum: u32,
     pub ring: Ring,
+    /// The log nodes that a forced recovery left out, and that have neither returned nor been forgotten. The log that it
+    /// replaced may still run on them. Snapshots of format 4 end before it.
+    #[serde(deserialize_with = "or_default")]
+    pub left_out: BTreeSet<Address>,
 }
 
 impl StateMachine for MapState {
@@ -190,13 +198,14 @@ impl StateMachine for MapState {
     /// Whether the command has taken effect.
     type Output = bool;
 
-    /// Format 3 added a command, and format 4 the settings' token bits and the splits.
-    const FORMAT: u8 = 4;
+    /// Format 3 added a command, format 4 the settings' token bits and the splits, and format 5 [`History::left_out`].
+    const FORMAT: u8 = 5;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Command, FormatError> {
         match format {
             1 => Ok(format1::command(bytes)?),
             2 | 3 => Ok(format3::command(bytes)?),
+            4 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -205,12 +214,13 @@ impl StateMachine for MapState {
         match format {
             1 => Ok(format1::state(bytes)?),
             2 | 3 => Ok(format3::state(bytes)?),
+            4 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
 
-    fn after_forced_recovery(_: GroupId, _: &BTreeSet<Address>) -> Option<Command> {
-        Some(Command::EndChangeOfVoters)
+    fn after_forced_recovery(_: GroupId, survivors: &BTreeSet<Address>) -> Option<Command> {
+        Some(Command::NoteRecovery(survivors.clone()))
     }
 
     fn apply(&mut self, command: Command) -> bool {
@@ -232,7 +242,13 @@ impl StateMachine for MapState {
                 history.roster.voters_changing = false;
                 true
             }
-            (Command::Change(_) | Command::CompleteRing(_) | Command::EndChangeOfVoters, _) => false,
+            (Command::NoteRecovery(survivors), Some(history)) => {
+                history.roster.voters_changing = false;
+                let logs = history.roster.members().filter(|member| member.role == Role::Log);
+                history.left_out = &BTreeSet::from_iter(logs.map(|log| log.address.clone())) - &survivors;
+                true
+            }
+            (Command::Change(_), _) | (_, None) => false,
         }
     }
 }
@@ -250,17 +266,23 @@ impl History {
             changes_from: 1,
             checksum,
             ring: Ring::default(),
+            left_out: BTreeSet::new(),
         }
     }
 
     fn advance(&mut self, change: Change) {
         self.version += 1;
         for node in change.changed {
+            let before = self.roster.nodes.get(&node.member.address);
+            if node.is_up() && before.is_some_and(|before| !before.is_up() || before.start != node.start) {
+                self.left_out.remove(&node.member.address);
+            }
             self.changed_at.insert(node.member.address.clone(), self.version);
             self.roster.nodes.insert(node.member.address.clone(), node);
         }
         for address in change.forgotten {
             self.changed_at.remove(&address);
+            self.left_out.remove(&address);
             self.roster.nodes.remove(&address);
             self.changes_from = self.version;
         }
@@ -292,5 +314,24 @@ impl History {
             members,
         };
         Some(MapUpdate { map, whole, checksum: self.checksum, era })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_map_of_format_4_has_left_out_no_node() {
+        // Cluster 77, attempt 5, its settings, and the voter "a:1".
+        let init = [&[0, 77, 5, 2, 3, 64, 32, 100, 10, 0, 8, 1, 3][..], b"a:1"].concat();
+        let mut replayed = MapState::default();
+        assert!(replayed.apply(MapState::read_older_command(4, &init).unwrap()));
+        assert!(replayed.apply(MapState::read_older_command(4, &[3]).unwrap()));
+
+        let mut snapshot = postcard::to_extend(&replayed, Vec::new()).unwrap();
+        assert_eq!(snapshot.pop(), Some(0));
+        let loaded = MapState::read_older_snapshot(4, &snapshot).unwrap().0.unwrap();
+        assert_eq!((loaded.roster, loaded.left_out), (replayed.0.unwrap().roster, BTreeSet::new()));
     }
 }

@@ -44,8 +44,8 @@ pub(crate) struct State {
     pub documents_to_resplit: u64,
     /// The last keyword commit with a directive that no child can carry out, of those that it has met since it opened.
     pub children_start_at: Commit,
-    /// The whole cluster's bytes in the dense batches that are sealed and not yet applied.
-    pub waiting_dense_bytes: u64,
+    /// The whole cluster's bytes in the batches that are sealed and not yet applied.
+    pub waiting_bytes: PerIndex<u64>,
     /// Dense puts must wait for this replica's trainer.
     pub awaits_cells: bool,
     /// Applying pauses above this.
@@ -103,7 +103,7 @@ impl Replica {
             room: Room::default(),
             documents_to_resplit: store.documents_to_resplit(),
             children_start_at: Commit::ZERO,
-            waiting_dense_bytes: 0,
+            waiting_bytes: PerIndex::default(),
             awaits_cells: false,
             max_unsaved_bytes: PerIndex::from_fn(|_| MAX_UNSAVED_BYTES),
             closed: false,

@@ -1,11 +1,18 @@
 //! How much of its disk a shard keeps free, and what it refuses as the disk fills.
 
-use tidemark_core::Index;
+use tidemark_core::{Index, SLOTS};
 use tidemark_env::{Lane, Space};
 use tidemark_store::Store;
 use tidemark_wire::shard::Room;
 
-use crate::{replica::Replica, shard::Shard};
+use crate::{replica::Replica, shard::Shard, upkeep::MAX_UNSAVED_BYTES};
+
+/// What one delete takes in one index's file.
+const TOMBSTONE_BYTES: u64 = 32;
+/// A short filing takes about this many times as much in files as in the log.
+const STORED_PER_BATCH_BYTE: u64 = 3;
+/// A replica that is further behind may be replaying edits, which need no lasting room.
+const MOST_AWAITED_BYTES: u64 = 3 * MAX_UNSAVED_BYTES;
 
 /// What a store asks of its disk. The default stands for no store.
 #[derive(Clone, Copy, Default)]
@@ -13,11 +20,15 @@ pub(crate) struct Needs {
     stored_bytes: u64,
     /// The free bytes that it takes to rewrite the largest file.
     rewrite_bytes: u64,
+    /// Of the three indexes together.
+    rows: u64,
 }
 
 impl Needs {
     pub fn of(store: &Store) -> Self {
-        Self { stored_bytes: store.progress().disk_bytes, rewrite_bytes: store.room_to_rewrite_any_file() }
+        let progress = store.progress();
+        let rows = progress.documents.values().sum();
+        Self { stored_bytes: progress.disk_bytes, rewrite_bytes: store.room_to_rewrite_any_file(), rows }
     }
 
     /// The margin is for what must go on when puts are refused: those already saved, and the merges that free
@@ -28,9 +39,10 @@ impl Needs {
 
     /// Puts are refused below this. The margin covers a file that was made for this disk. A larger file, such as one
     /// copied from a larger disk, raises the reserve, because sealed rows leave a file only when it is rewritten.
+    /// So do many short filings: no row leaves its file before its delete is saved, and all may be deleted at once.
     pub fn reserve_bytes(self, space: Space) -> u64 {
         let margin = self.margin_bytes(space);
-        margin.max(self.rewrite_bytes + margin / 4)
+        margin.max(self.rewrite_bytes + self.rows * TOMBSTONE_BYTES + margin / 4)
     }
 
     pub fn room(self, space: Space) -> Room {
@@ -47,7 +59,11 @@ pub(crate) async fn room_left(shard: &Shard, replica: &Replica) -> Option<Room> 
     let disk = shard.env.disk();
     let space = shard.env.run(Lane::Raft, move || disk.space()).await.ok()?;
     // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
-    let unsaved_bytes = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
+    let unsaved_bytes: u64 = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
+    // Nor can a later delete be saved before the puts that wait in the log.
+    let waiting_bytes = replica.state().waiting_bytes.values().sum::<u64>() / u64::from(SLOTS)
+        * u64::from(replica.slots.end - replica.slots.start);
+    let unsaved_bytes = unsaved_bytes + (waiting_bytes * STORED_PER_BATCH_BYTE).min(MOST_AWAITED_BYTES);
     // The reserve is there for large merges, so one that is using it must not have puts refused.
     let free_bytes = (space.free_bytes + replica.store.doubled_bytes()).saturating_sub(unsaved_bytes);
     let space = Space { free_bytes, ..space };
@@ -59,7 +75,7 @@ mod tests {
     use super::*;
 
     fn room(rewrite_mib: u64, free_mib: u64) -> Room {
-        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: rewrite_mib << 20 };
+        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: rewrite_mib << 20, rows: 0 };
         needs.room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 })
     }
 
@@ -69,6 +85,13 @@ mod tests {
             [2000, 1000, 500].map(|free| room(400, free)),
             [Room::Holds, Room::Puts, Room::DeletesOnly]
         );
+    }
+
+    #[test]
+    fn puts_are_refused_while_a_delete_of_every_row_can_still_be_saved() {
+        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: 400 << 20, rows: 32 << 20 };
+        let room = |free_mib: u64| needs.room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 });
+        assert_eq!([2000, 1500].map(room), [Room::Puts, Room::DeletesOnly]);
     }
 
     #[test]

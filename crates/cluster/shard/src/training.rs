@@ -59,7 +59,7 @@ async fn watch_brake(shard: &Shard, replica: &Replica, brake: Brake) -> Ended {
             continue;
         }
         let seen = replica.state();
-        let waiting = (seen.waiting_dense_bytes / put_bytes * slots / u64::from(SLOTS)) as usize;
+        let waiting = (seen.waiting_bytes.dense / put_bytes * slots / u64::from(SLOTS)) as usize;
         let store = replica.store.clone();
         let brake = brake.clone();
         let is_on = move || brake.is_on(&*store, waiting);

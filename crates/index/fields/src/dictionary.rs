@@ -4,6 +4,7 @@
 //! `"2019"` or `"1850-01"`, are usually few or none, and each is put to the definition in [`tidemark_core`].
 
 use std::{
+    cell::RefCell,
     collections::BTreeSet,
     ops::{Bound, Range},
 };
@@ -16,6 +17,7 @@ use tidemark_text::{Query, Syntax};
 use crate::{
     FieldWords,
     compound::Compound,
+    listing::Resumed,
     segment::Field,
     shapes::{SPACING, Shape, Shapes},
     term,
@@ -25,6 +27,8 @@ use crate::{
 const BYTES_BETWEEN_CHECKS: usize = 8 << 10;
 /// Seeking a value, or passing a run of terms, takes about as long as testing this much.
 const STEP_BYTES: usize = 16;
+/// Recalling this many verdicts counts as testing one byte.
+const RECALLS_A_BYTE: usize = 16;
 
 /// A filter with its values spelled as terms, which is done once for all segments.
 ///
@@ -32,6 +36,7 @@ const STEP_BYTES: usize = 16;
 pub struct Sought<'f> {
     pub(crate) fields: Vec<(&'f str, SoughtTerms<'f>)>,
     pub(crate) compounds: Vec<Compound<'f>>,
+    pub(crate) resumed: Option<&'f RefCell<Resumed>>,
     stop: &'f dyn Fn() -> bool,
 }
 
@@ -85,7 +90,7 @@ impl<'f> Sought<'f> {
                     .push(Compound::Any(filters.iter().map(|filter| Self::new(filter, stop)).collect())),
             }
         }
-        Self { fields, compounds, stop }
+        Self { fields, compounds, resumed: None, stop }
     }
 
     pub(crate) fn check(&self) -> Result<(), Stopped> {
@@ -311,12 +316,19 @@ impl Search<'_> {
     }
 
     fn test(&mut self, places: impl Iterator<Item = usize>, passes: impl Fn(&Scalar) -> bool) {
+        let mut resumed = self.whole.resumed.map(RefCell::borrow_mut);
         for place in places {
-            let term = self.field.term(place);
-            if !self.may_spend(term.len()) {
+            let known = resumed.as_mut().and_then(|it| it.recall());
+            let term = if known.is_none() { self.field.term(place) } else { &[] };
+            if !self.may_spend(term.len() + usize::from(place.is_multiple_of(RECALLS_A_BYTE))) {
                 return;
             }
-            if passes(&term::to_scalar(term)) {
+            let test = || {
+                let passes = passes(&term::to_scalar(term));
+                resumed.iter_mut().for_each(|it| it.note(passes));
+                passes
+            };
+            if known.unwrap_or_else(test) {
                 match self.found.last_mut().filter(|last| last.start < place && last.end == place) {
                     Some(last) => last.end += 1,
                     None => self.found.push(place..place + 1),

@@ -11,6 +11,7 @@ mod dictionary;
 mod extents;
 mod field_test;
 mod json;
+mod listing;
 mod matcher;
 mod order;
 mod segment;

@@ -84,13 +84,6 @@ impl FieldsSegment {
         self.matcher_of(&Sought::new(filter, stop))
     }
 
-    /// The rows that don't match, but would by another reading of a value. It may read every value of a field.
-    pub fn rows_in_doubt(&self, filter: &Filter, stop: &dyn Fn() -> bool) -> Result<FixedBitSet, Stopped> {
-        let mut rows = self.matcher_of(&Sought::new(filter, stop).or_in_doubt())?.rows();
-        rows.difference_with(&self.matcher(filter, stop)?.rows());
-        Ok(rows)
-    }
-
     /// Takes a few dictionary searches for a column, and a step for each matching row of any other field.
     pub fn matcher_of(&self, sought: &Sought<'_>) -> Result<Matcher<'_>, Stopped> {
         let (rows, mut tests) = (self.rows(), Vec::new());

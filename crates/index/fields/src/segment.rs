@@ -22,6 +22,7 @@ use zerocopy::{
 use crate::{
     column_index::{ColumnIndex, shared, sorted},
     extents::Extents,
+    listing::KeptVerdicts,
     shapes::{Shapes, ShapesDraft},
     sweep::{Codes, Column},
     term,
@@ -67,6 +68,7 @@ pub struct FieldsSegment {
     data: Paged,
     /// By the field's place.
     made: Box<[Made]>,
+    pub(crate) verdicts: KeptVerdicts,
 }
 
 /// What is made of a field when a filter first needs it.
@@ -114,6 +116,7 @@ impl FieldsSegment {
             term_bytes: sections.paged(TERM_BYTES)?,
             data: sections.paged(DATA)?,
             made: entries::<FieldEntry>(&fields).iter().map(|_| Made::default()).collect(),
+            verdicts: KeptVerdicts::default(),
             fields,
         };
         let last = entries::<FieldEntry>(&segment.fields).last().copied().unwrap_or_default();

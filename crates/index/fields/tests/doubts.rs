@@ -192,3 +192,27 @@ fn a_list_that_was_stored_as_one_text_is_in_doubt_for_each_item() {
     }
     assert_eq!(verdicts(is(json!("Acme")), &[r#""Acme, Inc.""#]), "-");
 }
+
+#[test]
+fn a_listing_that_is_stopped_each_time_goes_on_where_it_was() {
+    let amounts = (0..100_000).map(|number| (7 * number).to_string()).chain(["1,250".into()]);
+    let segment = built(&Vec::from_iter(amounts.map(|amount| json!({"f": amount}).to_string())));
+    let [low, high] =
+        [0, 9000].map(|from| Filter(vec![("f".into(), range(json!(from), json!(from + 2000)))]));
+    type Stop<'a> = &'a dyn Fn() -> bool;
+    let retried = |list: &dyn Fn(Stop<'_>) -> Option<Vec<usize>>| {
+        let attempt = |_| {
+            let checks = std::cell::Cell::new(0);
+            list(&|| checks.replace(checks.get() + 1) > 10)
+        };
+        (0..40).find_map(attempt).expect("it never ends")
+    };
+    for (filter, matches) in [(&low, 0..286), (&high, 1286..1572), (&low, 0..286)] {
+        assert_eq!(
+            retried(&|stop| Some(segment.rows_in_doubt(filter, stop).ok()?.ones().collect())),
+            [100_000]
+        );
+        let listed = retried(&|stop| Some(segment.listed_rows(filter, stop).ok()?.ones().collect()));
+        assert_eq!(listed, Vec::from_iter(matches));
+    }
+}

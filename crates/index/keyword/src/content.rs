@@ -10,7 +10,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use tidemark_core::limits::MAX_TEXT_BYTES;
+use tidemark_core::{Digest, limits::MAX_TEXT_BYTES};
 use tidemark_segment::Damaged;
 use tidemark_text::Rules;
 use zstd::{
@@ -120,6 +120,11 @@ pub fn fields_of(content: &[u8]) -> Result<&str, Damaged> {
 /// The text that [`encode`] was given.
 pub fn text_of(content: &[u8]) -> Result<String, Damaged> {
     decompress(split(content)?.1)
+}
+
+/// The [`Digest`] of the text and fields that [`encode`] was given.
+pub fn digest_of(content: &[u8]) -> Result<Digest, Damaged> {
+    Ok(Digest::of(&text_of(content)?, fields_of(content)?))
 }
 
 /// The fields and the compressed text.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutStamp, Revision, Veil, View};
+use tidemark_core::{
+    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, Revision, Settled, Veil, View,
+};
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
 
@@ -66,9 +68,18 @@ pub struct Standing {
     pub veils: Vec<Veil>,
     /// A veil covers the keyword put that is held, and no delete does.
     pub is_veiled: bool,
+    /// The doubts that hide it in the view, oldest first, less those whose revisions are all deleted.
+    pub doubts: Vec<Doubt>,
+    /// Its settlements through the view's keyword commit, unless it is deleted for ever.
+    pub settled: Vec<Settled>,
 }
 
 impl Standing {
+    /// The oldest doubt that hides this revision.
+    pub fn doubt_over(&self, revision: Revision) -> Option<&Doubt> {
+        self.doubts.iter().find(|doubt| revision <= doubt.through)
+    }
+
     /// Whether a draft that the filing's `veil` hides would be shown, if it were sent again with a new stamp.
     pub fn may_show_draft(&self, veil: &Veil) -> bool {
         let revision = veil.version.revision;
@@ -83,8 +94,6 @@ pub struct Read {
     pub at: Commit,
     /// The keyword commit whose texts decide whether a veil hides vectors. A read of the keyword index ignores it.
     pub text_at: Commit,
-    /// A client named `at`, as under a hold, so it may be from long before `text_at`.
-    pub is_of_past: bool,
     /// Content is returned only under a barrier's commits; without them, revisions alone.
     pub seals: Option<Commits>,
     pub keys: Vec<DocKey>,
@@ -100,9 +109,9 @@ pub struct ReadReply {
 pub struct Held {
     pub revision: Option<Revision>,
     pub deleted_revision: Option<Revision>,
-    /// Absent if the held put is sealed, by a delete or a veil.
+    /// Absent if the held put is sealed, by a delete or a veil, or is under a doubt.
     pub content: Option<Content>,
-    /// Only a veil keeps the content back. If that is a vector, a later public text will use it again.
+    /// Only a veil or a doubt keeps the content back. If that is a veiled vector, a later public text will use it again.
     pub is_veiled: bool,
 }
 

@@ -127,8 +127,9 @@ pub struct Counted {
     pub facets: Vec<FacetPart>,
     /// In order.
     pub page: Vec<SortPlace>,
-    /// If the page is collapsed, the group of each of its documents.
-    pub groups: Vec<Option<Group>>,
+    /// If the page is collapsed, the group of each of its documents, and whether that one is only
+    /// [renewed](Since::renewed). A chain may have listed such a document, so it yields to any new one of its group.
+    pub groups: Vec<Option<(Group, bool)>>,
     pub gaps: OldestGaps,
 }
 

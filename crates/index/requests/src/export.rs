@@ -1,11 +1,11 @@
 //! One index at one commit, in pages for a backup.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Index, PutVersion, Revision, Veil, record::Delete};
+use tidemark_core::{Commit, DocKey, Doubt, Index, PutVersion, Revision, Settled, Veil, record::Delete};
 
 use crate::Removal;
 
-/// Lists, by key, the documents that one index holds, has deleted, has veiled or has erased at a commit. Seals are not applied.
+/// Lists, by key, the documents that one index holds, has deleted, has veiled, has doubted or has erased at a commit. Seals are not applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub index: Index,
@@ -25,6 +25,10 @@ pub struct Stocked {
     pub is_veiled: bool,
     /// The highest row that was removed under a veil, unless a delete or the held put has passed it.
     pub removed: Option<PutVersion>,
+    /// Only the keyword index has any. Those that are settled, or whose revisions it has deleted, are left out.
+    pub doubts: Vec<Doubt>,
+    /// Only the keyword index has any, and none for a filing that it has deleted for ever.
+    pub settled: Vec<Settled>,
 }
 
 impl Stocked {

@@ -5,6 +5,7 @@
 mod cases;
 mod dense;
 mod documents;
+mod doubts;
 mod erasure;
 mod error;
 mod exhaustive;
@@ -18,12 +19,15 @@ mod missing;
 mod passages;
 mod prepare;
 mod progress;
+mod rows;
+mod vector_marks;
 
 pub use cases::{Case, LookUp, LookedUp};
 pub use dense::{DenseReport, DenseStage, SampledMatches};
 pub use documents::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadReply, Standing,
 };
+pub use doubts::{InDoubt, ListDoubts};
 pub use erasure::{FindSealed, Removal, Removals, SealedFound};
 pub use error::ReadError;
 pub use exhaustive::{
@@ -35,8 +39,10 @@ pub use facts::{Facts, year_of};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList, best_first};
 pub use inquiry::{Again, Inquiry};
 pub use keyword::KeywordStage;
-pub use listing::{List, Listed};
+pub use listing::{Doubted, List, Listed};
 pub use missing::{Gap, GapsWanted, LackedDeletes, Missing, MissingDocument, OldestGaps, WaiverNotice};
 pub use passages::{Describe, Passages, ReadPassages};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};
+pub use rows::{FilingRows, ListRows, ListedRows, ReadableRow, RowsOf};
+pub use vector_marks::{DueMarks, GetDueMarks, ListSpared};

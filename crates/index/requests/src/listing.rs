@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Filter, MatchedValues, PutStamp, Revision, View};
+use tidemark_core::{Cause, Commit, Digest, DocKey, Filter, MatchedValues, PutStamp, Revision, View};
 
 /// Lists the unsealed documents that the keyword index holds and `filter` matches, by key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,8 +14,25 @@ pub struct List {
     pub past_revisions_from: Option<Commit>,
     /// In place of those that match, those of which the filter can't tell.
     pub in_doubt: bool,
+    pub doubted: Doubted,
     pub after: Option<DocKey>,
     pub limit: u32,
+}
+
+/// What a listing does with a row that is under a doubt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Doubted {
+    #[default]
+    Hidden,
+    Listed,
+    /// It is left out only if such a doubt has this cause.
+    ListedUnless(Cause),
+}
+
+impl Doubted {
+    pub fn hides(self, cause: Cause) -> bool {
+        self == Self::Hidden || self == Self::ListedUnless(cause)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +45,8 @@ pub struct Listed {
     pub stamp: PutStamp,
     /// The values by which the puts of that revision match. Two drafts may be in different dockets of one filter.
     pub matched: BTreeSet<MatchedValues>,
+    /// The other contents that the revision had before that put, if they are known.
+    pub drafts: Option<BTreeSet<Digest>>,
     /// The index holds a later put, which does not match.
     pub replaced: bool,
 }

@@ -25,8 +25,8 @@ use crate::{
 /// merge. Versions 3 and 4 each give a meaning to a bit that was always clear: of a tombstone, and of a row's revisions.
 /// Version 4 also sets the tombstone's bit in more cases. Version 5 adds sections, such as those of stamps and veils.
 /// Version 6 adds those of an erasure's removals, of versions in columns and of writers' commits. Its keyword rows need
-/// not be in order of length.
-const VERSION: u32 = 6;
+/// not be in order of length. Version 7 adds those of keyword rows' drafts.
+const VERSION: u32 = 7;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;
 

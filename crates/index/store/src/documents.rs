@@ -97,6 +97,7 @@ impl Documents {
         let is_saved = |document: &Document| {
             document.veiled_through(Commit::NEVER).vectors <= document.deleted(Index::Keyword, oldest.keyword)
                 && document.has_deleted_all_removed(&oldest)
+                && !document.needs_doubts(oldest.keyword)
                 && document
                     .tombstones()
                     .iter()
@@ -136,7 +137,7 @@ impl Documents {
         born
     }
 
-    /// The last commit that gave a keyword row to a document with veils, and so may have brought its vectors back.
+    /// The last commit that gave a keyword row to a document with veils, or settled a doubt, and so may have brought rows back.
     pub fn last_text_under_veil(&self) -> Commit {
         Commit(self.last_text_under_veil.load(Ordering::Acquire))
     }

@@ -126,17 +126,26 @@ impl Store {
             return;
         };
         let seals = request.seals.merge(self.oldest_seals());
-        let is_sealed_in = |view| document.unsealed(&view)[F::INDEX].is_none();
+        let is_sealed_in = |view| document.kept(&view)[F::INDEX].is_none();
         // Even a correction that is not published yet spares the vectors.
         let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == version.born());
-        let must_go = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
+        // So does one that may be on its way, until they have been through one erasure.
+        let mark = document.veiled_mark().filter(|_| F::INDEX != Index::Keyword);
+        let may_precede_text =
+            mark.is_some_and(|at| segment.written(row) > at.merge(self.erased())[F::INDEX]);
+        let must_go = is_held
+            && !may_precede_text
+            && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
+        let is_a_drafts =
+            version.born() < self.drafts_end(&document, segment.ordinal(row), F::INDEX, self.applied());
         if must_go && found.veiled[F::INDEX].len() < request.limit as usize {
             found.veiled[F::INDEX].push(Removal { key: document.key, version: version.put_version() });
         }
         for hold in holds {
             let at = request.holds[hold];
             // A vector that a public text now uses is no sealed content, even if the hold's view hides it.
-            found.keeping[hold] |= must_go || !is_held && is_sealed_in(View { at, seals: seals.merge(at) });
+            found.keeping[hold] |=
+                must_go || is_a_drafts || !is_held && is_sealed_in(View { at, seals: seals.merge(at) });
         }
     }
 

@@ -236,6 +236,7 @@ impl Store {
                 }
             });
         }
+        progress.doubts = self.documents.table.unusual.undecided();
         progress.disk_bytes += self.documents.tombstones.cold().bytes();
         progress
     }

@@ -188,13 +188,32 @@ fn an_ampersand_before_a_companys_name_is_not_lost() {
     assert!(query.matches("libel in New York Times Co. v. Sullivan") && !query.matches("Arden v. Bell"));
 }
 
-/// A known issue. This has the shape of `Baltimore & Ohio R. Co. v. United States`, which is one name.
 #[test]
-#[should_panic(expected = "the ampersand is lost")]
-fn an_ampersand_between_a_capitalised_word_and_a_companys_name_is_not_lost() {
-    let query = parse("Libel & New York Times Co. v. Sullivan");
-    assert!(query.matches("libel in New York Times Co. v. Sullivan"));
-    assert!(!query.matches("Arden v. Bell"), "the ampersand is lost");
+fn an_ampersand_that_may_part_a_subject_from_a_companys_name_is_refused() {
+    for text in [
+        "Libel & New York Times Co. v. Sullivan",
+        "libel & new york times co. v. sullivan",
+        "Actual Malice & New York Times Co. v. Sullivan",
+        "Negligence & Ford Motor Company v. Doe",
+        "Jones & Laughlin Steel Corp. v. Pfeifer",
+    ] {
+        let error = Query::parse(text, Syntax::Legal).expect_err(text);
+        assert_eq!(error.problem, Problem::UnclearAmpersand, "{text}");
+        assert!(parse(&format!("\"{text}\"")).matches(text), "{text}");
+    }
+    for text in ["Libel AND New York Times Co. v. Sullivan", "Libel & \"New York Times Co. v. Sullivan\""] {
+        let query = parse(text);
+        assert!(query.matches("libel in New York Times Co. v. Sullivan") && !query.matches("Arden v. Bell"));
+    }
+    for name in [
+        "Procter & Gamble Co. v. United States",
+        "Life & Casualty Ins. Co. of Tenn. v. McCray",
+        "Chicago & North Western R. Co. v. Kalo",
+        "Grable & Sons Metal Products, Inc. v. Darue",
+        "Newport News Shipbuilding & Dry Dock Co. v. EEOC",
+    ] {
+        assert!(!parse(name).binds(), "{name}");
+    }
 }
 
 #[test]

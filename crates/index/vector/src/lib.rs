@@ -7,6 +7,7 @@
 const _: () = assert!(usize::BITS == 64);
 
 mod cells;
+mod closeness;
 mod crew;
 mod dense;
 mod kernel;
@@ -17,6 +18,7 @@ mod train;
 pub use cells::{
     Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
 };
+pub use closeness::{is_close_dense, is_close_tokens};
 pub use crew::Crew;
 pub use dense::{
     ANY_TAG, Band, Brief, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Explored,

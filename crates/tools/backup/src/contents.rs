@@ -4,13 +4,16 @@
 //! replaces. Each names only files that were saved before it. All other files are written once, under a name
 //! with a random part, so neither a crash nor a second writer can spoil what those two describe.
 
+pub(crate) mod doubts;
+
 use std::collections::BTreeSet;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, FieldRoles, Index, Numbering, PerIndex, PutStamp, Timestamp, Veil,
+    Commit, CommitStamp, Commits, FieldRoles, FilingFact, Index, Numbering, PerIndex, PutStamp, Timestamp,
+    Veil,
     record::{Delete, Put, UnstampedPut},
     stored::or_default,
 };
@@ -103,6 +106,12 @@ pub struct Seals {
     /// The roles of the cluster's fields when it was last read. Format 6 ends before this field.
     #[serde(deserialize_with = "or_default")]
     pub(crate) roles: Option<FieldRoles>,
+    /// Doubts and their settlements.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) doubts: Vec<Series>,
+    /// Too few to be worth a file yet.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) recent_doubts: Vec<FilingFact>,
 }
 
 #[derive(Deserialize)]
@@ -176,7 +185,9 @@ impl Seals {
 
     /// Differs once a follower has added anything.
     pub fn contents(&self) -> impl PartialEq + use<> {
-        (self.count(), self.veil_count(), self.orders.clone())
+        let doubts =
+            self.doubts.iter().map(|series| series.rows).sum::<u64>() + self.recent_doubts.len() as u64;
+        (self.count(), self.veil_count(), doubts, self.orders.clone())
     }
 
     pub fn rule_count(&self) -> u64 {
@@ -233,6 +244,7 @@ impl Backup {
         };
         self.orders().await?;
         self.removals().try_for_each(async |_| Ok(())).await?;
+        self.doubts().try_for_each(async |_| Ok(())).await?;
         self.veils().try_for_each(|veils| count(veils.len())).await?;
         self.deletes().try_for_each(|(_, deletes)| count(deletes.len())).await?;
         self.puts().try_for_each(|(_, puts)| count(puts.len())).await

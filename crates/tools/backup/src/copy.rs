@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Archive, Backup, Cluster, Manifest, Seals,
-    contents::{FILES_AT_ONCE, Series, outer},
+    contents::{FILES_AT_ONCE, Series, doubts, outer},
     error::{Error, Result},
 };
 
@@ -40,7 +40,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     let earlier_writers = cluster.writers().await?;
     let (asked, was_closed) = (cluster.env.now(), cluster.may_lack_seals().await?);
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
-    let (Copied { at, puts, deletes, veils, removals }, mut age) =
+    let (Copied { at, puts, deletes, veils, doubts, removals }, mut age) =
         copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
     age.await_also(cluster.writers().await?);
@@ -63,6 +63,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
             through: at,
             deletes,
             veils,
+            doubts,
             outer_through: outer_at,
             receipt_keys,
             roles: Some(cluster.roles().await?),
@@ -89,7 +90,7 @@ pub(crate) struct Copier<'a> {
     pub cluster: &'a Cluster,
     pub archive: &'a Archive,
     pub folder: String,
-    /// Otherwise the deletes and veils alone.
+    /// Otherwise the deletes, veils and doubts alone.
     pub with_puts: bool,
     pub progress: &'a ProgressBar,
 }
@@ -99,6 +100,7 @@ pub(crate) struct Copied {
     pub puts: Vec<Series>,
     pub deletes: Vec<Series>,
     pub veils: Vec<Series>,
+    pub doubts: Vec<Series>,
     pub removals: Vec<Series>,
 }
 
@@ -121,11 +123,11 @@ impl Copier<'_> {
             Err(error) = self.keep_holding(at, &hold) => Err(error),
         };
         self.release(hold.take()).await;
-        let (found, (puts, deletes, mut veils, mut removals)): (_, (_, _, Vec<Series>, Vec<Series>)) =
-            outcome?;
-        veils.retain(|series| series.files > 0);
-        removals.retain(|series| series.files > 0);
-        Ok((Copied { at, puts, deletes, veils, removals }, found))
+        let (found, (puts, deletes, mut veils, mut doubts, mut removals)) = outcome?;
+        for all in [&mut veils, &mut doubts, &mut removals] {
+            Vec::retain(all, |series: &Series| series.files > 0);
+        }
+        Ok((Copied { at, puts, deletes, veils, doubts, removals }, found))
     }
 
     /// Holds `at`, or else the newest commits. Returns them with the hold's id.
@@ -154,7 +156,7 @@ impl Copier<'_> {
         let _ = self.cluster.log.release_hold(&hold, None, Instant::now() + RELEASE_TIME).await;
     }
 
-    /// Returns the puts, deletes, veils and removals of one index in one partition. If that is split meanwhile, its
+    /// Returns the puts, deletes, veils, doubts and removals of one index in one partition. If that is split meanwhile, its
     /// children supply the rest in turn.
     async fn copy(
         &self,
@@ -162,10 +164,10 @@ impl Copier<'_> {
         slots: SlotRange,
         index: Index,
         at: &PerIndex<CommitStamp>,
-    ) -> Result<(Series, Series, Series, Series)> {
+    ) -> Result<(Series, Series, Series, Series, Series)> {
         let series = |kind| Series::new(index, format!("{}/{index}/{partition}/{kind}", self.folder));
-        let [mut puts, mut deletes, mut veils, mut removals] =
-            ["puts", "deletes", "veils", "removals"].map(series);
+        let [mut puts, mut deletes, mut veils, mut doubts, mut removals] =
+            ["puts", "deletes", "veils", "doubts", "removals"].map(series);
         let mut request = Inventory { index, at: at[index].commit, after: None, limit: INVENTORY_PAGE };
         let mut slot = slots.start;
         loop {
@@ -175,6 +177,9 @@ impl Copier<'_> {
             }
             for chunk in Vec::from_iter(page.iter().flat_map(|entry| &entry.veils)).chunks(MAX_BATCH_OPS) {
                 veils.append(self.archive, chunk).await?;
+            }
+            for chunk in Vec::from_iter(page.iter().flat_map(doubts::of_filing)).chunks(MAX_BATCH_OPS) {
+                doubts.append(self.archive, chunk).await?;
             }
             let removed = Vec::from_iter(page.iter().filter(|_| self.with_puts).filter_map(Stocked::removal));
             for chunk in removed.chunks(MAX_BATCH_OPS) {
@@ -200,7 +205,7 @@ impl Copier<'_> {
                     slot = last.key.slot();
                 }
                 None if answered.end < slots.end => slot = answered.end,
-                None => return Ok((puts, deletes, veils, removals)),
+                None => return Ok((puts, deletes, veils, doubts, removals)),
             }
         }
     }

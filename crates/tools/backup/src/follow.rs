@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_core::{
-    Commit, CommitStamp, Index, PerIndex, Veil,
+    Commit, CommitStamp, FilingFact, Index, PerIndex, Veil,
     limits::MAX_BATCH_OPS,
     record::{Delete, Record},
 };
@@ -22,7 +22,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use crate::{
     Archive, Backup, Cluster,
     cluster::Failure,
-    contents::{Series, outer},
+    contents::{Series, doubts, outer},
     copy::{Copied, Copier},
     error::{Error, Result},
 };
@@ -30,17 +30,18 @@ use crate::{
 /// Each round writes the seals file once. S3 is slow to replace one object more often than this.
 const ROUND: Duration = Duration::from_secs(1);
 
-/// This many of an index's deletes, about 80 kB, move from the seals file to a file of their own. So do as many veils.
+/// This many of an index's deletes, about 80 kB, move from the seals file to a file of their own. So do as many veils, or doubts.
 const MAX_RECENT: usize = 4096;
 
 /// Between two reads of the log beside a copy. Each brings up to 20,000 deletes.
 const TAIL_PAUSE: Duration = Duration::from_millis(100);
 
-/// An index's deletes and veils since the commit that is being copied.
+/// An index's deletes, veils and doubts since the commit that is being copied.
 struct Tail {
     through: CommitStamp,
     deletes: Vec<Delete>,
     veils: Vec<Veil>,
+    doubts: Vec<FilingFact>,
 }
 
 pub struct Follower<'a> {
@@ -48,6 +49,7 @@ pub struct Follower<'a> {
     backup: Backup,
     own_deletes: PerIndex<OwnSeries>,
     own_veils: OwnSeries,
+    own_doubts: OwnSeries,
 }
 
 /// The place of this run's series among the backup's, once it has one. No other run appends to it.
@@ -86,8 +88,13 @@ impl<'a> Follower<'a> {
         }
         // A backup of format 1 has none.
         backup.seals.receipt_keys = cluster.receipt_keys(&[]).await?;
-        let mut follower =
-            Self { cluster, backup, own_deletes: PerIndex::default(), own_veils: OwnSeries::default() };
+        let mut follower = Self {
+            cluster,
+            backup,
+            own_deletes: PerIndex::default(),
+            own_veils: OwnSeries::default(),
+            own_doubts: OwnSeries::default(),
+        };
         follower.mend().await?;
         follower.catch_up().await?;
         Ok(follower)
@@ -122,6 +129,9 @@ impl<'a> Follower<'a> {
         }
         for series in seals.veils.iter_mut().filter(|series| series.prefix.starts_with(&later)) {
             lacks_files |= series.cut_at_missing::<Veil>(archive).await?;
+        }
+        for series in seals.doubts.iter_mut().filter(|series| series.prefix.starts_with(&later)) {
+            lacks_files |= series.cut_at_missing::<FilingFact>(archive).await?;
         }
         // Every file is missing while the volume is away.
         Backup::manifest(archive).await?.ok_or_else(|| Error::Away(archive.to_string()))?;
@@ -167,6 +177,7 @@ impl<'a> Follower<'a> {
             for record in records {
                 self.backup.seals.recent[index].extend(&record.deletes);
                 self.backup.seals.recent_veils.extend_from_slice(&record.veils);
+                self.backup.seals.recent_doubts.extend(doubts::of_record(&record));
                 self.backup.seals.through[index] = record.stamp;
             }
             self.file_recent(index).await?;
@@ -212,6 +223,9 @@ impl<'a> Follower<'a> {
         self.own_deletes[index]
             .file(archive, &mut seals.deletes, new(index, "deletes"), &mut seals.recent[index])
             .await?;
+        self.own_doubts
+            .file(archive, &mut seals.doubts, new(Index::Keyword, "doubts"), &mut seals.recent_doubts)
+            .await?;
         self.own_veils
             .file(archive, &mut seals.veils, new(Index::Keyword, "veils"), &mut seals.recent_veils)
             .await
@@ -227,21 +241,28 @@ impl<'a> Follower<'a> {
         let tails = PerIndex::<RefCell<Option<Tail>>>::default();
         let begin_tails = async |at: &PerIndex<CommitStamp>| {
             at.iter().for_each(|(index, &through)| {
-                _ = tails[index].replace(Some(Tail { through, deletes: Vec::new(), veils: Vec::new() }))
+                _ = tails[index].replace(Some(Tail {
+                    through,
+                    deletes: Vec::new(),
+                    veils: Vec::new(),
+                    doubts: Vec::new(),
+                }))
             });
             Ok(())
         };
         let read_tails = try_join_all(Index::ALL.map(|index| self.read_tail(index, &tails[index])));
-        let (Copied { deletes, veils, .. }, ()) = tokio::select! {
+        let (Copied { deletes, veils, doubts, .. }, ()) = tokio::select! {
             copied = copier.run(begin_tails) => copied?,
             Err(error) = read_tails => return Err(error),
         };
         self.backup.seals.deletes.extend(deletes.into_iter().filter(|series| series.files > 0));
         self.backup.seals.veils.extend(veils);
+        self.backup.seals.doubts.extend(doubts);
         for index in Index::ALL {
-            let Tail { through, deletes, veils } = tails[index].take().expect("the copy began it");
+            let Tail { through, deletes, veils, doubts } = tails[index].take().expect("the copy began it");
             self.backup.seals.recent[index].extend(deletes);
             self.backup.seals.recent_veils.extend(veils);
+            self.backup.seals.recent_doubts.extend(doubts);
             self.backup.seals.through[index] = through;
             self.file_recent(index).await?;
         }
@@ -259,6 +280,7 @@ impl<'a> Follower<'a> {
             for record in records {
                 tail.deletes.extend(&record.deletes);
                 tail.veils.extend_from_slice(&record.veils);
+                tail.doubts.extend(doubts::of_record(&record));
                 tail.through = record.stamp;
             }
         }

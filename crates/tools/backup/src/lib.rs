@@ -18,6 +18,7 @@ mod orders;
 mod restore;
 mod s3;
 mod sealing;
+mod untested;
 mod window;
 
 pub use archive::Archive;

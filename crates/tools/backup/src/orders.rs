@@ -71,6 +71,8 @@ impl SavedOrders {
             BTreeSet::from_iter(standing.iter().map(|it| (it.order.rule(), it.order.extent.through())));
         for theirs in cluster.ended.iter() {
             let ends = own_ends.entry(theirs.id.rule).or_default();
+            // The cluster may since have learnt that another had swept for a rule which was withdrawn here.
+            ends.retain(|end| end.id != theirs.id || end.end != End::Withdrawn);
             // A lift that is repeated after a recovery does not move the end, since filings were public from the first.
             if ends.iter().all(|end| end.id != theirs.id) {
                 // Another order's sweep does a lost sweep's work. But an end under another id need not be a rule's lift.
@@ -140,6 +142,14 @@ mod tests {
             standing: standing.iter().map(rule).collect(),
             ended: ended.iter().map(|it| rule(it).ended()).collect(),
         }
+    }
+
+    #[test]
+    fn a_swept_end_takes_the_place_of_a_withdrawn_one() {
+        let (mut backup, cluster) = (orders(&[], &[1]), orders(&[], &[1]));
+        backup.ended[0].end = End::Withdrawn;
+        backup.follow(&Orders::restored(Vec::new(), cluster.ended.clone()), false);
+        assert_eq!(backup, cluster);
     }
 
     #[test]

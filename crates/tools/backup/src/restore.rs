@@ -73,7 +73,8 @@ impl<'a> Restore<'a> {
 
         self.backup.begin("restoring", progress);
         let sealing = &Sealing::new(self.cluster, self.old_cluster, self.backup).await?;
-        if !self.is_empty().await? {
+        // An end that was imported beforehand does not say whether it came after the backup, and the backup's copy does.
+        if !self.is_empty().await? || !self.cluster.seal_orders().await?.ended.is_empty() {
             sealing.judge_again(self.backup).await?;
         }
         sealing.unite(self.backup, progress).await?;
@@ -91,10 +92,8 @@ impl<'a> Restore<'a> {
             self.close().await?;
         }
         let are_seals_missing = self.seals_missing || is_closed_since;
-        if are_seals_missing || sealing.may_show_replays(&followed).await? {
-            let await_writers = async |deadline| Ok(self.cluster.log.await_writers(deadline).await?);
-            self.cluster.retry("close the cluster", await_writers).await?;
-        }
+        self.cluster.judge_untested(&followed).await?;
+        followed.restore_later_settlements(self.cluster).await?;
         self.inherit_roles(&followed.seals).await?;
         self.inherit_receipt_keys(&followed.seals, are_seals_missing).await?;
         sealing.await_sweeps().await?;

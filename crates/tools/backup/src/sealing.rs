@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tidemark_core::{CommitStamp, DocKey, Index, PutStamp, Seals, SlotRange, Veil, View, record::Put};
 use tidemark_log::{LogError, Submission};
-use tidemark_seals::{EndedOrder, Kinship, OldCluster, Orders, Row, Source, Verdict};
+use tidemark_seals::{Kinship, OldCluster, Orders, Row, Source, Verdict};
 use tidemark_wire::{
     erasure::{Removal, Removals},
     log::Rejection,
@@ -55,7 +55,7 @@ impl<'a> Sealing<'a> {
         puts.iter_mut().for_each(|put| put.stamp = self.lacking_stamp.unwrap_or(put.stamp));
     }
 
-    /// Adds the backup's deletes, veils, orders and ends to the cluster. Doing so again changes nothing.
+    /// Adds the backup's deletes, veils, doubts, orders and ends to the cluster. Doing so again changes nothing.
     pub async fn unite(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
         let send_deletes = async |(index, deletes): (Index, Vec<_>)| {
             progress.inc(deletes.len() as u64);
@@ -67,6 +67,7 @@ impl<'a> Sealing<'a> {
             self.send_veils(veils).await
         };
         backup.veils().try_for_each_concurrent(FILES_AT_ONCE, send_veils).await?;
+        backup.restore_doubts(self.cluster).await?;
         let SavedOrders { standing, ended } = backup.orders().await?;
         let unite = async |deadline| {
             Ok(self
@@ -76,22 +77,6 @@ impl<'a> Sealing<'a> {
                 .await?)
         };
         self.cluster.retry("restore the seal rules", unite).await.map(drop)
-    }
-
-    /// Whether searches might show a sealed text while writers deliver their history again. The backup's puts must be in place.
-    ///
-    /// Say that a public draft entered a sealed docket under the same revision. Sent again, the draft gets a stamp above
-    /// the veil's, and passes for a correction until the put in the docket follows.
-    pub async fn may_show_replays(&self, backup: &Backup) -> Result<bool> {
-        if backup.orders().await?.ended.iter().any(EndedOrder::may_cover_replays) {
-            return Ok(true);
-        }
-        let has_exposed_draft = async |mut veils: Vec<Veil>| {
-            veils.retain(Veil::rests_on_stamps);
-            let standings = self.cluster.standings(veils.iter().map(|veil| veil.key)).await?;
-            Ok(veils.iter().any(|veil| standings[&veil.key].may_show_draft(veil)))
-        };
-        backup.veils().and_then(has_exposed_draft).try_any(std::future::ready).await
     }
 
     async fn send_veils(&self, veils: Vec<Veil>) -> Result<()> {
@@ -152,11 +137,25 @@ impl<'a> Sealing<'a> {
 
     /// The verdicts on those puts that an order covers.
     async fn judge(&self, orders: &Orders, puts: &[Put]) -> Result<BTreeMap<DocKey, Verdict>> {
-        let judge =
-            |put: &Put, old_cluster| orders.judge(&row(put), Source::Backup { at: self.at, old_cluster });
+        let judge = |put: &Put, old_cluster| {
+            let mut verdict = orders.judge(&row(put), Source::Backup { at: self.at, old_cluster });
+            // The filing may have returned to the docket after the seal, under this very revision.
+            for veil in verdict.veils.iter_mut().filter(|veil| veil.spares_earlier) {
+                let digest = tidemark_keyword::digest_of(&put.content).unwrap_or_default();
+                *veil = Veil::of_one_put(put.key, veil.version, veil.matched.clone(), digest);
+            }
+            verdict
+        };
         let mut covered =
             Vec::from_iter(puts.iter().filter(|put| !judge(put, OldCluster::HasReplaced).veils.is_empty()));
         let standings = &self.cluster.standings(covered.iter().map(|put| put.key)).await?;
+        covered.retain(|put| {
+            let Standing { doubts, settled, .. } = &standings[&put.key];
+            let source = Source::Backup { at: self.at, old_cluster: OldCluster::HasReplaced };
+            !orders.leave_to_admin(&row(put), source, doubts, settled, || {
+                tidemark_keyword::digest_of(&put.content).ok()
+            })
+        });
         // A row that was sealed already is restored as it is, since it counts in the statistics behind others' scores.
         covered.retain(|put| {
             let veils = self.first_veils.get(&put.key).map_or(&[][..], Vec::as_slice);
@@ -167,12 +166,7 @@ impl<'a> Sealing<'a> {
                 return Ok((put.key, judge(put, OldCluster::Unknown)));
             };
             let theirs = old_cluster.keyword_row(put.key).await?;
-            let mut verdict = judge(put, fate(put, &theirs));
-            // A veil can't tell the row from a public rewording with the same fields. Leaving it out is then enough.
-            if has_same_fields(put, &theirs) && !is_same(put, &self.cluster.keyword_row(put.key).await?) {
-                verdict.veils.clear();
-            }
-            Ok((put.key, verdict))
+            Ok((put.key, judge(put, fate(put, &theirs))))
         };
         stream::iter(covered).map(verdict).buffer_unordered(ROWS_AT_ONCE).try_collect().await
     }
@@ -216,17 +210,17 @@ fn fate(put: &Put, theirs: &Held) -> OldCluster {
 
 /// It goes by contents, since a row of an older backup has no stamp, and one that is delivered again has a new one.
 fn is_same(put: &Put, held: &Held) -> bool {
-    let Some(Content::Keyword { text, .. }) = &held.content else { return false };
-    has_same_fields(put, held) && tidemark_keyword::text_of(&put.content).is_ok_and(|own| own == *text)
-}
-
-fn has_same_fields(put: &Put, held: &Held) -> bool {
-    let Some(Content::Keyword { fields: theirs, .. }) = &held.content else { return false };
-    held.revision == Some(put.revision) && theirs == fields(put)
+    let Some(Content::Keyword { text, fields: theirs }) = &held.content else { return false };
+    held.revision == Some(put.revision)
+        && theirs == fields(put)
+        && tidemark_keyword::text_of(&put.content).is_ok_and(|own| own == *text)
 }
 
 impl Cluster {
-    async fn standings(&self, keys: impl Iterator<Item = DocKey>) -> Result<BTreeMap<DocKey, Standing>> {
+    pub(crate) async fn standings(
+        &self,
+        keys: impl Iterator<Item = DocKey>,
+    ) -> Result<BTreeMap<DocKey, Standing>> {
         let mut keys = Vec::from_iter(keys);
         keys.sort_unstable();
         let mut all = BTreeMap::new();
@@ -248,7 +242,6 @@ impl Cluster {
     async fn keyword_row(&self, key: DocKey) -> Result<Held> {
         let read = |_, view: View| Read {
             text_at: view.at.keyword,
-            is_of_past: false,
             index: Index::Keyword,
             at: view.at.keyword,
             seals: Some(view.seals),

@@ -37,7 +37,14 @@ impl Gateway for Keeping {
         self.commits[index].update(|commit| commit + 1);
         let commit = self.commits[index].get();
         let commit_time = Timestamp(1_000_000 + commit as i64);
-        Ok(WriteResponse { commit: Commit(commit), commit_time, session, superseded: None })
+        Ok(WriteResponse {
+            commit: Commit(commit),
+            commit_time,
+            session,
+            superseded: None,
+            withheld: Vec::new(),
+            unchecked: Vec::new(),
+        })
     }
 
     async fn remove_writer(&self, index: Index, _: &str) -> Result<(), Failure> {

@@ -4,11 +4,15 @@
 //! index and keeps it, and even a load of hours undoes no correction that is made meanwhile. One stamp can't order two
 //! calls, so they must not put the same id and revision.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidemark_api::{
-    ApiError, ErrorCode, HeldDocument, Op, ReadRequest, Session, Status, WriteRequest, WriteResponse,
+    ApiError, ErrorCode, HeldDocument, Op, ReadRequest, Session, Status, Withheld, WriteRequest,
+    WriteResponse,
 };
 use tidemark_core::{Commit, Index, PerIndex};
 use tokio::{sync::OnceCell, time::Instant};
@@ -47,6 +51,9 @@ struct Learned {
     slow_bytes: Option<usize>,
     /// The newest commit of each index that this loader has written in, or 0.
     written: Session,
+    /// The commits that no later request has named in its session. The newest does not stand for them, since the cluster
+    /// may have lost one and then saved a part that was under way beside it.
+    unvouched: PerIndex<BTreeSet<Commit>>,
 }
 
 #[derive(Debug, Default)]
@@ -54,11 +61,17 @@ pub struct Loaded {
     pub session: Session,
     /// The ids of the puts that lost to a higher revision, a higher stamp or a seal, if the writes waited to be searchable.
     pub superseded: Vec<String>,
+    pub withheld: Vec<Withheld>,
 }
 
 impl Loader {
     pub fn new(client: Client, patience: Duration) -> Self {
-        let learned = Learned { most_bytes: usize::MAX, slow_bytes: None, written: Session::default() };
+        let learned = Learned {
+            most_bytes: usize::MAX,
+            slow_bytes: None,
+            written: Session::default(),
+            unvouched: PerIndex::default(),
+        };
         Self {
             client,
             patience,
@@ -83,7 +96,7 @@ impl Loader {
     pub async fn begin(&self, index: Index) {
         let take = async || {
             let saved = self.client.write(index, &WriteRequest::default()).await?;
-            self.learned.lock().note_written(saved.session);
+            self.learned.lock().note_written(index, &saved);
             Ok::<_, Error>(saved.commit)
         };
         let _ = self.stamps[index].get_or_try_init(take).await;
@@ -100,17 +113,24 @@ impl Loader {
         // Parts share a stamp, so the ops of one id keep their order only within a part.
         write.ops.sort_by(|one, other| one.id.cmp(&other.id));
         let (mut rest, mut loaded) = (VecDeque::from(std::mem::take(&mut write.ops)), Loaded::default());
-        // With the session, the load stops if the cluster has lost its earlier parts.
-        let mut session = Session::default();
-        session.0[index] = self.learned.lock().written.0[index];
-        write.session = Some(session);
         while !rest.is_empty() {
             let saved = self.save_part(index, &mut write, &mut rest).await?;
-            self.learned.lock().note_written(saved.session);
+            loaded.withheld.extend(saved.withheld);
             loaded.session = loaded.session.merge(saved.session);
             loaded.superseded.extend(saved.superseded.unwrap_or_default());
         }
         Ok(loaded)
+    }
+
+    /// Fails if the cluster has lost any part that it confirmed to this loader.
+    pub async fn finish(&self) -> Result<(), Error> {
+        for index in Index::ALL {
+            let unvouched = self.learned.lock().unvouched[index].len();
+            for _ in 0..unvouched {
+                self.next_commit(index).await?;
+            }
+        }
+        Ok(())
     }
 
     /// What the index holds of each id, with all that it had saved when this was called.
@@ -188,10 +208,29 @@ impl Loader {
 
     /// A session that covers all that the index has saved.
     async fn next_commit(&self, index: Index) -> Result<Session, Error> {
-        let session =
-            self.client.deliver(index, &WriteRequest::default(), self.patience).await?.response.session;
-        self.learned.lock().note_written(session);
-        Ok(session)
+        Ok(self.deliver(index, &mut WriteRequest::default(), self.patience).await?.session)
+    }
+
+    /// The write names an earlier commit as its session, so it fails if the cluster has lost that.
+    async fn deliver(
+        &self,
+        index: Index,
+        write: &mut WriteRequest,
+        patience: Duration,
+    ) -> Result<WriteResponse, Error> {
+        let (mut session, newest) = (Session::default(), self.learned.lock().written.0[index]);
+        let unvouched = self.learned.lock().unvouched[index].pop_first();
+        session.0[index] = unvouched.unwrap_or(newest);
+        write.session = Some(session).filter(|_| newest > Commit::ZERO);
+        write.land_within =
+            write.land_within.and(Some(LAND_WITHIN + newest.0.saturating_sub(session.0[index].0)));
+        let outcome = self.client.deliver(index, write, patience).await;
+        let mut learned = self.learned.lock();
+        match &outcome {
+            Ok(saved) => learned.note_written(index, &saved.response),
+            Err(_) => learned.unvouched[index].extend(unvouched),
+        }
+        Ok(outcome?.response)
     }
 
     /// Saves the first of `rest`, and takes them off it.
@@ -210,13 +249,13 @@ impl Loader {
             let part_bytes = self.learned.lock().part_bytes();
             let bytes;
             (write.ops, bytes) = take_part(rest, part_bytes);
-            let outcome = self.client.deliver(index, write, Duration::ZERO).await;
+            let outcome = self.deliver(index, write, Duration::ZERO).await;
             drop(turn);
 
             let error = match outcome {
                 Ok(saved) => {
                     self.learned.lock().note_speed(bytes, started.elapsed());
-                    return Ok(saved.response);
+                    return Ok(saved);
                 }
                 Err(error) => error,
             };
@@ -234,15 +273,16 @@ impl Loader {
             }
             if error.outcome_unknown() {
                 // The index may be past the part's last commit. The stamp stays as it is.
-                write.session = Some(self.next_commit(index).await?);
+                self.next_commit(index).await?;
             }
         }
     }
 }
 
 impl Learned {
-    fn note_written(&mut self, session: Session) {
-        self.written = self.written.merge(session);
+    fn note_written(&mut self, index: Index, saved: &WriteResponse) {
+        self.written = self.written.merge(saved.session);
+        self.unvouched[index].insert(saved.commit);
     }
 
     fn part_bytes(&self) -> usize {

@@ -6,11 +6,12 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    DocumentResponse, Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold, HoldList, HoldRequest,
-    HoldsToErase, Landing, ListRequest, ListResponse, MissingResponse, OpenedReceipt, ReadRequest,
-    ReadResponse, ReceiptRequest, SealImport, SealOrderRequest, SealOrderResponse, SealPage, SealRule,
-    SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session, Status,
-    SweepProgress, Usage, WaiverRequest, WaiverResponse, WithholdRequest,
+    DocumentResponse, DoubtPage, DoubtedFiling, Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold,
+    HoldList, HoldRequest, HoldsToErase, Landing, ListRequest, ListResponse, MissingResponse, OpenedReceipt,
+    ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealOrderRequest, SealOrderResponse, SealPage,
+    SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session,
+    SettleRequest, SettleResponse, Status, SweepProgress, Usage, WaiverRequest, WaiverResponse,
+    WithholdRequest,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -125,6 +126,26 @@ impl Client {
         self.get(format!("/v1/seals{query}")).await
     }
 
+    /// Every filing that is withheld until an admin says whether it is sealed.
+    pub async fn doubts(&self) -> Result<Vec<DoubtedFiling>, Error> {
+        let (mut filings, mut query) = (Vec::new(), String::new());
+        loop {
+            let page: DoubtPage = self.get(format!("/v1/doubts{query}")).await?;
+            filings.extend(page.filings);
+            let Some(cursor) = page.cursor else { return Ok(filings) };
+            query = format!("?cursor={}", escaped(&cursor));
+        }
+    }
+
+    pub async fn doubts_of(&self, id: &str) -> Result<Option<DoubtedFiling>, Error> {
+        let mut page: DoubtPage = self.get(format!("/v1/doubts?id={}", escaped(id))).await?;
+        Ok(page.filings.pop())
+    }
+
+    pub async fn settle(&self, request: &SettleRequest) -> Result<SettleResponse, Error> {
+        self.call(&Request::post("/v1/doubts/settle", request)).await
+    }
+
     pub async fn import_seals(&self, seals: &SealImport) -> Result<(), Error> {
         self.send(&Request::post("/v1/seals", seals)).await.map(drop)
     }
@@ -185,13 +206,26 @@ impl Client {
         self.send(&Request::post("/v1/seal-rules/confirm", request)).await.map(drop)
     }
 
+    /// Says that writers will deliver history again.
+    pub async fn begin_refill(&self) -> Result<tidemark_api::Refill, Error> {
+        self.call(&Request::post("/v1/refill", &serde_json::json!({}))).await
+    }
+
+    /// Says that they have delivered it all.
+    pub async fn end_refill(&self, refill: &tidemark_api::Refill) -> Result<(), Error> {
+        self.send(&Request::post("/v1/refill/end", refill)).await.map(drop)
+    }
+
     pub async fn field_roles(&self) -> Result<FieldRoles, Error> {
         self.get("/v1/fields").await
     }
 
     /// Returns the roles after the change.
     pub async fn change_field_roles(&self, request: &FieldRolesRequest) -> Result<FieldRoles, Error> {
-        self.call(&Request::post("/v1/fields", request)).await
+        let request = |Landing { session, land_within }| {
+            Request::post("/v1/fields", &FieldRolesRequest { session, land_within, ..request.clone() })
+        };
+        self.call_bounded(Index::Keyword, request).await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

@@ -253,3 +253,27 @@ async fn puts_are_not_parted_from_others_of_their_id() {
     let parts = Vec::from_iter(seen.lock()[2..].iter().map(sent));
     assert!(parts.len() > 1 && parts.iter().any(|part| *part == both), "{parts:?}");
 }
+
+#[tokio::test]
+async fn a_load_has_the_cluster_vouch_for_each_of_its_commits() {
+    let sessions = Arc::new(Mutex::new(Vec::new()));
+    let record = sessions.clone();
+    let app = axum::Router::new().fallback(move |body: bytes::Bytes| async move {
+        let mut sessions = record.lock();
+        let commit = sessions.len() + 1;
+        // The fourth request is lost, and so checks nothing.
+        sessions.push(serde_json::from_slice::<WriteRequest>(&body).unwrap().session.filter(|_| commit != 4));
+        let saved =
+            json!({"commit": commit, "commit_time": Timestamp(0), "session": format!("{commit}.0.0")});
+        (if commit == 4 { StatusCode::BAD_GATEWAY } else { StatusCode::OK }, saved.to_string())
+    });
+    let loader = crate::Loader::new(Client::for_url(&serve(app).await).unwrap(), Duration::from_secs(60));
+    let load = || loader.load(Index::Keyword, vec![Op::put_text("a", Revision(1), "text", None)].into());
+    load().await.unwrap();
+    tokio::try_join!(load(), load(), load(), load()).unwrap();
+    loader.finish().await.unwrap();
+    let sessions = sessions.lock();
+    let checked = Vec::from_iter(sessions.iter().flatten().map(|session| session.0.keyword.0));
+    // One stamp, five parts, the lost request and the empty write after it.
+    assert!((1..=8).all(|commit| commit == 4 || checked.contains(&commit)), "{checked:?}");
+}

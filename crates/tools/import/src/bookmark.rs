@@ -7,12 +7,13 @@
 
 use std::{
     fs,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
 use tidemark_core::{Commit, PerIndex};
 
-use crate::Import;
+use crate::{Error, Import};
 
 /// A later version's bookmarks have other names, and so are never misread.
 const NAMING: &str = "tidemark import bookmark, version 1";
@@ -45,8 +46,12 @@ impl Bookmark {
         count().unwrap_or(0)
     }
 
+    /// Without the count, a later run only sends more again.
     pub fn write(&self, filings: u64) {
-        write(self.count.as_deref(), format!("{filings}\n"));
+        if let Some(file) = &self.count {
+            let _ = file.parent().map(fs::create_dir_all);
+            let _ = fs::write(file, format!("{filings}\n"));
+        }
     }
 
     pub fn stamps(&self) -> PerIndex<Option<Commit>> {
@@ -54,11 +59,14 @@ impl Bookmark {
         stamps().unwrap_or_default()
     }
 
-    pub fn keep_stamps(&self, stamps: PerIndex<Option<Commit>>) {
-        write(
-            self.stamps.as_deref().filter(|_| self.stamps() != stamps),
-            serde_json::json!(stamps).to_string(),
-        );
+    /// Without the stamps, a later run would undo the corrections that were made since this one began.
+    pub fn keep_stamps(&self, stamps: PerIndex<Option<Commit>>) -> Result<(), Error> {
+        let file = self.stamps.as_ref().ok_or_else(|| Error::NoCache("there is no home folder".into()))?;
+        if self.stamps() == stamps && file.exists() {
+            return Ok(());
+        }
+        replace(file, &serde_json::json!(stamps).to_string())
+            .map_err(|error| Error::NoCache(format!("{}: {error}", file.display())))
     }
 
     pub fn remove(&self) {
@@ -68,9 +76,13 @@ impl Bookmark {
     }
 }
 
-fn write(file: Option<&Path>, content: String) {
-    if let Some(file) = file {
-        let _ = file.parent().map(fs::create_dir_all);
-        let _ = fs::write(file, content);
-    }
+/// A crash leaves the old content or the new.
+fn replace(file: &Path, content: &str) -> io::Result<()> {
+    let folder = file.parent().expect("the file is in the cache");
+    fs::create_dir_all(folder)?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    draft.write_all(content.as_bytes())?;
+    draft.as_file().sync_all()?;
+    draft.persist(file)?;
+    fs::File::open(folder)?.sync_all()
 }

@@ -17,7 +17,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
     Client, Loaded, Loader,
-    api::{MadeBy, Op, OpKind, Session, Status, Wait, WriteRequest},
+    api::{MadeBy, Op, OpKind, Session, Status, Wait, Withheld, WriteRequest},
 };
 use tidemark_core::{Commit, DocKey, Index, PerIndex};
 use tokio::sync::{SetOnce, mpsc};
@@ -73,7 +73,10 @@ pub struct Outcome {
     /// Text files that replaced, by a higher revision, a filing that is not known to have come from them.
     #[serde(skip)]
     pub strangers: u64,
-    /// A search with this session sees them all.
+    /// The puts that are saved, but not shown until an admin settles them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<Withheld>,
+    /// A search with this session sees all the rest.
     pub session: Session,
 }
 
@@ -176,7 +179,7 @@ impl Import {
         join_all(fed.map(|index| loader.begin(index))).await;
         let loader = Arc::new(loader);
         let keep_stamps = || bookmark.keep_stamps(PerIndex::from_fn(|index| loader.stamp(index)));
-        keep_stamps();
+        keep_stamps()?;
         let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
         let (input, encode, progress) = (self.input.clone(), self.encode.clone(), self.progress.clone());
         let (hash, replaced) = (self.survey.hash, self.survey.replaced.clone());
@@ -221,7 +224,7 @@ impl Import {
                     keys_in_flight.pop_front();
                     outcome.add(&saved);
                     done += saved.filings;
-                    keep_stamps();
+                    keep_stamps()?;
                     bookmark.write(done);
                     self.progress.inc(saved.input_bytes);
                     self.progress.set_message(format!("{done} of {} filings", self.survey.filings));
@@ -229,6 +232,7 @@ impl Import {
             }
         }
         reader.await.expect("the reader does not panic")?;
+        loader.finish().await.map_err(|error| Error::Unconfirmed(error.into()))?;
         bookmark.remove();
         Ok(outcome)
     }
@@ -320,6 +324,7 @@ impl Outcome {
             self.superseded[*index] += loaded.superseded.len() as u64;
             self.session = self.session.merge(loaded.session);
             not_taken.extend(&loaded.superseded);
+            self.withheld.extend_from_slice(&loaded.withheld);
         }
         self.not_taken += not_taken.len() as u64;
     }

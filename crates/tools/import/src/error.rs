@@ -92,6 +92,15 @@ pub enum Error {
         "the redaction is unfinished, because its filings' vectors could not be checked: {0}. Run the same command again"
     )]
     VectorsUnchecked(Box<tidemark_client::Error>),
+    #[error(
+        "import's cache can't be written ({0}). Without it, resuming could undo later corrections; set TIDEMARK_CACHE to \
+         a folder that can be written and that outlasts this run"
+    )]
+    NoCache(String),
+    #[error(
+        "every filing was sent, but the cluster did not confirm that it still has them: {0}. Run the same command again to resume"
+    )]
+    Unconfirmed(Box<tidemark_client::Error>),
     #[error(transparent)]
     Cluster(#[from] tidemark_client::Error),
 }

@@ -50,6 +50,7 @@ impl Filing {
             "--text-column" | "--fields" => {
                 picking::has_path(&row, named) || has_name_with_bar(&row, named, input)
             }
+            "--ignore" if picking::can_be_left_out(named, input) => picking::has_path(&row, named),
             _ => picking::has_column(&row, named) || input.fields.iter().any(|field| field.name == named),
         }));
         let (row, converted) = picking::pick(row, input)?;
@@ -209,7 +210,13 @@ fn text(
             }
         }
         let is_last = place + 1 == input.text_column.len();
-        match (if is_last { columns.remove(name) } else { columns.get(name).cloned() }, &mut whole) {
+        let mut part = if is_last { columns.remove(name) } else { columns.get(name).cloned() };
+        if let Some(Value::String(part)) = &mut part
+            && input.is_null(part.trim())
+        {
+            part.clear();
+        }
+        match (part, &mut whole) {
             (None, _) => {}
             (Some(Value::String(part)), None) => whole = Some(part),
             (Some(Value::String(part)), Some(whole)) => whole.extend(["\n\n", &part]),
@@ -261,9 +268,10 @@ fn fields(mut columns: Map<String, Value>, input: &Input, has_named: &mut [bool]
     for (name, value) in members.unwrap_or_default() {
         let column = column_name(&name);
         has_named.iter_mut().zip(input.named_columns()).for_each(|(has, (option, named))| {
-            *has |= named == column && option != "--text-column";
+            let is_left_out = option == "--ignore" && named.strip_prefix("fields.") == Some(&column);
+            *has |= is_left_out || (named == column && option != "--text-column");
         });
-        if !input.is_ignored(&column) && !picked.contains(&&column) {
+        if !input.is_ignored(&column) && !input.is_member_ignored(&column) && !picked.contains(&&column) {
             insert(&mut columns, name, value)?;
         }
     }

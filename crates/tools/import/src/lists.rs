@@ -23,8 +23,14 @@ const CONSTRUCTORS: [&str; 10] = [
     "wrappedarray",
 ];
 
+/// How R writes a list with no items.
+const EMPTY_LISTS: [&str; 4] = ["character(0)", "integer(0)", "logical(0)", "numeric(0)"];
+
 /// What stands between the brackets, if one pair of them encloses the whole cell.
 pub fn within_brackets(cell: &str) -> Option<&str> {
+    if EMPTY_LISTS.contains(&cell) {
+        return Some("");
+    }
     let (name, rest) = cell.split_at(cell.find(|it: char| !it.is_ascii_alphabetic())?);
     let (open, close) = BRACKETS.into_iter().find(|&(open, _)| rest.starts_with(open))?;
     let inside = rest.strip_prefix(open)?.strip_suffix(close)?.trim();
@@ -41,8 +47,9 @@ pub fn within_brackets(cell: &str) -> Option<&str> {
 /// Whether a string of JSON or Parquet holds a list that a program has printed, as `['a']` and `{a,b}` do. The file says that
 /// it is text, so a remark such as `[Redacted]` or `(Souter, J.)` is taken to be one.
 pub fn is_printed(text: &str) -> bool {
-    let has_items =
-        |inside: &str| inside.starts_with(QUOTES) || (inside.contains(',') && !text.starts_with('('));
+    let has_items = |inside: &str| {
+        inside.starts_with(QUOTES) || is_call(inside) || (inside.contains(',') && !text.starts_with('('))
+    };
     within_brackets(text).is_some_and(has_items) && !matches!(text.parse(), Ok(serde_json::Value::Object(_)))
 }
 
@@ -98,5 +105,22 @@ fn quoted_item(text: &str, quote: char) -> Option<(String, &str)> {
 /// Whether it can only be one plain item, unlike `[a]`, `u'a'`, `a; b` and NumPy's `1 2`.
 fn is_bare_item(item: &str) -> bool {
     let are_numbers = item.contains(' ') && item.split_whitespace().all(is_numeral);
-    !(item.starts_with(['[', '{']) || item.ends_with(QUOTES) || item.contains(';') || are_numbers)
+    !(item.starts_with(['[', '{'])
+        || item.ends_with(QUOTES)
+        || item.contains(';')
+        || are_numbers
+        || is_call(item))
+}
+
+/// Whether it begins as a program prints a value, like `np.int64(3)` or `Row(name='a')`, and unlike `Fed.R.Civ.P.12(b)`.
+fn is_call(item: &str) -> bool {
+    let Some((name, inside)) = item.split_once('(') else { return false };
+    let is_name = name.starts_with(|first: char| first.is_ascii_alphabetic())
+        && name.chars().all(|it| it.is_ascii_alphanumeric() || "._".contains(it));
+    let is_of_module = name.contains('.')
+        && name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name
+            .split('.')
+            .all(|part| part.len() > 1 && !part.starts_with(|first: char| first.is_ascii_digit()));
+    is_name && (is_of_module || inside.starts_with(QUOTES) || inside.starts_with('[') || inside.contains('='))
 }

@@ -2,6 +2,7 @@
 
 use std::{iter, path::PathBuf, str::FromStr};
 
+use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
 use tidemark_core::{limits::MAX_REVISION, spelling::is_digits};
 
 use crate::picking;
@@ -29,7 +30,7 @@ pub struct Input {
     /// How to read a column: text, number, list (parted by semicolons), plain-list (whose items may stand in brackets), bracketed-list (as in {a,b}), or a date format such as %m/%d/%Y
     #[arg(long = "type", value_name = "COLUMN=TYPE")]
     pub types: Vec<ColumnType>,
-    /// Values of fields that mean "no value", such as n/a
+    /// Values that mean "no value", such as n/a
     #[arg(long, value_name = "TEXT,…", value_delimiter = ',', allow_hyphen_values = true)]
     pub null: Vec<String>,
     /// How a CSV file writes quotes [default: double, and a file that could be read otherwise is refused]
@@ -41,6 +42,12 @@ pub struct Input {
     /// What tags and entities mean [default: a text that begins with a tag is converted, and any other that has one is refused]
     #[arg(long)]
     pub markup: Option<Markup>,
+    /// Store text that HTML or its CSS hides from a reader [default: it is refused]
+    #[arg(long)]
+    pub keep_hidden: bool,
+    /// The zone, such as America/New_York or UTC, that gives the day of a Parquet instant whose file records none
+    #[arg(long, value_name = "ZONE", value_parser = time_zone, allow_hyphen_values = true)]
+    pub time_zone: Option<TimeZone>,
     /// Put this before the id of each text file
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     pub id_prefix: String,
@@ -178,6 +185,10 @@ fn column(written: &str) -> Result<String, &'static str> {
     Some(column_name(written)).filter(|name| !name.is_empty()).ok_or("a column's name is empty")
 }
 
+pub fn time_zone(name: &str) -> Result<TimeZone, jiff::Error> {
+    DateTimeParser::new().parse_time_zone(name)
+}
+
 impl Input {
     pub fn is_id(&self, column: &str) -> bool {
         self.id_column.as_ref().map_or(["id", "_id"].contains(&column), |name| name == column)
@@ -259,6 +270,10 @@ impl Input {
     pub fn is_null(&self, written: &str) -> bool {
         let whole = written.strip_suffix(".0").filter(|whole| is_digits(whole.trim_start_matches('-')));
         self.null.iter().any(|it| it == written || Some(it.as_str()) == whole)
+    }
+
+    pub fn is_member_ignored(&self, member: &str) -> bool {
+        self.ignore.iter().any(|path| is_path_of(path, member))
     }
 
     pub fn is_ignored(&self, column: &str) -> bool {

@@ -5,6 +5,8 @@
 //! is the texts of all a case's opinions, or its plain text if it has none. Paths that go through the same list are chosen
 //! between in each element. A value counts only if something is left of it once it is read.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Map, Value};
 
 use crate::{
@@ -152,12 +154,16 @@ pub fn lift_members(row: &mut Row, input: &Input) -> Result<(), String> {
     }
     for (name, value) in members.iter().filter(|(_, value)| !value.is_null()) {
         let column = column_name(name);
-        if input.is_picked(&column) && !input.has_role(&column) {
+        if input.is_picked(&column) && !input.has_role(&column) && !input.is_member_ignored(&column) {
             row.retain(|(name, other)| {
                 column_name(name) != column || !(other.is_null() || other == "" || other == value)
             });
             if has_column(row, &column) {
-                return Err(format!("{} appears twice", excerpt(name)));
+                return Err(format!(
+                    "{} appears twice, as a column and with another value in `fields`; give --ignore fields.{column} to \
+                     take the column, or name fields.{column} in --fields",
+                    excerpt(name)
+                ));
             }
             row.push((column, value.clone()));
         }
@@ -183,7 +189,8 @@ pub fn pick(mut row: Row, input: &Input) -> Result<(Row, Vec<&String>), String> 
     for field in &input.fields {
         let mut values = Vec::new();
         offer(&row, &field.source, input, &mut |path, written| {
-            let read = value::field(&field.name, input.kind_at(field, path), written.clone(), input)?;
+            let read =
+                value::renamed_field(&field.name, path, input.kind_at(field, path), written.clone(), input)?;
             let is_filled = elements(vec![&read])
                 .any(|it| !it.is_null() && it != "" && !it.as_object().is_some_and(Map::is_empty));
             values.extend(is_filled.then_some(read));
@@ -196,6 +203,9 @@ pub fn pick(mut row: Row, input: &Input) -> Result<(Row, Vec<&String>), String> 
         picked.push((field.name.clone(), value));
     }
     if !picked.is_empty() {
+        if input.fields.is_empty() {
+            check_beside_texts(&row, input)?;
+        }
         let is_field =
             |column: &str| input.fields.is_empty() && !sources.iter().any(|source| reads(source, column));
         row.retain_mut(|(name, value)| {
@@ -210,4 +220,47 @@ pub fn pick(mut row: Row, input: &Input) -> Result<(Row, Vec<&String>), String> 
         row.append(&mut picked);
     }
     Ok((row, sources))
+}
+
+/// Whether a text is read from a column, or from a member of `fields`, that the path goes into.
+fn is_beside_text(path: &str, input: &Input) -> bool {
+    let mut holders = path.match_indices('.').map(|(end, _)| &path[..end]).filter(|&it| it != "fields");
+    holders.any(|holder| input.text_column.iter().any(|source| reads(source, holder)))
+}
+
+/// Whether `--ignore` has a meaning for this path below a column.
+pub fn can_be_left_out(path: &str, input: &Input) -> bool {
+    let is_member = path.strip_prefix("fields.").is_some_and(|member| !member.contains('.'));
+    let is_read = input.is_picked(path) || input.text_column.iter().any(|source| reads(source, path));
+    !is_read && (is_member || is_beside_text(path, input))
+}
+
+/// Refuses the values that would be dropped with the column that a text is taken out of.
+fn check_beside_texts(row: &Row, input: &Input) -> Result<(), String> {
+    let mut unread = BTreeSet::new();
+    for (name, value) in row.iter().filter(|(_, value)| value.is_object() || value.is_array()) {
+        let column = column_name(name);
+        if input.text_column.iter().any(|source| reads(source, &column)) {
+            find_unread(&column, value, input, &mut unread);
+        }
+    }
+    let Some(first) = unread.first() else { return Ok(()) };
+    Err(format!(
+        "`{first}` stands beside the text, and would be lost; name what to keep, as in --fields {}={first}, or give --ignore {}",
+        first.rsplit('.').next().unwrap_or_default(),
+        Vec::from_iter(unread.iter().take(20).cloned()).join(",")
+    ))
+}
+
+fn find_unread(path: &str, value: &Value, input: &Input, unread: &mut BTreeSet<String>) {
+    match value {
+        _ if value.is_null() || value == "" || input.is_text(path) || input.is_ignored(path) => {}
+        Value::Array(elements) => elements.iter().for_each(|it| find_unread(path, it, input, unread)),
+        Value::Object(members) => {
+            for (name, member) in members {
+                find_unread(&format!("{path}.{}", column_name(name)), member, input, unread);
+            }
+        }
+        _ => unread.extend(is_beside_text(path, input).then(|| path.into())),
+    }
 }

@@ -1,6 +1,7 @@
-//! Finds the puts that a later filing of the input replaces under the same id and revision.
+//! Finds the puts that another filing of the input replaces: a later one of their revision, or one of a higher.
 //!
 //! They are not sent. An import has one stamp, which can't order two batches, and a higher one could beat a correction.
+//! And a seal rule would act on an old revision that came in an earlier batch than the new one.
 
 use tidemark_core::{DocKey, Index, PerIndex, Revision};
 
@@ -21,8 +22,8 @@ impl Puts {
     pub fn replaced(mut self) -> Replaced {
         self.0.sort_unstable_by_key(|&(version, number, _)| (version, number));
         Replaced(PerIndex::from_fn(|index| {
-            let versions = self.0.chunk_by(|one, other| one.0 == other.0);
-            let earlier = versions.flat_map(|puts| puts.iter().rev().filter(|put| put.2[index]).skip(1));
+            let filings = self.0.chunk_by(|one, other| one.0.0 == other.0.0);
+            let earlier = filings.flat_map(|puts| puts.iter().rev().filter(|put| put.2[index]).skip(1));
             let mut numbers = Vec::from_iter(earlier.map(|put| put.1));
             numbers.sort_unstable();
             numbers

@@ -236,6 +236,18 @@ pub fn exact_number(text: &str) -> Option<Number> {
 
 /// A field as it is stored. Null is no value.
 pub fn field(column: &str, kind: Option<&CellKind>, value: Value, input: &Input) -> Result<Value, String> {
+    renamed_field(column, column, kind, value, input)
+}
+
+/// The same for one that is picked from `path`. Either name may say what it holds.
+pub fn renamed_field(
+    column: &str,
+    path: &str,
+    kind: Option<&CellKind>,
+    value: Value,
+    input: &Input,
+) -> Result<Value, String> {
+    let is_called = |test: fn(&str) -> bool| test(column) || (path != column && test(path));
     let local_date = |text: &str| {
         let advice = match spelling::has_other_time(text) {
             true => format!(
@@ -270,7 +282,7 @@ pub fn field(column: &str, kind: Option<&CellKind>, value: Value, input: &Input)
                 Some(CellKind::List(_)) => {
                     element.as_str().map_or_else(|| Ok(element.clone()), |it| item(&plain(it)?))
                 }
-                _ => field(column, kind, element.clone(), input),
+                _ => renamed_field(column, path, kind, element.clone(), input),
             };
             let elements: Vec<_> = elements.iter().map(element).collect::<Result<_, _>>()?;
             return Ok(elements.into_iter().filter(|element| !element.is_null()).collect());
@@ -282,7 +294,7 @@ pub fn field(column: &str, kind: Option<&CellKind>, value: Value, input: &Input)
     let has_digit = value.is_string() && written.contains(|c: char| c.is_ascii_digit());
     match kind {
         _ if input.is_null(&written) => Ok(Value::Null),
-        None if is_for_names(column) && has_lost_digits(&value) => {
+        None if is_called(is_for_names) && has_lost_digits(&value) => {
             unclear("which has more digits than a float can hold; save the column as text")
         }
         Some(CellKind::Text) => Ok(written.into()),
@@ -323,9 +335,9 @@ pub fn field(column: &str, kind: Option<&CellKind>, value: Value, input: &Input)
         None if spelling::is_other_number(&written) => {
             unclear("a number with a comma, a unit or spaces; write it as 1234.5")
         }
-        None if (is_named(column, &DATE_WORDS) || is_for_dates(column))
-            && !is_named(column, &["by", "id"])
-            && is_counted_date(&written) =>
+        None if is_called(|it| {
+            (is_named(it, &DATE_WORDS) || is_for_dates(it)) && !is_named(it, &["by", "id"])
+        }) && is_counted_date(&written) =>
         {
             unclear(&format!(
                 "a spreadsheet's count of days, or another date with no clear form; save the column as dates, give its \
@@ -334,8 +346,11 @@ pub fn field(column: &str, kind: Option<&CellKind>, value: Value, input: &Input)
         }
         None if is_date(&written) && value.is_string() => Ok(written.into()),
         // Whatever its spelling, it is not in the one form that filters read.
-        None if has_digit && is_for_dates(column) => local_date(&written),
-        None if has_digit && is_named(last_word(column), &QUANTITY_WORDS) && !is_numeral(&written) => {
+        None if has_digit && is_called(is_for_dates) => local_date(&written),
+        None if has_digit
+            && is_called(|it| is_named(last_word(it), &QUANTITY_WORDS))
+            && !is_numeral(&written) =>
+        {
             unclear("which is no plain number; write it as 1234.5")
         }
         None => Ok(if value.is_string() { written.into() } else { value }),

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidemark_core::{
-    Commit, CommitStamp, Condition, DocKey, Filter, HashedFilter, PutStamp, PutVersion, Revision, Scalar,
-    Timestamp,
+    Commit, CommitStamp, Condition, Digest, DocKey, Doubt, Filter, HashedFilter, PutStamp, PutVersion,
+    Revision, Scalar, Sealing, Settled, Timestamp,
 };
 use tidemark_seals::*;
 
@@ -19,6 +19,10 @@ pub struct Text {
 impl Text {
     pub fn new(key: DocKey, version: PutVersion, docket: &str) -> Self {
         Self { key, version, docket: docket.into(), fields: format!(r#"{{"docket": "{docket}"}}"#) }
+    }
+
+    fn digest(&self) -> Digest {
+        Digest::of("", &self.fields)
     }
 
     fn row(&self) -> Row<'_> {
@@ -46,12 +50,20 @@ pub struct Cluster {
     pub hold: View,
     /// The replaced rows that have yet to expire.
     pub recent: Vec<Text>,
+    /// Every row that it has held. A veil lists those of its revision.
+    stored: Vec<Text>,
     /// Each with the commit of the backup that was restored from it.
     ancestors: BTreeMap<String, u64>,
     first_commit: u64,
     book: OrderBook,
     deleted: BTreeMap<DocKey, Revision>,
     veils: BTreeMap<DocKey, Vec<Veil>>,
+    /// Those that are open.
+    doubts: BTreeMap<DocKey, Vec<Doubt>>,
+    settled: BTreeMap<DocKey, Vec<Settled>>,
+    pub is_refilling: bool,
+    /// Its writer has a watermark from before every order.
+    pub is_writer_behind: bool,
 }
 
 fn filter(docket: &str) -> Arc<Filter> {
@@ -88,7 +100,28 @@ impl Cluster {
         Seals { deleted: self.deleted.get(&key).copied().unwrap_or_default(), veils }
     }
 
-    fn is_sealed(&self, text: &Text) -> bool {
+    fn orders(&self) -> Orders {
+        Screen { book: &self.book, refilling_since: self.is_refilling.then_some(Timestamp(0)) }.orders()
+    }
+
+    pub fn doubts(&self, key: DocKey) -> &[Doubt] {
+        self.doubts.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    fn is_doubted(&self, text: &Text) -> bool {
+        self.doubts(text.key).iter().any(|doubt| text.version.revision <= doubt.through)
+    }
+
+    pub fn settle(&mut self, key: DocKey, is_public: bool) {
+        for doubt in self.doubts.remove(&key).into_iter().flatten().filter(|_| !is_public) {
+            match doubt.if_sealed {
+                Sealing::Delete(through) => raise(&mut self.deleted, key, through),
+                Sealing::Veil(veil) => self.veils.entry(key).or_default().push(veil),
+            }
+        }
+    }
+
+    pub fn is_sealed(&self, text: &Text) -> bool {
         self.seals(text.key).covers(text.version, || &text.fields)
     }
 
@@ -97,14 +130,24 @@ impl Cluster {
     }
 
     pub fn hit<'a>(&self, key: DocKey, view: &'a View) -> Option<&'a Text> {
-        let text = view.texts.get(&key).filter(|text| !self.is_sealed(text))?;
+        let text = view.texts.get(&key).filter(|text| !self.is_sealed(text) && !self.is_doubted(text))?;
         (*view.vectors.get(&key)? > self.seals(key).vectors_through(true)).then_some(text)
     }
 
     /// Returns whether the verdict admits its row.
-    fn save(&mut self, Verdict { admits, veils, delete }: Verdict) -> bool {
+    fn save(&mut self, Verdict { admits, veils, delete, doubts, traces }: Verdict) -> bool {
+        doubts.into_iter().for_each(|doubt| self.doubts.entry(doubt.key).or_default().push(doubt));
+        traces.into_iter().for_each(|trace| self.settled.entry(trace.key).or_default().push(trace));
         self.commit += 1;
-        veils.into_iter().for_each(|veil| self.veils.entry(veil.key).or_default().push(veil));
+        for veil in veils {
+            let is_draft = |it: &&Text| {
+                (it.key, it.version.revision) == (veil.key, veil.version.revision)
+                    && it.version < veil.version
+            };
+            let drafts = (!veil.spares_earlier)
+                .then(|| self.stored.iter().filter(is_draft).map(Text::digest).collect());
+            self.veils.entry(veil.key).or_default().push(Veil { drafts, ..veil });
+        }
         delete.into_iter().for_each(|delete| raise(&mut self.deleted, delete.key, delete.revision));
         admits
     }
@@ -112,6 +155,7 @@ impl Cluster {
     fn receive(&mut self, text: &Text, verdict: Verdict) {
         if self.save(verdict) && self.held.texts.get(&text.key).is_none_or(|held| held.version < text.version)
         {
+            self.stored.push(text.clone());
             self.recent.extend(self.held.texts.insert(text.key, text.clone()));
         }
     }
@@ -122,13 +166,19 @@ impl Cluster {
     }
 
     pub fn put_text(&mut self, text: &Text) {
-        let held = self.held.texts.get(&text.key).map(|held| held.version);
-        let filing =
-            Filing { seals: self.seals(text.key), held, is_unsealed: self.unsealed(text.key).is_some() };
-        self.receive(
-            text,
-            self.book.orders().judge(&text.row(), Source::Writer { filing, replay: Replay::No }),
-        );
+        let unsealed = self.unsealed(text.key);
+        let filing = Filing {
+            seals: self.seals(text.key),
+            doubts: self.doubts(text.key),
+            settled: self.settled.get(&text.key).map_or(&[], Vec::as_slice),
+            held: self.held.texts.get(&text.key).map(|held| held.version),
+            is_unsealed: unsealed.is_some(),
+            held_fields: unsealed.map(|held| &*held.fields),
+            shown: unsealed.filter(|held| !self.is_doubted(held)).map(Text::digest),
+        };
+        let delivery =
+            Delivery { digest: text.digest(), watermark: self.is_writer_behind.then_some(Timestamp(-1)) };
+        self.receive(text, self.orders().judge(&text.row(), Source::Writer { filing, delivery }));
     }
 
     pub fn put_vector(&mut self, key: DocKey, revision: Revision) {
@@ -152,7 +202,7 @@ impl Cluster {
             let verdicts = Vec::from_iter(found.map(|text| {
                 let veil =
                     Veil::new(text.key, text.version, MatchedValues::of(&order.order.filter, &text.fields));
-                order.sweep(veil, self.held.texts[&text.key] == *text, false)
+                order.sweep(veil, self.held.texts[&text.key] == *text, self.is_refilling)
             }));
             for verdict in verdicts {
                 self.save(verdict);
@@ -184,7 +234,7 @@ impl Cluster {
             shown: self.hit(text.key, &self.held).map(Text::row),
             parted_at: is_after_backup.then_some(Commit(self.first_commit)),
         };
-        self.book.orders().judge(&text.row(), Source::Receipt(citation)).admits
+        !self.is_doubted(text) && self.book.orders().judge(&text.row(), Source::Receipt(citation)).admits
     }
 
     pub fn import(&mut self, other: &Self) {
@@ -196,6 +246,7 @@ impl Cluster {
     }
 
     fn unite(&mut self, other: &Self, kinship: Kinship) {
+        self.is_refilling = true;
         other.deleted.iter().for_each(|(&key, &revision)| raise(&mut self.deleted, key, revision));
         for veil in other.veils.values().flatten() {
             let is_known = self.veils.get(&veil.key).is_some_and(|own| own.contains(veil));

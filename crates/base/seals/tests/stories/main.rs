@@ -1,6 +1,7 @@
 //! Plays the stories of `stories.txt`, whose first lines explain their steps.
 
 mod cluster;
+mod random;
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,9 @@ impl World {
                 shown(id, &cluster.held) == Some(format!("{revision} {docket}"))
             }
             ["hides", id] => shown(id, &cluster.held).is_none(),
+            ["doubts", id] => {
+                !cluster.doubts(DocKey::of(id)).is_empty() && shown(id, &cluster.held).is_none()
+            }
             ["hold", verb @ ("shows" | "hides"), id] => {
                 shown(id, &cluster.hold).is_some() == (verb == "shows")
             }
@@ -71,6 +75,9 @@ impl World {
             }
             ["lift", docket] => cluster.lift(docket),
             ["withhold", docket] => cluster.withhold(docket, self.steps),
+            ["settle", id, word @ ("public" | "sealed")] => cluster.settle(DocKey::of(id), word == "public"),
+            [word @ ("refill" | "caught-up")] => cluster.is_refilling = word == "refill",
+            ["lag"] => cluster.is_writer_behind = true,
             ["expire"] => cluster.recent.clear(),
             ["hold"] => cluster.hold = cluster.held.clone(),
             ["skip"] => cluster.commit += 1000,
@@ -112,7 +119,18 @@ fn a_late_copy_of_a_veiled_put_deletes_nothing_during_a_later_seal() {
         let mut world = World::default();
         world.play("c", "put a 1 E");
         world.first_stamp = None;
-        let story = format!("{before}, place D through 2, copy a 1 D, edit a 1 E, shows a 1 E");
+        let story = format!("{before}, place D through 2, copy a 1 D, edit a 1 G, shows a 1 G");
         assert!(story.split(", ").all(|step| world.play("c", step)), "{story}");
+    }
+}
+
+/// A settlement names the doubts that its admin saw, and a put may land just after it.
+#[test]
+fn every_put_and_every_rule_has_a_doubt_of_its_own() {
+    for (story, doubts) in [("put a 1 D, put a 2 D", 2), ("seal d, put a 1 D", 2)] {
+        let mut world = World::default();
+        world.play("old", "seal D");
+        assert!(format!("import old, {story}").split(", ").all(|step| world.play("c", step)));
+        assert_eq!(world.clusters["c"].doubts(DocKey::of("a")).len(), doubts, "{story}");
     }
 }

@@ -13,7 +13,7 @@ use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Dating, Knowledge, Mandate, Passed, SeenRosters, dating::Report, rule};
+use super::{Knowledge, Mandate, Passed, SeenRosters, rule};
 use crate::{
     BarrierError,
     contact::HAIL_INTERVAL,
@@ -38,14 +38,6 @@ type Answers = BTreeMap<Address, Answer>;
 
 /// The answer furthest along that any barrier has settled on, and when one last settled.
 type Furthest = Option<(Knowledge, Instant)>;
-
-/// The voters whose answers a [`Dating`] waits for.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Awaited {
-    Quorum,
-    /// Those beyond a quorum get only a short while.
-    All,
-}
 
 /// A client of the barrier. Clones share what they learn of the voters.
 #[derive(Clone)]
@@ -138,7 +130,7 @@ impl Barrier {
 
     /// Brings [`Self::mandate`] up to date. The other indexes need not work.
     pub async fn renew_mandate(&self, index: Index, deadline: Instant) -> Result<(), BarrierError> {
-        let (_, settled) = self.gather(index, None, deadline, |answers| self.settle(answers, index)).await?;
+        let (_, settled) = self.gather(index, deadline, |answers| self.settle(answers, index)).await?;
         *self.voters.lock() = settled.roster.voters();
         Ok(())
     }
@@ -147,57 +139,21 @@ impl Barrier {
     /// call, so a busy caller should share it among them. Passes may overlap.
     pub async fn pass_now(&self, deadline: Instant) -> Result<Arc<Passed>, BarrierError> {
         let started = Instant::now();
-        self.gather(Index::Keyword, None, deadline, |answers| self.conclude(answers, started))
-            .await
-            .map(Arc::new)
+        self.gather(Index::Keyword, deadline, |answers| self.conclude(answers, started)).await.map(Arc::new)
     }
 
-    /// Passes a barrier that also tells when the voters applied the commits of `index`, from `span` before this call on.
-    pub async fn date(
-        &self,
-        index: Index,
-        span: Duration,
-        awaited: Awaited,
-        deadline: Instant,
-    ) -> Result<Dating, BarrierError> {
-        let started = Instant::now();
-        let conclude = |answers: &Answers| {
-            let Passed { stamps, terms, sources, .. } = self.conclude(answers, started)?;
-            let source = answers[&sources[index]].indexes[index].as_ref().ok_or(BarrierError { index })?;
-            let reports = BTreeMap::from_iter(answers.iter().filter_map(|(voter, answer)| {
-                let known = answer.indexes[index].as_ref()?;
-                let report = Report { call: answer.call.clone()?, recent: answer.recent.clone() };
-                let has_roster = known.lineage == source.lineage && known.roster_entry == source.roster_entry;
-                has_roster.then(|| (voter.clone(), report))
-            }));
-            let is_whole = source.roster.voters().iter().all(|voter| reports.contains_key(voter));
-            if awaited == Awaited::All && !is_whole && started.elapsed() < PATIENCE {
-                return Err(BarrierError { index });
-            }
-            let roster = source.roster.clone();
-            Ok(Dating { started, terms, newest: stamps[index].commit, roster, reports })
-        };
-        self.gather(index, Some(span), deadline, conclude).await
-    }
-
-    /// Asks until the answers are enough for `conclude`, which settles `index` if no other. With a `span`, they have that
-    /// index's recent commits.
+    /// Asks until the answers are enough for `conclude`, which settles `index` if no other.
     async fn gather<T>(
         &self,
         index: Index,
-        span: Option<Duration>,
         deadline: Instant,
         conclude: impl Fn(&Answers) -> Result<T, BarrierError>,
     ) -> Result<T, BarrierError> {
-        let started = Instant::now();
         let ask = |node: Address, not_before: Option<Instant>| async move {
             if let Some(instant) = not_before {
                 sleep_until(instant).await;
             }
-            let sent = Instant::now();
-            let ask = Ask { recent: span.map(|span| (index, span + (sent - started))) };
-            let answer = self.rpc.call(&node, &ask, deadline).await.ok();
-            (answer.map(|answer| Answer { call: Some(sent..Instant::now()), ..answer }), node)
+            (self.rpc.call(&node, &Ask, deadline).await.ok(), node)
         };
         let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
         let mut to_ask = self.voters.lock().clone();

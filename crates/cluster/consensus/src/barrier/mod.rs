@@ -16,15 +16,12 @@
 //! earlier one only if a quorum of the latest has answered too. Its calls to a leader carry the same as a [`Mandate`].
 
 mod client;
-mod dating;
 mod rule;
 mod seen;
 
 use std::sync::Arc;
 
-pub use client::{Awaited, Barrier};
-pub(crate) use dating::AppliedTimes;
-pub use dating::{Dating, LogTime};
+pub use client::Barrier;
 pub(crate) use rule::Knowledge;
 pub use rule::Mandate;
 pub(crate) use seen::SeenRoster;

@@ -252,12 +252,7 @@ impl Replica {
                 .max(drafted),
             leader: status.leader.clone(),
         };
-        self.storage.machine.applied_times().begin(applied.stamp.commit);
         Some((known, applied.allowances.clone()))
-    }
-
-    pub fn recent_commits(&self, span: Duration) -> Vec<crate::LogTime> {
-        self.storage.machine.applied_times().recent(span)
     }
 
     /// Whether this replica's log has all that `mandate` stands for, as that of the group's leader does.

@@ -23,9 +23,7 @@ use tokio::sync::watch;
 
 use super::{FORMAT_VERSION, writer::persist};
 use crate::{
-    FormatError, GroupId, StateMachine,
-    barrier::AppliedTimes,
-    format,
+    FormatError, GroupId, StateMachine, format,
     raft::{Encoded, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
     roster::Roster,
 };
@@ -113,7 +111,6 @@ struct Parts {
     initial: Bytes,
     applied: watch::Sender<Applied>,
     applied_count: watch::Sender<u64>,
-    applied_times: Mutex<AppliedTimes>,
     /// What the snapshot file holds.
     snapshot: Mutex<Option<SavedSnapshot>>,
     /// Held while the snapshot file changes.
@@ -133,7 +130,6 @@ impl Machine {
                 application,
                 applied: watch::Sender::default(),
                 applied_count: watch::Sender::default(),
-                applied_times: Mutex::default(),
                 snapshot: Mutex::default(),
                 saving: tokio::sync::Mutex::default(),
                 resets: AtomicU64::default(),
@@ -155,10 +151,6 @@ impl Machine {
 
     pub fn applied(&self) -> watch::Ref<'_, Applied> {
         self.0.applied.borrow()
-    }
-
-    pub fn applied_times(&self) -> parking_lot::MutexGuard<'_, AppliedTimes> {
-        self.0.applied_times.lock()
     }
 
     /// `None` if the command cannot be read.
@@ -210,10 +202,7 @@ impl Machine {
             (applied.log_id, applied.stamp, applied.allowances) = (log_id, stamp, Arc::new(allowances));
             if let Some(membership) = membership {
                 applied.set_membership(membership);
-                // Earlier commits were acknowledged by another quorum, or have come in a snapshot.
-                *self.applied_times() = AppliedTimes::default();
             }
-            self.applied_times().note(stamp.commit);
         });
         self.0.applied_count.send_replace(count);
     }

@@ -29,6 +29,8 @@ const FULL_QUEUE: Duration = Duration::from_millis(145);
 /// About how many waves make up "lately", and "a while".
 const REMEMBERED_WAVES: f64 = 32.0;
 const LASTING_WAVES: f64 = 256.0;
+/// A gateway with no requests makes few waves. So this much of its idle time counts as one.
+const IDLE_WAVE: Duration = Duration::from_millis(2);
 /// An overload is lasting once this share of searches has been refused for a while.
 const LASTING_SHARE: f64 = 0.1;
 /// What scaling starts from after a long stall, so that searches are all let in again within a second or so.
@@ -52,15 +54,19 @@ struct State {
 pub struct Admitted;
 
 impl Shedding {
-    /// Once for each wave.
-    pub fn set_queue_wait(&self, wait: Duration) {
+    /// Once for each wave. `idle` is how much later than its pace it began, for lack of requests.
+    pub fn set_queue_wait(&self, wait: Duration, idle: Duration) {
         let state = &mut *self.0.lock();
-        let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((state.for_a_while / LASTING_SHARE).min(1.0));
-        let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
-        let let_in = (1.0 - state.lately).max(LEAST_SHARE) * scale;
-        (state.queue_wait, state.share) = (wait, 1.0 - let_in.min(1.0));
-        state.lately += (state.share - state.lately) / REMEMBERED_WAVES;
-        state.for_a_while += (state.share - state.for_a_while) / LASTING_WAVES;
+        // One report of a long queue must not count as many.
+        let missed = if wait < STANDING_QUEUE { idle.div_duration_f64(IDLE_WAVE) as u32 } else { 0 };
+        for _ in 0..=missed {
+            let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((state.for_a_while / LASTING_SHARE).min(1.0));
+            let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
+            let let_in = (1.0 - state.lately).max(LEAST_SHARE) * scale;
+            (state.queue_wait, state.share) = (wait, 1.0 - let_in.min(1.0));
+            state.lately += (state.share - state.lately) / REMEMBERED_WAVES;
+            state.for_a_while += (state.share - state.for_a_while) / LASTING_WAVES;
+        }
     }
 
     pub fn queue_wait(&self) -> Duration {
@@ -122,7 +128,7 @@ mod tests {
             reports.push_back(queued / 4);
             let report = Duration::from_millis(reports.pop_front().unwrap());
             if tick % 10 == 0 {
-                shedding.set_queue_wait(report);
+                shedding.set_queue_wait(report, Duration::ZERO);
             }
             let admitted = (0..offered_per_ms(tick)).filter(|_| shedding.admit().is_ok()).count() as u64;
             let answered = (queued + admitted).min(4);
@@ -145,6 +151,17 @@ mod tests {
                 "{offered}: {answered} answered, after up to {longest} ms"
             );
         }
+    }
+
+    #[test]
+    fn an_idle_gateway_stops_refusing_within_a_second() {
+        let (shedding, mut waves) = (Shedding::default(), 0);
+        (0..500).for_each(|_| shedding.set_queue_wait(FULL_QUEUE, Duration::ZERO));
+        while (0..100).any(|_| shedding.admit().is_err()) {
+            shedding.set_queue_wait(Duration::ZERO, Duration::from_millis(35));
+            waves += 1;
+        }
+        assert!(waves <= 25, "it took {waves} waves of 40 ms");
     }
 
     #[test]

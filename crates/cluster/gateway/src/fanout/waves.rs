@@ -120,14 +120,14 @@ impl Waves {
         mut rotation: Rotation,
         begin: impl Fn(u64) -> Commits,
     ) {
-        let mut own_wait = Duration::ZERO;
+        let (mut own_wait, mut idle) = (Duration::ZERO, Duration::ZERO);
         for number in 1.. {
             let (started, requests) = (Instant::now(), std::mem::take(&mut *self.boarding.lock()));
             let survey = Survey::take(&shards, &mut rotation, begin(number));
             let latest = Duration::from_micros(self.own_wait.swap(0, Relaxed));
             own_wait = (own_wait * 7 + latest.min(LONGEST_OWN_WAIT)) / 8;
             let queue_wait = survey.queue_wait().max(own_wait * TURNS_PER_SEARCH);
-            self.shedding.set_queue_wait(queue_wait);
+            self.shedding.set_queue_wait(queue_wait, idle);
 
             let pace = pace(survey.partitions(), queue_wait);
             let wave = Arc::new(Wave { number, requests: requests.len(), survey, started });
@@ -137,6 +137,7 @@ impl Waves {
             while self.boarding.lock().is_empty() && started.elapsed() < LONGEST_PACE {
                 let _ = timeout_at(started + LONGEST_PACE, self.boarded.notified()).await;
             }
+            idle = started.elapsed().min(LONGEST_PACE).saturating_sub(pace);
             // A client that asks again only once it has its answer would find no company.
             let is_lone = wave.requests <= 1 && convoys.iter().all(|convoy| convoy.is_empty());
             let pace = if is_lone { LONE_PACE } else { pace };

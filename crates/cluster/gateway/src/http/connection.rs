@@ -37,10 +37,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::{
-    dating::{DatedSocket, Dates},
-    outflow::{LONGEST_WAIT, PIECE_BYTES},
-};
+use super::outflow::{LONGEST_WAIT, PIECE_BYTES};
 
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -113,17 +110,10 @@ fn with_timeout<S: AsyncWrite>(socket: S) -> Pin<Box<TimeoutWriter<S>>> {
     Box::pin(socket)
 }
 
-pub async fn serve(
-    socket: TcpStream,
-    dates: Arc<Dates>,
-    tls: Option<Handshake>,
-    router: Router,
-    stopping: CancellationToken,
-) {
+pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
     let _ = socket.set_nodelay(true);
     // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
-    let mut socket = DatedSocket { socket, dates: dates.clone() };
     if let Some(Handshake { acceptor, thread, turn }) = tls {
         let socket = with_timeout(socket);
         let handshake =
@@ -131,13 +121,13 @@ pub async fn serve(
         let Ok(Ok(Ok(stream))) = handshake.await else { return };
         drop(turn);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        converse(Box::new(stream), is_http2, &dates, router, stopping).await;
+        converse(Box::new(stream), is_http2, router, stopping).await;
     } else {
         // Without TLS, an HTTP/2 client opens with "PRI", which is no HTTP/1.1 method.
         let mut start = [0; 3];
         let peeked = stopping.run_until_cancelled(timeout(HEADER_TIMEOUT, socket.peek(&mut start))).await;
         if let Some(Ok(Ok(_))) = peeked {
-            converse(with_timeout(socket), &start == b"PRI", &dates, router, stopping).await;
+            converse(with_timeout(socket), &start == b"PRI", router, stopping).await;
         }
     }
 }
@@ -146,15 +136,10 @@ pub async fn serve(
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
-    dates: &Dates,
     router: Router,
     stopping: CancellationToken,
 ) {
-    let routes = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(dates.head());
-        routes.call(request)
-    });
+    let service = TowerToHyperService::new(router);
     if !is_http2 {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -162,11 +147,11 @@ async fn converse(
             .max_header_size(HEADER_BYTES)
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        return dates.watch(run(connection, pending(), &stopping)).await;
+        return run(connection, pending(), &stopping).await;
     }
     let last_request = Arc::new(Mutex::new(None));
     let idle = until_idle(last_request.clone());
-    let service = service_fn(move |request| {
+    let service = service_fn(move |request: Request<Incoming>| {
         *last_request.lock() = Some(Instant::now());
         service.call(request)
     });
@@ -186,7 +171,7 @@ async fn converse(
         .keep_alive_timeout(LONGEST_WAIT)
         .serve_connection(TokioIo::new(tokio::io::join(reader, written)), service);
     let conversation = async {
-        Box::pin(dates.watch(run(connection, idle, &stopping))).await;
+        Box::pin(run(connection, idle, &stopping)).await;
         Ok(())
     };
     let _ = futures::future::try_join(conversation, write_gathered(gathered, writer)).await;
@@ -241,20 +226,11 @@ mod tests {
     use axum::{body::Body, routing::get};
 
     use super::*;
-    use crate::{http::dating::Attention, ingest::Moment};
-
-    fn dates() -> Arc<Dates> {
-        let now = || Moment { instant: Instant::now(), time: Default::default() };
-        Dates::new(Attention::new(now), now())
-    }
 
     fn connect() -> (DuplexStream, tokio::task::JoinHandle<()>) {
         let (client, server) = tokio::io::duplex(1 << 16);
         let router = Router::new().route("/slow", get(async || sleep(2 * HEADER_TIMEOUT).await));
-        (
-            client,
-            tokio::spawn(async { converse(server, true, &dates(), router, CancellationToken::new()).await }),
-        )
+        (client, tokio::spawn(async { converse(server, true, router, CancellationToken::new()).await }))
     }
 
     #[tokio::test(start_paused = true)]
@@ -283,7 +259,7 @@ mod tests {
         client.set_recv_buffer_size(PIECE_BYTES as u32).unwrap();
         let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
         let (socket, router) = (listener.accept().await.unwrap().0, Router::new().route("/", get(answer)));
-        tokio::spawn(serve(socket, dates(), None, router, CancellationToken::new()));
+        tokio::spawn(serve(socket, None, router, CancellationToken::new()));
         client.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
         client.read_u8().await.unwrap();
         sleep(Duration::from_millis(200)).await;

@@ -8,6 +8,7 @@ use axum::{
     routing::get,
 };
 use tidemark_api as api;
+use tidemark_core::Index;
 use tracing::Instrument;
 
 use super::service::{Answer, Service, Shared, caller, done};
@@ -33,5 +34,10 @@ async fn field_roles(State(service): Shared, request: Request) -> Answer {
 )]
 async fn change_field_roles(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Admin).await?;
-    done(&service.gateway.change_field_roles(service.parse(body).await?).instrument(caller(&key)).await?)
+    let roles: api::FieldRolesRequest = service.parse(body).await?;
+    let landing = api::Landing { session: roles.session, land_within: roles.land_within };
+    let change = service
+        .gateway
+        .within(Index::Keyword, landing, async |gateway| gateway.change_field_roles(roles).await);
+    done(&change.instrument(caller(&key)).await?)
 }

@@ -4,7 +4,6 @@ mod access;
 mod body;
 mod connection;
 mod console;
-mod dating;
 mod erasure;
 mod fields;
 mod lost_batches;

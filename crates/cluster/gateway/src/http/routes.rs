@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use axum::{
-    Extension, Router,
+    Router,
     extract::{Path, Query, Request, State},
     http::header::CONTENT_TYPE,
     middleware,
@@ -26,18 +26,16 @@ use utoipa::{
 
 use super::{
     access::Access,
-    console,
-    dating::Attention,
-    erasure, fields, lost_batches, seals,
+    console, erasure, fields, lost_batches, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
 };
-use crate::{error::not_found, gateway::Gateway, ingest::Head, keys::Role, routes::reading::Caller};
+use crate::{error::not_found, gateway::Gateway, keys::Role, routes::reading::Caller};
 
 /// A read of more ids is a bulk read.
 const FEW_IDS: usize = 2;
 
 /// All the routes, for a server or for a test to call without a socket.
-pub fn router(gateway: Gateway, access: Access, attention: Arc<Attention>) -> Router {
+pub fn router(gateway: Gateway, access: Access) -> Router {
     let service = Arc::new(Service::new(gateway, access));
     Router::new()
         .merge(console::routes())
@@ -51,7 +49,7 @@ pub fn router(gateway: Gateway, access: Access, attention: Arc<Attention>) -> Ro
         .route("/v1/search", post(search))
         .route("/v1/receipts/open", post(open_receipt))
         .route("/v1/documents/{*id}", get(document))
-        .route("/v1/indexes/{index}/write", post(write).layer(Extension(attention)))
+        .route("/v1/indexes/{index}/write", post(write))
         .route("/v1/indexes/{index}/read", post(read))
         .route("/v1/indexes/keyword/list", post(list))
         .route("/v1/indexes/{index}/missing", get(missing))
@@ -80,9 +78,9 @@ pub fn router(gateway: Gateway, access: Access, attention: Arc<Attention>) -> Ro
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
         fields::field_roles, fields::change_field_roles,
         lost_batches::lost_batches, lost_batches::give_up_batches,
-        seals::seal, seals::finish_sweeps,
+        seals::seal, seals::finish_sweeps, seals::begin_refill, seals::end_refill,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
-        seals::export_seals, seals::import_seals
+        seals::doubts, seals::settle, seals::export_seals, seals::import_seals
     ),
     components(schemas(ErrorBody)),
     security((), ("key" = []))
@@ -179,18 +177,10 @@ async fn document(
     post, path = "/v1/indexes/{index}/write", params(("index" = String, Path)), request_body = api::WriteRequest,
     responses((status = 200, description = "Saved", body = api::WriteResponse))
 )]
-async fn write(
-    State(service): Shared,
-    Extension(attention): Extension<Arc<Attention>>,
-    Path(index): Path<String>,
-    request: Request,
-) -> Answer {
+async fn write(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
-    let head = request.extensions().get::<Head>().copied();
-    let head = head.unwrap_or_else(|| service.gateway.moment().into());
     let (key, body) = service.body(request, Role::Write(index)).await?;
-    let saved = service.gateway.write_upload(index, body, head).instrument(caller(&key)).await?;
-    attention.catch_up().await;
+    let saved = service.gateway.write_json(index, body).instrument(caller(&key)).await?;
     done(&saved)
 }
 

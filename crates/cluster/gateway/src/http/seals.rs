@@ -1,4 +1,4 @@
-//! The routes for seals by filter, and for carrying seals to another cluster.
+//! The routes for seals by filter and their doubts, and for carrying seals to another cluster.
 
 use std::sync::Arc;
 
@@ -22,6 +22,10 @@ pub fn routes() -> Router<Arc<Service>> {
         .route("/v1/seal-rules", get(seal_rules).post(add_seal_rule))
         .route("/v1/seal-rules/{id}", delete(lift_seal_rule))
         .route("/v1/receipts/withhold", post(withhold))
+        .route("/v1/refill", post(begin_refill))
+        .route("/v1/refill/end", post(end_refill))
+        .route("/v1/doubts", get(doubts))
+        .route("/v1/doubts/settle", post(settle))
         .route("/v1/seals", get(export_seals).post(import_seals))
 }
 
@@ -105,6 +109,23 @@ async fn withhold(State(service): Shared, request: Request) -> Answer {
     done(&json!({}))
 }
 
+/// Says that writers will deliver history again. Until that ends, a put that a seal may have covered is withheld.
+#[utoipa::path(post, path = "/v1/refill", responses((status = 200, description = "It has begun", body = api::Refill)))]
+async fn begin_refill(State(service): Shared, request: Request) -> Answer {
+    let key = service.allow(&request, &[Role::Admin])?;
+    done(&service.gateway.begin_refill().instrument(caller(&key)).await?)
+}
+
+/// Says that the writers have delivered all their history.
+#[utoipa::path(
+    post, path = "/v1/refill/end", request_body = api::Refill, responses((status = 200, description = "It has ended"))
+)]
+async fn end_refill(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Admin).await?;
+    service.gateway.end_refill(service.parse(body).await?).instrument(caller(&key)).await?;
+    done(&json!({}))
+}
+
 /// Lists every index's deletes, and the past seals by filter.
 #[utoipa::path(
     get, path = "/v1/seals", params(api::SealQuery),
@@ -130,4 +151,24 @@ async fn import_seals(State(service): Shared, request: Request) -> Answer {
     let saved = import.seals.len() + import.past_seals.len();
     service.gateway.import_seals(import).instrument(caller(&key)).await?;
     done(&json!({ "saved": saved }))
+}
+
+/// Lists the filings that are withheld because they may be sealed.
+#[utoipa::path(
+    get, path = "/v1/doubts", params(api::DoubtQuery),
+    responses((status = 200, description = "One page", body = api::DoubtPage))
+)]
+async fn doubts(State(service): Shared, Query(query): Query<api::DoubtQuery>, request: Request) -> Answer {
+    service.allow(&request, &[Role::Admin])?;
+    done(&service.gateway.doubts(query).await?)
+}
+
+/// Says that listed filings are public, or that they are sealed.
+#[utoipa::path(
+    post, path = "/v1/doubts/settle", request_body = api::SettleRequest,
+    responses((status = 200, description = "Settled, but for those in `changed`", body = api::SettleResponse))
+)]
+async fn settle(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Admin).await?;
+    done(&service.gateway.settle(service.parse(body).await?).instrument(caller(&key)).await?)
 }

@@ -1,11 +1,9 @@
 //! The listening socket, and the settings that it needs.
 
 use std::{
-    future::poll_fn,
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
-    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -16,9 +14,8 @@ use rustix::process::{Resource, getrlimit};
 use tidemark_env::reload_forever;
 use tidemark_rpc::tls::{TlsError, https_acceptor};
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream, UnixStream},
+    net::{TcpListener, TcpSocket},
     sync::Semaphore,
-    task::unconstrained,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -26,12 +23,10 @@ use tokio_util::sync::CancellationToken;
 use super::{
     access::Access,
     connection::{self, Handshakes, STOP_GRACE},
-    dating::{Attention, Bell, Dates},
     routes::router,
 };
 use crate::{
     gateway::Gateway,
-    ingest::Moment,
     keys::{KeyFileError, Keys},
 };
 
@@ -84,8 +79,6 @@ pub enum ServerError {
 /// A bound socket. Binding comes first, so that a mistake in the settings is reported at once.
 pub struct Server {
     listener: TcpListener,
-    /// For [`Attention::probe_forever`].
-    probe: Arc<(UnixStream, UnixStream)>,
     access: Access,
     key_file: Option<PathBuf>,
     tls: Option<Handshakes>,
@@ -108,14 +101,7 @@ impl Server {
             }
             tracing::warn!(%address, "without TLS, keys and filings cross the network in the clear");
         }
-        let probe = Arc::new(UnixStream::pair().map_err(cannot_listen)?);
-        Ok(Self {
-            listener: listen(address).map_err(cannot_listen)?,
-            probe,
-            access,
-            key_file: config.keys,
-            tls,
-        })
+        Ok(Self { listener: listen(address).map_err(cannot_listen)?, access, key_file: config.keys, tls })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -133,47 +119,27 @@ impl Server {
         let (connections, stopping) =
             (Arc::new(Semaphore::new(MAX_CONNECTIONS as usize)), CancellationToken::new());
         let _stop_on_drop = stopping.drop_guard_ref();
-        let clock = gateway.clone();
-        let attention = Attention::new(move || clock.moment());
-        let sockets = self.probe.clone();
-        let mut probing = pin!(attention.probe_forever(&sockets));
         tokio::select! {
-            () = self.accept(&gateway, &attention, &connections, &stopping) => {}
-            () = &mut probing => {}
+            () = self.accept(&gateway, &connections, &stopping) => {}
             () = self.reload_keys(&gateway) => {}
             () = stop => {}
         }
         drop(self);
         stopping.cancel();
-        tokio::select! {
-            _ = timeout(STOP_GRACE, connections.acquire_many(MAX_CONNECTIONS)) => {}
-            () = probing => {}
-        }
+        let _ = timeout(STOP_GRACE, connections.acquire_many(MAX_CONNECTIONS)).await;
     }
 
-    async fn accept(
-        &self,
-        gateway: &Gateway,
-        attention: &Arc<Attention>,
-        connections: &Arc<Semaphore>,
-        stopping: &CancellationToken,
-    ) {
-        let router = router(gateway.clone(), self.access.clone(), attention.clone());
-        let mut none_waited = attention.now();
+    async fn accept(&self, gateway: &Gateway, connections: &Arc<Semaphore>, stopping: &CancellationToken) {
+        let router = router(gateway.clone(), self.access.clone());
         while let Ok(permit) = connections.clone().acquire_owned().await {
             while MAX_CONNECTIONS as usize - connections.available_permits() > files_for_clients() {
                 sleep(ACCEPT_PAUSE).await;
             }
             let handshake = OptionFuture::from(self.tls.as_ref().map(Handshakes::turn)).await;
-            match self.next_connection(attention, &mut none_waited).await {
-                Ok(socket) => {
-                    let connection = connection::serve(
-                        socket,
-                        Dates::new(attention.clone(), none_waited),
-                        handshake,
-                        router.clone(),
-                        stopping.child_token(),
-                    );
+            match self.listener.accept().await {
+                Ok((socket, _)) => {
+                    let connection =
+                        connection::serve(socket, handshake, router.clone(), stopping.child_token());
                     gateway.env().spawn(async move {
                         connection.await;
                         drop(permit);
@@ -185,26 +151,6 @@ impl Server {
                 }
             }
         }
-    }
-
-    /// Keeps `none_waited` at the last moment when the kernel's queue was empty. All that are in it have come since.
-    async fn next_connection(
-        &self,
-        attention: &Arc<Attention>,
-        none_waited: &mut Moment,
-    ) -> io::Result<TcpStream> {
-        let (before, bell, mut was_empty) = (attention.now(), Bell::new(attention.clone()), false);
-        let accept = poll_fn(|context| {
-            let polled = bell.poll_accept(context, &self.listener);
-            was_empty |= polled.is_pending();
-            polled
-        });
-        // Otherwise it is also pending when the task has had its turn.
-        let accepted = unconstrained(accept).await;
-        if was_empty {
-            *none_waited = bell.date(before);
-        }
-        accepted
     }
 
     async fn reload_keys(&self, gateway: &Gateway) {

@@ -45,13 +45,16 @@ impl Batch {
             .filter(|op| op.op == OpKind::Delete)
             .for_each(|op| deletes.push(&op.id, op.revision));
         let stamp = if request.only_if_newer { Some(Commit::ZERO) } else { request.stamp };
-        Ok(Prepared { stamp, landing, wait, deletes, submission: target.encode(request)? })
+        let places = (0..request.ops.len()).filter(|&place| request.ops[place].op == OpKind::Put).collect();
+        Ok(Prepared { stamp, places, landing, wait, deletes, submission: target.encode(request)? })
     }
 }
 
 pub struct Prepared {
     /// Its puts have yet to be stamped.
     pub submission: Submission,
+    /// The place of each put among the ops.
+    pub places: Vec<usize>,
     /// The commit that its writer has named as the stamp.
     pub stamp: Option<Commit>,
     pub landing: Landing,

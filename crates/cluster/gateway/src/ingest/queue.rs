@@ -10,13 +10,12 @@ use tidemark_api::ApiError;
 use tidemark_core::{Commit, CommitStamp, DocKey, Index};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
-use tidemark_wire::log::Rejection;
+use tidemark_wire::log::{Findings, Rejection};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::{Instant, sleep_until},
 };
 
-use super::rivals::held_up;
 use crate::{
     error::{from_log, overloaded, unavailable},
     metrics::Metrics,
@@ -50,10 +49,10 @@ pub enum Unsaved {
         keys: BTreeSet<DocKey>,
         through: Commit,
     },
-    /// Its puts may have [rivals](super::rivals), or if it is no suspect, those of a batch that it was joined with.
-    TurnedAway {
-        is_suspect: bool,
-    },
+    /// The leader has found other puts of its revisions, or of those of a batch that it was joined with.
+    TurnedAway(Findings),
+    /// It can never be saved.
+    Refused(ApiError),
     Other(ApiError),
 }
 
@@ -67,9 +66,12 @@ impl From<LogError> for Unsaved {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Rejected(Rejection::RulesChanged) => Self::RulesChanged,
-            LogError::Rejected(Rejection::MayHaveRivals(_)) => Self::TurnedAway { is_suspect: true },
+            LogError::Rejected(Rejection::MetOtherPuts(mut found)) => {
+                Self::TurnedAway(found.pop().unwrap_or_default())
+            }
             LogError::Rejected(Rejection::Overtaken { keys, through }) => Self::Overtaken { keys, through },
-            error => Self::Other(from_log(error)),
+            error if error.maybe_saved() => Self::Other(from_log(error)),
+            error => Self::Refused(from_log(error)),
         }
     }
 }
@@ -78,9 +80,11 @@ impl From<Unsaved> for ApiError {
     fn from(unsaved: Unsaved) -> Self {
         match unsaved {
             Unsaved::RulesChanged => from_log(Rejection::RulesChanged.into()),
-            Unsaved::TurnedAway { .. } => held_up("other batches keep putting its revisions"),
+            Unsaved::TurnedAway(_) => unavailable(
+                "other batches keep putting this one's revisions. Nothing was saved; send it again",
+            ),
             Unsaved::Overtaken { keys, through } => from_log(Rejection::Overtaken { keys, through }.into()),
-            Unsaved::Other(error) => error,
+            Unsaved::Refused(error) | Unsaved::Other(error) => error,
         }
     }
 }
@@ -139,8 +143,9 @@ impl Queues {
             + size_of_val(&submission.deletes[..])
             + size_of_val(&submission.veils[..]);
         let room = queue.room.clone().try_acquire_many_owned(bytes.min(QUEUE_BYTES) as u32);
-        let room =
-            room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
+        let room = room.map_err(|_| {
+            Unsaved::Refused(overloaded("writes arrive faster than the log saves them; nothing was saved"))
+        })?;
         let (answer, answered) = oneshot::channel();
         let _ = queue.sender.send(Entry { submission, room, queued: Instant::now(), answer });
         answered
@@ -215,9 +220,10 @@ fn join<'a>(
         all.text_bytes += part.text_bytes;
         all.deletes.extend(part.deletes);
         all.veils.extend(part.veils);
+        all.facts.extend(part.facts);
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
-        all.arrivals.extend(part.arrivals);
+        all.checks.extend(part.checks);
         all.look = all.look.or(part.look);
         all.screened = part.screened;
         all.last_commit = all.last_commit.or(part.last_commit);
@@ -232,10 +238,7 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
     finished("queue");
     // One new writer too many fails a whole submission. None of it is saved, so its batches can be sent again singly.
     let keep = entries.len() > 1 && entries.iter().any(|entry| !entry.submission.watermarks.is_empty());
-    // For each of the arrivals, the place of its entry.
-    let owners =
-        entries.iter().enumerate().flat_map(|(place, it)| it.submission.arrivals.iter().map(move |_| place));
-    let owners = Vec::from_iter(owners);
+    let are_checked = Vec::from_iter(entries.iter().map(|entry| !entry.submission.checks.is_empty()));
     let parts = entries.iter_mut().map(|entry| &mut entry.submission);
     let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
     match log.submit_in_steps(index, submission, deadline, finished).await {
@@ -247,10 +250,11 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
             }))
             .await;
         }
-        Err(LogError::Rejected(Rejection::MayHaveRivals(suspects))) => {
-            let suspects = BTreeSet::from_iter(suspects.iter().filter_map(|&it| owners.get(it as usize)));
-            for (place, entry) in entries.into_iter().enumerate() {
-                let _ = entry.answer.send(Err(Unsaved::TurnedAway { is_suspect: suspects.contains(&place) }));
+        Err(LogError::Rejected(Rejection::MetOtherPuts(found))) => {
+            let mut found = found.into_iter();
+            for (entry, is_checked) in entries.into_iter().zip(are_checked) {
+                let findings = if is_checked { found.next() } else { None };
+                let _ = entry.answer.send(Err(Unsaved::TurnedAway(findings.unwrap_or_default())));
             }
         }
         outcome => {

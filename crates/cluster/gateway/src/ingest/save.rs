@@ -10,6 +10,7 @@ use tidemark_wire::map::{ClusterMap, NodeState};
 use tokio::{sync::watch, time::Instant};
 
 use super::{
+    held::LookUps,
     queue::{Queues, Unsaved},
     stamping::Stamper,
 };
@@ -25,7 +26,8 @@ pub struct Ingest {
     pub env: Env,
     log: LogClient,
     views: Arc<Views>,
-    pub stamper: Arc<Stamper>,
+    pub stamper: Stamper,
+    pub look_ups: PerIndex<LookUps>,
     pub sweep_targets: SweepTargets,
     queues: PerIndex<Queues>,
     map: watch::Receiver<Arc<ClusterMap>>,
@@ -40,13 +42,14 @@ impl Ingest {
         metrics: &Arc<Metrics>,
         map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
-        let stamper = Stamper::start(env.clone(), views.clone());
+        let stamper = Stamper::new(views.clone());
         let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, metrics, index));
         Self {
             env,
             log,
             views,
             stamper,
+            look_ups: PerIndex::default(),
             sweep_targets: SweepTargets::default(),
             queues,
             map,
@@ -88,8 +91,9 @@ impl Ingest {
         audit.end(match &outcome {
             Ok(stamp) => format!("commit {}", self.views.numbering().outer(index, stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
-            Err(Unsaved::TurnedAway { .. }) => "not saved, as a put may have had a rival".into(),
+            Err(Unsaved::TurnedAway(_)) => "not saved, as a put may have had a rival".into(),
             Err(Unsaved::Overtaken { .. }) => "not saved, as a filing had changed".into(),
+            Err(Unsaved::Refused(error)) => format!("not saved, as it was refused with {}", error.code),
             Err(Unsaved::Other(error)) => error.code.to_string(),
         });
         outcome

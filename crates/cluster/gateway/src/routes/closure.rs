@@ -1,4 +1,4 @@
-//! Keeping analysts out of a cluster that may have lost seals or is still being filled, and letting them in again.
+//! Keeping analysts out of a cluster that may have lost seals, and letting them in again.
 //!
 //! Only the routes that show content refuse, and new holds.
 //! Writes, rules and seals by filter are how the seals come back.
@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_api::{ApiError, Closed, OpenRequest};
-use tidemark_core::{Closure, ReadTerms, WholeThrough};
+use tidemark_core::{Closure, WholeThrough};
 use tidemark_wire::{
+    Address,
     map::{Member, NodeState, Role},
     recovery::OwesHandover,
 };
@@ -24,11 +25,6 @@ use crate::{
     view::{READ_TIMEOUT, Views},
 };
 
-const CATCHING_UP: &str = "the cluster is closed until its keyword writers have caught up, because the history \
-    that they deliver may have revisions which a past seal by filter covered. It opens by itself once their watermarks \
-    are current. If they send none, or the status still lists `restored-backup` or `forced-recovery` among them, an \
-    admin runs `tidemark open` when they have finished";
-
 /// Enough for the replicas to pass a recovery that has only just been forced.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
 const HANDOVER_POLL: Duration = Duration::from_millis(250);
@@ -38,7 +34,6 @@ pub(super) fn described(closure: Closure, whole: Option<WholeThrough>) -> Closed
         format!(". It may lack the seals after {}, and the writes after {}", whole.seals, whole.writes)
     });
     match closure {
-        Closure::CatchingUp(since) => Closed { since: Some(since), message: CATCHING_UP.into() },
         Closure::SealsMayBeLost(since) => Closed {
             since: Some(since),
             message: format!(
@@ -61,12 +56,8 @@ impl Views {
     }
 
     pub(crate) fn check_open(&self) -> Result<(), ApiError> {
-        self.check_closure(|_| true)
-    }
-
-    pub(super) fn check_closure(&self, matters: impl Fn(&ReadTerms) -> bool) -> Result<(), ApiError> {
-        let seen = self.barriers.seen().filter(|seen| matters(&seen.terms));
-        let closed = seen.and_then(|seen| Some(described(seen.terms.closure?, seen.whole_by_clock)));
+        let closed =
+            self.barriers.seen().and_then(|seen| Some(described(seen.terms.closure?, seen.whole_by_clock)));
         closed.map_or(Ok(()), |closed| Err(unavailable(closed.message)))
     }
 }
@@ -97,11 +88,19 @@ impl Gateway {
                 None => Ok("it was open"),
                 Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
-                Some(Closure::SealsMayBeLost(closed) | Closure::CatchingUp(closed)) if closed <= since => {
-                    wait_for_handovers(self.services()?).await?;
+                Some(Closure::SealsMayBeLost(closed)) if closed <= since => {
+                    let down = wait_for_handovers(self.services()?).await?;
                     // A rule's sweep waits until the rule is confirmed, which may have been a moment ago.
                     if self.finish_sweeps().await?.unswept > 0 {
                         return Err(unavailable("seals by filter are still being swept; try again"));
+                    }
+                    // After a mere restore, no shard knows more than the log.
+                    if seen.terms.whole_through.is_some() && !down.is_empty() {
+                        return Err(unavailable(format!(
+                            "these shards are down, and may hold the last record of lost seals: {}. Start them, or run \
+                             `tidemark admin forget` for each whose disk is gone",
+                            down.join(", ")
+                        )));
                     }
                     log.open(closed, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
                     // So that /readyz on this gateway agrees at once.
@@ -116,7 +115,8 @@ impl Gateway {
 }
 
 /// Fails unless every running shard says that it has given back what only it holds, which may be deletes and veils.
-async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<(), ApiError> {
+/// Returns the shards that were not asked, since they are down.
+async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<Vec<Address>, ApiError> {
     let began = Instant::now();
     loop {
         let map = map.borrow().clone();
@@ -124,10 +124,11 @@ async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<(), 
             let owes = rpc.call(&shard.address, &OwesHandover, Instant::now() + READ_TIMEOUT).await;
             owes.unwrap_or(true).then(|| shard.address.to_string())
         };
-        let running = map.with_role(Role::Shard).filter(|shard| shard.state != NodeState::Down);
-        let owing = Vec::from_iter(join_all(running.map(may_owe)).await.into_iter().flatten());
+        let (running, down): (Vec<_>, Vec<_>) =
+            map.with_role(Role::Shard).partition(|shard| shard.state != NodeState::Down);
+        let owing = Vec::from_iter(join_all(running.into_iter().map(may_owe)).await.into_iter().flatten());
         if owing.is_empty() {
-            return Ok(());
+            return Ok(down.iter().map(|shard| shard.address.clone()).collect());
         } else if began.elapsed() >= HANDOVER_PATIENCE {
             return Err(unavailable(format!(
                 "these shards may hold lost seals that they have yet to give back to the log: {}. Try again once they \

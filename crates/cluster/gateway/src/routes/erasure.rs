@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, HoldList, HoldsToErase};
+use tidemark_core::Commits;
 use tidemark_log::LogClient;
 use tidemark_wire::{
     Refusal,
     erasure::{Cleanness, Phase, Step},
     log::Hold,
     map::{ClusterMap, Member, NodeState, Role},
+    shard::ListSpared,
 };
 use tokio::time::Instant;
 
@@ -19,11 +21,17 @@ use crate::{
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
     services::Services,
+    view::{Views, Wanted},
 };
 
+const MOST_SPARED: u32 = 100;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REFILLING: &str =
     "if filings are veiled, the cluster must be open and its writers caught up; see `tidemark status`";
+
+fn no_report(refusal: Refusal) -> ApiError {
+    unavailable(format!("the log could not report on erasures ({refusal}); try again, and see /v1/status"))
+}
 
 fn listed(holds: Vec<Hold>) -> HoldList {
     HoldList { holds: holds.into_iter().map(|hold| described((hold, None))).collect() }
@@ -59,6 +67,17 @@ async fn doubted_holds(log: &LogClient, replies: &[Option<Cleanness>]) -> Result
     Ok(holds)
 }
 
+async fn spared(views: &Views, through: Commits) -> Result<Vec<String>, ApiError> {
+    let wanted = Wanted::for_write(TIMEOUT);
+    let lists = views.pinned(&wanted, |pin| async move {
+        pin.ask_all(&ListSpared { view: pin.view().await?, through, limit: MOST_SPARED }).await
+    });
+    let mut ids = lists.await?.concat();
+    ids.sort_unstable();
+    ids.truncate(MOST_SPARED as usize);
+    Ok(ids)
+}
+
 /// The shards that are down, of the partitions that can't be looked through for lack of a ready one.
 fn awaited_shards(map: &ClusterMap) -> impl Iterator<Item = &Member> {
     let unserved = map.serving().partitions().filter(|&partition| map.scattered_ready(partition).len() == 0);
@@ -84,24 +103,30 @@ impl Gateway {
 
     pub async fn erase(&self) -> Result<Erasure, ApiError> {
         let audit = Audit::begin("erase", "all that is sealed".into());
-        let (log, views) = (self.log_for_change()?, &self.services()?.views);
+        let views = &self.services()?.views;
         let begin = async {
-            let step = Step::Begin { seals: views.acknowledged().await?, ends_holds: true };
+            let seals = views.acknowledged().await?;
+            let log = self.unless_late_copy(self.harm_of_erasing_again()).await?.log_for_change()?;
+            let step = Step::Begin { seals, ends_holds: true };
             log.take_erasure_step(step, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
             self.erasure().await
         };
         audit.around(begin, |erasure| format!("erasure {}", erasure.number)).await
     }
 
+    async fn harm_of_erasing_again(&self) -> Result<Option<&'static str>, ApiError> {
+        let erasures = self.services()?.log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)?;
+        if erasures.latest.is_none() {
+            return Ok(None);
+        }
+        Ok((!self.holds_to_erase().await?.holds.is_empty())
+            .then_some("end holds that an earlier erasure has left"))
+    }
+
     /// The latest erasure.
     pub async fn erasure(&self) -> Result<Erasure, ApiError> {
         let Services { log, views, map, .. } = self.services()?;
         let numbering = views.known_numbering().await?;
-        let no_report = |refusal| {
-            unavailable(format!(
-                "the log could not report on erasures ({refusal}); try again, and see /v1/status"
-            ))
-        };
         let erasures = log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)?;
         let latest =
             erasures.latest.ok_or_else(|| not_found("no erasure has begun; POST /v1/erasures begins one"))?;
@@ -131,6 +156,15 @@ impl Gateway {
                 (awaited_shards(&map).map(|shard| (shard, None)).chain(logs).map(node).collect(), Vec::new())
             }
         };
+        let spared = match latest.phase {
+            // A partition that can't answer has a shard that is named as away, or has yet to finish.
+            Phase::Finished(goal, _)
+                if map.serving().partitions().all(|it| map.scattered_ready(it).len() > 0) =>
+            {
+                spared(views, Commits { keyword: latest.seals.keyword, ..goal.cut }).await?
+            }
+            _ => Vec::new(),
+        };
         Ok(Erasure {
             number: latest.number,
             automatic: !latest.ends_holds,
@@ -139,6 +173,7 @@ impl Gateway {
             finished,
             ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
             doubted_holds: numbering.outward(listed(doubted)).holds,
+            spared,
             nodes,
         })
     }

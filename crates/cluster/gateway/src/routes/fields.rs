@@ -1,12 +1,18 @@
 //! Showing and changing the roles of fields. The keyword index's sequencer keeps them, and every barrier reports them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{ApiError, FieldRoles, FieldRolesRequest};
-use tidemark_core::{Commits, RankingHistory, RoleChange};
+use tidemark_core::{Commits, Index, RankingHistory, RoleChange};
 use tokio::time::Instant;
 
-use crate::{audit::Audit, error::from_log, gateway::Gateway, ingest::SUBMIT_TIMEOUT, view::READ_TIMEOUT};
+use crate::{
+    audit::Audit,
+    error::{from_log, unavailable},
+    gateway::Gateway,
+    ingest::SUBMIT_TIMEOUT,
+    view::READ_TIMEOUT,
+};
 
 /// A change is answered once searches see it, or after this long if the shards lag.
 const SHARD_PATIENCE: Duration = Duration::from_secs(3);
@@ -18,9 +24,10 @@ impl Gateway {
     }
 
     pub async fn change_field_roles(&self, request: FieldRolesRequest) -> Result<FieldRoles, ApiError> {
+        let session = request.session;
         let change = RoleChange::from(request);
         let audit = Audit::begin("change roles of fields", format!("{:.2000}", format!("{change:?}")));
-        let (log, views) = (&self.services()?.log, &self.services()?.views);
+        let views = &self.services()?.views;
         let save = async {
             change.check().map_err(ApiError::invalid)?;
             let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
@@ -31,6 +38,20 @@ impl Gateway {
                     RankingHistory::MOST_CHANGES
                 )));
             }
+            // A second copy of a call can come within its bound.
+            let known = session.map(|it| seen.terms.numbering.inner(Index::Keyword, it.0.keyword));
+            let is_overtaken =
+                known.is_some_and(|known| !Arc::ptr_eq(seen.terms.ranking.roles_at(known), roles));
+            if is_overtaken && seen.terms.ranking.would_go_back(&change) {
+                return Err(unavailable(
+                    "the roles have changed since this call's `session`, so it changed nothing",
+                ));
+            }
+            let harm = async {
+                let ranking = &views.pass_within(SUBMIT_TIMEOUT).await?.terms.ranking;
+                Ok(ranking.would_go_back(&change).then_some("bring back roles that have been changed since"))
+            };
+            let log = self.unless_late_copy(harm).await?.log_for_change()?;
             let saved = log.change_roles(change, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
             views
                 .readable(

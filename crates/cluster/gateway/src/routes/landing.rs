@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use tidemark_api::{ApiError, ErrorCode, Landing};
 use tidemark_core::{Commit, Index};
-use tidemark_log::{LastCommit, LogClient};
+use tidemark_log::{LastCommit, LogClient, Submission};
+use tokio::time::Instant;
 
-use crate::{gateway::Gateway, view::Views};
+use crate::{error::from_log, gateway::Gateway, ingest::SUBMIT_TIMEOUT, view::Views};
 
 /// A change does not depend on other indexes. If their voters take longer, its session goes unchecked.
 const SESSION_PATIENCE: Duration = Duration::from_millis(250);
+
+/// A call without `land_within` has this many commits from its check to its landing: five seconds of a busy index.
+const COMMITS_AFTER_CHECK: u64 = 250;
 
 /// Checks the session, and returns the last commit of `index` that the change may land in.
 pub async fn resolve(views: &Views, index: Index, landing: Landing) -> Result<Option<LastCommit>, ApiError> {
@@ -41,7 +45,7 @@ pub fn with_session_advice(landing: Landing, mut error: ApiError) -> ApiError {
 
 impl Gateway {
     /// Makes a change that `index` saves. `change` gets a gateway whose orders the log refuses once they are late.
-    pub(crate) async fn within<T, F: Future<Output = Result<T, ApiError>>>(
+    pub async fn within<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         index: Index,
         landing: Landing,
@@ -52,6 +56,33 @@ impl Gateway {
         let last = resolve(views, index, landing).await.map_err(|error| views.numbering().outward(error))?;
         let bounded = self.landing_by(last.map(|last| (index, last)));
         change(bounded).await.map_err(|error| with_session_advice(landing, error))
+    }
+
+    /// Refuses a keyword change without `land_within` if `harm` says what it would do as a late copy of an earlier call.
+    /// Otherwise the change is to be made through the returned gateway, which keeps it from landing long after this check.
+    pub(crate) async fn unless_late_copy(
+        &self,
+        harm: impl Future<Output = Result<Option<&'static str>, ApiError>>,
+    ) -> Result<Self, ApiError> {
+        if self.last_commit().is_some() {
+            return Ok(self.clone());
+        }
+        // A barrier won't do: just after a restart, its commits are from before the numbers jump.
+        let log = &self.services()?.log;
+        let now = log
+            .submit(Index::Keyword, Submission::default(), Instant::now() + SUBMIT_TIMEOUT)
+            .await
+            .map_err(from_log)?;
+        let known_step = log.last_step(Index::Keyword);
+        if let Some(harm) = harm.await? {
+            return Err(ApiError::invalid(format!(
+                "this call would {harm}, and without `land_within` it may be a late copy of an earlier one. Nothing was \
+                 changed. Make an empty write to the keyword index, and send the call again with its `session` and \
+                 `\"land_within\": 100`"
+            )));
+        }
+        let last = LastCommit { commit: Commit(now.commit.0 + COMMITS_AFTER_CHECK), known_step };
+        Ok(self.landing_by(Some((Index::Keyword, last))))
     }
 
     /// The log, for the orders that make a call's change.

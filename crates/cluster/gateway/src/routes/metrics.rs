@@ -207,6 +207,7 @@ fn register_nodes(registry: &mut Registry, readings: &Readings) {
             "Files of the replicas that this gateway uses",
             status.nodes.iter().flat_map(|node| node.disk_bytes).sum(),
         ),
+        ("doubts", "Filings that are withheld until an admin's word", status.doubts),
         ("held_bytes", "What only holds keep, in one copy", readings.held_bytes),
     ];
     for (name, help, value) in gauges {

@@ -1,6 +1,7 @@
 //! The routes, each as a method of [`Gateway`](crate::Gateway) that knows nothing of HTTP.
 
 mod closure;
+mod doubts;
 mod erasure;
 mod fields;
 mod holds;

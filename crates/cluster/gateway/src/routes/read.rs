@@ -119,7 +119,7 @@ async fn read(
     // The other indexes' part of the session is passed on, but not waited for at first.
     let mut wanted = Wanted { max_staleness_ms: request.max_staleness_ms, ..Wanted::within(READ_TIMEOUT) };
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
-    if caller == Caller::Analyst && request.at.is_none() {
+    if caller == Caller::Analyst {
         // Waiting only after meeting a veil would show that there is one.
         wanted.session.keyword = session.keyword;
     }
@@ -128,7 +128,8 @@ async fn read(
     let read_as = |wanted: Wanted| async move {
         views
             .pinned(&wanted, |pin| async move {
-                let view = pin.view().await?;
+                let partitions = Vec::from_iter(keys.iter().map(|key| key.partition(pin.partitions())));
+                let view = pin.view_of_vectors(partitions).await?;
                 let held = pin.read(index, Some(view.seals), keys).await?;
                 let (stamp, judged) = if pin.wanted.max_staleness_ms.is_some() {
                     let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;
@@ -148,8 +149,7 @@ async fn read(
             .await
     };
     let (mut stamp, mut judged, mut held) = read_as(wanted).await?;
-    if request.at.is_none() && wanted.session.keyword < session.keyword && held.iter().any(|it| it.is_veiled)
-    {
+    if wanted.session.keyword < session.keyword && held.iter().any(|it| it.is_veiled) {
         // The session may have a correction of the text, which uses these vectors again.
         wanted.session.keyword = session.keyword;
         (stamp, judged, held) = read_as(wanted).await?;

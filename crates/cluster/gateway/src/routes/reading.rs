@@ -2,7 +2,6 @@
 //! may see what belongs here.
 
 use tidemark_api::{ApiError, ReadResponse};
-use tidemark_core::ReadTerms;
 
 use crate::{error::unavailable, gateway::Gateway, keys::Key, view::READ_TIMEOUT};
 
@@ -34,22 +33,10 @@ impl Caller {
 /// What a read shows.
 #[derive(Clone, Copy)]
 pub(crate) enum Reading {
-    /// Eligible filings, as a search does. A closed cluster shows them to nobody.
+    /// Eligible filings, as a search or a receipt does. A closed cluster shows them to nobody.
     Filings,
-    /// A receipt's hits. They are no rows of an index, so the writers need not have caught up.
-    Receipt,
     /// What one index holds or lacks.
     Index(Caller),
-}
-
-impl Reading {
-    fn is_refused(self, terms: &ReadTerms) -> bool {
-        match self {
-            Self::Filings | Self::Index(Caller::Analyst) => terms.closure.is_some(),
-            Self::Receipt => terms.may_lack_seals(),
-            Self::Index(Caller::Operator) => false,
-        }
-    }
 }
 
 impl Gateway {
@@ -61,7 +48,7 @@ impl Gateway {
     ) -> Result<T, ApiError> {
         let views = &self.services()?.views;
         let can_be_refused = !matches!(reading, Reading::Index(Caller::Operator));
-        let check = || views.check_closure(|terms| reading.is_refused(terms));
+        let check = || if can_be_refused { views.check_open() } else { Ok(()) };
         // The latest barrier may be from just before the opening.
         if can_be_refused && views.barriers.seen().is_none_or(|seen| seen.terms.closure.is_some()) {
             Box::pin(views.pass_within(READ_TIMEOUT)).await?;

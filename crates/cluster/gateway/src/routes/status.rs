@@ -63,6 +63,7 @@ pub(super) async fn look(
     let survey = &views.waves.next().await.survey;
     let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
     let status = Status {
+        doubts: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts).sum(),
         documents_to_resplit: survey
             .furthest(Index::Keyword)
             .flatten()
@@ -101,6 +102,7 @@ pub(super) async fn look(
         models: settings.models.clone(),
         cluster: format!("{cluster:032x}"),
         closed: views.closed(),
+        refilling_since: views.barriers.seen().and_then(|seen| seen.terms.refilled_since),
     };
     (status, sequencers, copies)
 }

@@ -1,16 +1,12 @@
 //! Writing a batch, and removing a writer.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{CommitStamp, Commits, Index, PutStamp, PutVersion, record::Put};
+use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, record::Put};
 use tidemark_log::{LogError, Submission};
-use tidemark_wire::{log::Rejection, shard::Standing};
+use tidemark_wire::log::Rejection;
 use tokio::time::Instant;
 
 use super::landing;
@@ -18,10 +14,8 @@ use crate::{
     audit::{Audit, DeleteList},
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{
-        Batch, Head, Moment, Prepared, SUBMIT_TIMEOUT, Target, Unsaved, Upload, apply_stamp, look_for_rivals,
-        with_other_content,
-    },
+    ingest::{Batch, Held, Precedence, Prepared, SUBMIT_TIMEOUT, Stamp, Target, Unsaved, compare},
+    seals::Screened,
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -29,7 +23,7 @@ use crate::{
 /// Several times the usual lag bound, yet within the time for which the commit stays readable.
 const SEARCHABLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A batch is turned away up to three times for neighbours, and once for each rival or new leader that comes while it looks for the last.
+/// A batch is turned away up to three times for neighbours, and once for each other put or new leader that comes while it looks for the last.
 const MOST_ATTEMPTS: usize = 10;
 
 /// The answer has the numbers that clients see, as `session` does.
@@ -40,39 +34,27 @@ fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> W
         commit_time: stamp.time,
         session: session_after(session, index, commit),
         superseded: None,
+        withheld: Vec::new(),
+        unchecked: Vec::new(),
     }
 }
 
 impl Gateway {
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Parsed(request), self.moment().into()).await
+        self.write_batch(index, Batch::Parsed(request)).await
     }
 
     /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
     pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Json(body), self.moment().into()).await
+        self.write_batch(index, Batch::Json(body)).await
     }
 
-    pub(crate) fn moment(&self) -> Moment {
-        Moment::now(self.env())
-    }
-
-    /// As [`Gateway::write_json`], for a body that has just come in whole.
-    pub async fn write_upload(
-        &self,
-        index: Index,
-        body: Bytes,
-        head: Head,
-    ) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Json(body), head).await
-    }
-
-    async fn write_batch(&self, index: Index, batch: Batch, head: Head) -> Result<WriteResponse, ApiError> {
+    async fn write_batch(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
         let views = &self.services()?.views;
-        self.save_batch(index, batch, head).await.map_err(|error| views.numbering().outward(error))
+        self.save_batch(index, batch).await.map_err(|error| views.numbering().outward(error))
     }
 
-    async fn save_batch(&self, index: Index, batch: Batch, head: Head) -> Result<WriteResponse, ApiError> {
+    async fn save_batch(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
         let services @ Services { settings, shards, views, ingest, .. } = self.services()?;
         let target = Target {
             index,
@@ -83,10 +65,9 @@ impl Gateway {
             models: settings.models.clone(),
             codebooks: shards.codebooks(),
         };
-        let arrived = self.moment();
         let (throttle, mut finished) =
-            (ingest.throttle(index), self.counters().write_steps(index, arrived.instant));
-        let Prepared { mut submission, stamp: named, landing, wait, deletes } =
+            (ingest.throttle(index), self.counters().write_steps(index, Instant::now()));
+        let Prepared { mut submission, stamp: named, places, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
                 None => batch.prepare(&target, throttle)?,
@@ -94,37 +75,40 @@ impl Gateway {
         finished("prepare");
         submission.last_commit = landing::resolve(views, index, landing).await?;
 
-        let upload = Upload { head, ended: arrived, known: landing.session.unwrap_or_default().0[index] };
-        let (put_stamp, arrival) = match submission.puts.is_empty() {
-            true => (PutStamp::ZERO, None),
-            false => ingest.stamper.stamp(index, named, upload, &submission.puts).await?,
+        let put_stamp = match submission.puts.is_empty() {
+            true => Stamp::default(),
+            false => ingest.stamper.stamp(index, named).await?,
         };
-        submission.arrivals.extend(arrival);
-        apply_stamp(&mut submission.puts, put_stamp);
+        let mut precedence =
+            Precedence::begin(services, index, put_stamp, &mut submission.puts, &places).await?;
 
         let counts = (submission.puts.len(), submission.deletes.len());
         let mut batch = Arc::new(submission);
-        let outcome = save_unless_rivalled(services, index, &mut batch, deletes).await;
-        let (stamp, erased) = outcome.map_err(|error| landing::with_session_advice(landing, error))?;
-        ingest.stamper.note_acknowledged(index, stamp.commit, head).await;
+        let outcome = save_in_order(services, index, &mut batch, &mut precedence, deletes).await;
+        let (stamp, Screened { dropped, withheld }) =
+            outcome.map_err(|error| landing::with_session_advice(landing, error))?;
+        ingest.stamper.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, counts);
-        // Such a stamp may be from before a restore, whose puts then beat it however old they are.
-        let is_before_restore =
-            named.is_some_and(|named| (1..views.numbering().offsets[index]).contains(&named.0));
-        let superseded = match (wait == Wait::Searchable || is_before_restore).then_some(&batch.puts) {
+        let (mut lost, mut unchecked) = (precedence.lost(), precedence.unchecked());
+        lost.extend(dropped.iter().map(|id| DocKey::of(id)));
+        if wait == Wait::Searchable {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            Some(puts) => {
-                Some(superseded(services, index, stamp, puts, put_stamp).await.map_err(|error| {
-                    unavailable(format!(
-                        "the batch is saved in {index} commit {}, but {}",
-                        views.numbering().outer(index, stamp.commit),
-                        error.message
-                    ))
-                })?)
-            }
-            None => Some(erased).filter(|ids| !ids.is_empty()),
-        };
-        Ok(WriteResponse { superseded, ..saved(views, index, stamp, landing.session.unwrap_or_default().0) })
+            lost = superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
+                unavailable(format!(
+                    "the batch is saved in {index} commit {}, but {}",
+                    views.numbering().outer(index, stamp.commit),
+                    error.message
+                ))
+            })?;
+            unchecked.clear();
+        }
+        Ok(WriteResponse {
+            superseded: Some(ids(&batch.puts, lost))
+                .filter(|ids| wait == Wait::Searchable || !ids.is_empty()),
+            withheld,
+            unchecked: ids(&batch.puts, unchecked),
+            ..saved(views, index, stamp, landing.session.unwrap_or_default().0)
+        })
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
@@ -147,14 +131,15 @@ impl Gateway {
     }
 }
 
-/// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
-async fn save_unless_rivalled(
+async fn save_in_order(
     services: &Services,
     index: Index,
     batch: &mut Arc<Submission>,
+    precedence: &mut Precedence,
     deletes: DeleteList,
-) -> Result<(CommitStamp, Vec<String>), ApiError> {
+) -> Result<(CommitStamp, Screened), ApiError> {
     for attempt in 1.. {
+        Arc::make_mut(batch).checks = Vec::from_iter(precedence.check());
         let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
             services.save_screened(batch, &deletes).await
         } else {
@@ -162,26 +147,21 @@ async fn save_unless_rivalled(
                 .ingest
                 .save(index, Submission::clone(batch), deletes.clone())
                 .await
-                .map(|it| (it, Vec::new()))
+                .map(|it| (it, Screened::default()))
         };
-        let is_suspect = match outcome {
-            Err(Unsaved::TurnedAway { is_suspect }) if attempt < MOST_ATTEMPTS => is_suspect,
+        let findings = match outcome {
+            Err(Unsaved::TurnedAway(findings)) if attempt < MOST_ATTEMPTS => findings,
             outcome => return Ok(outcome?),
         };
-        let Submission { puts, arrivals, times_turned_away, .. } = Arc::make_mut(batch);
+        let Submission { puts, times_turned_away, .. } = Arc::make_mut(batch);
         *times_turned_away = attempt;
-        for arrival in arrivals.iter_mut().filter(|_| is_suspect) {
-            look_for_rivals(services, index, puts, arrival).await?;
-        }
+        precedence.allow_for(services, findings, puts).await?;
     }
     unreachable!("the last attempt returns")
 }
 
-fn has_lost(index: Index, PutVersion { revision, stamp }: PutVersion, now: &Standing) -> bool {
-    // A batch with stamp 0 has asked to lose to any put of its own revision.
-    let is_corrected = stamp != PutStamp::ZERO && now.stamps[index] > stamp;
-    let is_sealed = now.sealed >= revision || (index == Index::Keyword && now.is_veiled);
-    now.held[index] != Some(revision) || is_sealed || is_corrected
+fn ids(puts: &[Put], mut keys: BTreeSet<DocKey>) -> Vec<String> {
+    puts.iter().filter(|put| keys.remove(&put.key)).map(|put| put.id.clone()).collect()
 }
 
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
@@ -190,8 +170,8 @@ async fn superseded(
     index: Index,
     stamp: CommitStamp,
     puts: &[Put],
-    put_stamp: PutStamp,
-) -> Result<Vec<String>, ApiError> {
+    put_stamp: Stamp,
+) -> Result<BTreeSet<DocKey>, ApiError> {
     let views = &services.views;
     let mut wanted = Wanted::for_write(SEARCHABLE_TIMEOUT);
     wanted.at[index] = Some(stamp.commit);
@@ -199,28 +179,26 @@ async fn superseded(
     let readable = views.readable(commits, wanted.deadline).await;
     readable.ok_or_else(|| unavailable("it is not searchable yet; see `lag_ms` in /v1/status"))?;
     if puts.is_empty() {
-        return Ok(Vec::new());
+        return Ok(BTreeSet::new());
     }
-    // The look for rivals may have stamped a few above their batch.
-    let raised =
-        &BTreeMap::from_iter(puts.iter().filter(|it| it.stamp > put_stamp).map(|it| (it.key, it.stamp)));
     let lost = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
         let standings = pin.standings(view, puts.iter().map(|put| put.key)).await?;
         let lifts = services.lifts_for_puts(index, puts).await?;
         let (mut lost, mut tied) = (BTreeSet::new(), Vec::new());
         for (put, now) in puts.iter().zip(standings) {
-            let put_stamp = lifts.stamp(put.key, raised.get(&put.key).copied().unwrap_or(put_stamp));
-            if has_lost(index, PutVersion { revision: put.revision, stamp: put_stamp }, &now) {
+            let is_sealed = now.sealed >= put.revision || (index == Index::Keyword && now.is_veiled);
+            let is_corrected = put_stamp.is_writers && now.stamps[index] > lifts.stamp(put.key, put.stamp);
+            if now.held[index] != Some(put.revision) || is_sealed || is_corrected {
                 lost.insert(put.key);
-            } else if put.stamp != PutStamp::ZERO && lifts.stamp(put.key, put.stamp) == now.stamps[index] {
-                // Another put may have the same stamp, even in this commit. Only the content tells which is held.
+            } else if put_stamp.value != PutStamp::ZERO {
+                // Another put of this revision may be held in its place. Only the content tells.
                 tied.push(put);
             }
         }
-        lost.extend(with_other_content(&pin, index, tied).await?);
+        let compared = compare(services, &pin, index, tied).await?;
+        lost.extend(compared.into_iter().filter(|(_, held)| *held != Held::Same).map(|(key, _)| key));
         Ok(lost)
     });
-    let mut lost = lost.await?;
-    Ok(puts.iter().filter(|put| lost.remove(&put.key)).map(|put| put.id.clone()).collect())
+    lost.await
 }

@@ -7,7 +7,7 @@
 
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
 use tidemark_core::{Commit, DocKey, Filter, Index};
-use tidemark_wire::shard::{List, Listed};
+use tidemark_wire::shard::{Doubted, List, Listed};
 
 use super::soon;
 use crate::{
@@ -27,6 +27,7 @@ pub struct Listing<'a> {
     pub filter: &'a Filter,
     pub past_revisions: bool,
     pub in_doubt: bool,
+    pub doubted: Doubted,
     /// No page is read before this keyword commit.
     pub least: Commit,
 }
@@ -39,17 +40,17 @@ pub struct Page {
     pub last: Option<DocKey>,
 }
 
-pub fn described(listed: Listed, writers_are_behind: bool) -> ListedDocument {
+pub fn described(listed: Listed, may_be_history: bool) -> ListedDocument {
     let Listed { id, revision, replaced, .. } = listed;
-    ListedDocument { id, revision, replaced, may_be_replaced: writers_are_behind && !replaced }
+    ListedDocument { id, revision, replaced, may_be_replaced: may_be_history && !replaced }
 }
 
 impl Gateway {
     pub async fn list(&self, caller: Caller, request: ListRequest) -> Result<ListResponse, ApiError> {
-        self.reading(Reading::Index(caller), self.list_page(request)).await
+        self.reading(Reading::Index(caller), self.list_page(caller, request)).await
     }
 
-    async fn list_page(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
+    async fn list_page(&self, caller: Caller, request: ListRequest) -> Result<ListResponse, ApiError> {
         let services = self.services()?;
         let ListRequest { filter, past_revisions, in_doubt, cursor } = request;
         services.check_unless_a_rules(&filter.0).await?;
@@ -60,8 +61,11 @@ impl Gateway {
             Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
             None => (services.views.acknowledged().await?.keyword, None),
         };
+        // A seal's dry run must find a filing that an admin may yet call public.
+        let doubted =
+            if past_revisions && caller == Caller::Operator { Doubted::Listed } else { Doubted::Hidden };
         let Page { found, last, .. } =
-            match services.list(Listing { filter, past_revisions, in_doubt, least }, after).await {
+            match services.list(Listing { filter, past_revisions, in_doubt, doubted, least }, after).await {
                 // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.
                 Err(_) if is_first && services.lags_behind(least) => {
                     return Ok(ListResponse {
@@ -74,9 +78,9 @@ impl Gateway {
         if past_revisions && last.is_none() {
             services.log.place_fence(soon()).await.map_err(from_log)?;
         }
-        let writers_are_behind = past_revisions && services.writers_are_behind(None);
+        let is_refilling = past_revisions && services.is_refilling();
         Ok(ListResponse {
-            documents: found.into_iter().map(|listed| described(listed, writers_are_behind)).collect(),
+            documents: found.into_iter().map(|listed| described(listed, is_refilling)).collect(),
             cursor: last.map(|_| cursors.write(&(least, last))),
         })
     }
@@ -102,7 +106,7 @@ impl Services {
     }
 
     pub(super) async fn list(&self, listing: Listing<'_>, after: Option<DocKey>) -> Result<Page, ApiError> {
-        let Listing { filter, past_revisions, in_doubt, least } = listing;
+        let Listing { filter, past_revisions, in_doubt, doubted, least } = listing;
         let mut wanted = Wanted::within(READ_TIMEOUT);
         wanted.session.keyword = least;
         let pages = self.views.pinned(&wanted, |pin| async move {
@@ -112,6 +116,7 @@ impl Services {
                 filter: filter.clone(),
                 past_revisions_from: if past_revisions { Some(pin.first_readable().await?) } else { None },
                 in_doubt,
+                doubted,
                 after,
                 limit: PAGE as u32 + 1,
             };

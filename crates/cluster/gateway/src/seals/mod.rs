@@ -1,12 +1,13 @@
 //! Seals by filter, and receipts. This module fetches what a verdict needs, and saves what it calls for. The verdicts
 //! themselves are those of [`tidemark_seals`].
 
+mod branch;
 mod doubts;
+mod drafts;
 mod listing;
 mod orders;
 pub mod receipts;
-mod reopening;
-mod replays;
+mod refill;
 mod screen;
 mod sweep;
 
@@ -18,7 +19,7 @@ use tidemark_seals::{Orders, RuleId, StandingOrders};
 use tidemark_wire::Refusal;
 use tokio::time::Instant;
 
-pub use self::sweep::SweepTargets;
+pub use self::{screen::Screened, sweep::SweepTargets};
 use crate::{error::unavailable, ingest::SUBMIT_TIMEOUT, services::Services};
 
 pub const RULES_IN_DOUBT: &str = "a forced recovery may have lost the lifting of a seal rule. An admin must check \
@@ -48,13 +49,9 @@ impl Services {
         self.views.barriers.seen()?.terms.rules_in_doubt
     }
 
-    /// Whether the keyword index's source time, or a batch's own watermark, is still behind the last restore, forced
-    /// recovery or import of an order.
-    fn writers_are_behind(&self, watermark: Option<Timestamp>) -> bool {
-        self.views.barriers.seen().is_some_and(|seen| {
-            let mut reached = seen.keyword_source_time.into_iter().chain(watermark);
-            reached.any(|reached| Some(reached) < seen.terms.refilled_since)
-        })
+    /// As of the last barrier.
+    fn is_refilling(&self) -> bool {
+        self.views.barriers.seen().is_some_and(|seen| seen.terms.refilled_since.is_some())
     }
 }
 

@@ -7,15 +7,19 @@ use tidemark_api::{
     ApiError, ErrorCode, SealOrderRequest, SealOrderResponse, SealRule, SealRuleList, SealRuleRequest,
     SealRuleResponse, SearchFilter, Sweep, WithholdRequest,
 };
-use tidemark_core::{Commit, DocKey, Filter, HashedFilter, Index, PerIndex, Revision, limits::MAX_REVISION};
+use tidemark_core::{
+    Commit, DocKey, Filter, HashedFilter, Index, PerIndex, Revision, limits::MAX_REVISION, stored::or_default,
+};
 use tidemark_log::{LogError, Submission};
 use tidemark_seals::{
     End, EndedOrder, Extent, Fact, Kinship, OrderChange, OrderId, Orders, RuleId, SealOrder, StandingOrder,
     earlier::{PastSeal, Reach},
 };
-use tidemark_wire::log::Rejection;
+use tidemark_wire::{log::Rejection, shard::Doubted};
 
 use super::{
+    RULES_IN_DOUBT,
+    branch::Branch,
     listing::Listing,
     soon,
     sweep::{Swept, lifted_meanwhile},
@@ -38,6 +42,15 @@ enum Step {
     },
     /// It is a request of its own, since an error could not list the filings of the last page.
     NameDoubts,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SealCursor {
+    step: Step,
+    placed: Commit,
+    /// As it was before the last page was listed. The cursors of earlier releases end before it.
+    #[serde(deserialize_with = "or_default")]
+    branch: Option<Branch>,
 }
 
 /// The rules that these orders make up, oldest first. Of several orders with one filter, this cluster's own is shown.
@@ -90,6 +103,10 @@ fn unfinished(error: ApiError) -> ApiError {
     }
 }
 
+fn lost_seal() -> ApiError {
+    not_found("a forced recovery may have lost this seal; make it again")
+}
+
 fn no_such_rule() -> ApiError {
     not_found("no seal rule has this id; GET /v1/seal-rules lists them")
 }
@@ -124,13 +141,24 @@ impl Gateway {
                 None if extent == Extent::Forever => return Err(lifted_meanwhile()),
                 None => (None, Step::NameDoubts),
             };
-            let placed =
-                services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?.newest.keyword.commit;
-            let cursor = Some(cursors.write(&(step, placed)));
+            let seen = services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?;
+            let (placed, branch) = (seen.newest.keyword.commit, Some(Branch::of(&seen)));
+            let cursor = Some(cursors.write(&SealCursor { step, placed, branch }));
             return Ok(SealOrderResponse { rule, cursor, ..SealOrderResponse::default() });
         };
-        let (step, placed): (Step, Commit) = cursors.read(&cursor)?;
+        let SealCursor { mut step, placed, branch: earlier } = cursors.read(&cursor)?;
+        let seen = services.views.pass_within(READ_TIMEOUT).await.map_err(unfinished)?;
+        let branch = Branch::of(&seen);
         let orders = services.orders_of(RuleId::of(&filter)).await?;
+        if earlier != Some(branch) {
+            let standing = orders.standing.iter().find(|it| it.is_own && it.order.extent == extent);
+            standing.map_or(Ok(()), |it| services.check_confirmed(it))?;
+            let order = match step {
+                Step::Sweep { order, .. } => order,
+                Step::NameDoubts => standing.ok_or_else(lost_seal)?.order.id,
+            };
+            step = Step::Sweep { order, after: None };
+        }
         let Step::Sweep { order: id, after } = step else {
             services.check_doubts(&filter, placed).await.map_err(unfinished)?;
             let rule = rules(orders.standing.iter()).pop().filter(|_| extent == Extent::Forever);
@@ -141,13 +169,13 @@ impl Gateway {
         };
         let (rule, swept) = match (orders.standing.get(id), orders.ended.get(id)) {
             (Some(order), _) => {
-                let (order, swept) = self.sweep_on(order.clone(), after).await?;
+                let (order, swept) = self.sweep_on(order.clone(), after, branch).await?;
                 (order.order.is_rule().then(|| described(&order, &orders)), swept)
             }
             (None, Some(_)) if extent == Extent::Forever => return Err(lifted_meanwhile()),
             // Another gateway has finished its sweep.
             (None, Some(_)) => (None, Swept::default()),
-            (None, None) => return Err(not_found("a forced recovery has lost this seal; make it again")),
+            (None, None) => return Err(lost_seal()),
         };
         let next = match swept.is_last_page() {
             true => services.check_doubts(&filter, placed).await.err().map(|_| Step::NameDoubts),
@@ -158,7 +186,7 @@ impl Gateway {
             rule,
             documents: swept.documents,
             commits: PerIndex::from_fn(|index| swept.commits[index].map(|it| numbering.outer(index, it))),
-            cursor: next.map(|next| cursors.write(&(next, placed))),
+            cursor: next.map(|step| cursors.write(&SealCursor { step, placed, branch: Some(branch) })),
         })
     }
 
@@ -194,9 +222,14 @@ impl Gateway {
         if request.sweep == Sweep::None {
             return Ok(SealRuleResponse { rule: services.describe(&rule).await?, documents: Vec::new() });
         }
+        let branch = services.branch().await.map_err(unfinished)?;
+        if request.created.is_some() {
+            services.check_confirmed(&rule)?;
+        }
         let as_asked =
             StandingOrder { is_own: rule.is_own && request.sweep == Sweep::Forever, ..rule.clone() };
-        let (StandingOrder { is_swept, .. }, Swept { documents, .. }) = self.sweep_on(as_asked, None).await?;
+        let (StandingOrder { is_swept, .. }, Swept { documents, .. }) =
+            self.sweep_on(as_asked, None, branch).await?;
         if is_swept {
             let placed = services.targets(std::slice::from_ref(&rule)).await.map_err(unfinished)?[0];
             services.check_doubts(&rule.order.filter, placed).await.map_err(unfinished)?;
@@ -212,19 +245,20 @@ impl Gateway {
         &self,
         order: StandingOrder,
         after: Option<DocKey>,
+        branch: Branch,
     ) -> Result<(StandingOrder, Swept), ApiError> {
         let services = self.services()?;
         let least = services.targets(std::slice::from_ref(&order)).await.map_err(unfinished)?[0];
         let swept = services.sweep_page(&order, least, after).await.map_err(unfinished)?;
         if swept.is_last_page() {
-            services.end_sweeps(&[&order]).await.map_err(unfinished)?;
+            services.end_sweeps(&[&order], branch).await.map_err(unfinished)?;
         }
         Ok((StandingOrder { is_swept: swept.is_last_page(), ..order }, swept))
     }
 
     /// Returns the operator's order, unless it has ended already.
     async fn place(&self, filter: Arc<Filter>, extent: Extent) -> Result<Option<StandingOrder>, ApiError> {
-        let nonce = self.env().random_id() as u64;
+        let nonce = OrderId::new_nonce(self.env().random_id() as u64);
         let change = OrderChange::Place { filter: filter.clone(), extent, nonce };
         self.add_order(&filter, extent, change, |it| it.is_own).await
     }
@@ -245,7 +279,7 @@ impl Gateway {
             filter.clone(),
             Extent::Forever,
             Default::default(),
-            self.env().random_id() as u64,
+            OrderId::veiling_nonce(self.env().random_id() as u64),
         );
         let (standing, ended, kinship) = (vec![StandingOrder::foreign(order)], Vec::new(), Kinship::Stranger);
         let change = match is_import {
@@ -270,13 +304,21 @@ impl Gateway {
             let standing = services.orders_of(id).await?.standing;
             Ok(standing.iter().find(|it| it.order.extent == extent && is_meant(it)).cloned())
         };
+        let harm = async {
+            let Orders { standing, ended, .. } = services.orders_of(id).await?;
+            let was_lifted = ended.iter().any(|it| it.through == extent.through());
+            Ok((was_lifted && rules(standing.iter()).is_empty())
+                .then_some("make a rule again that has been lifted"))
+        };
+        let gateway = if extent == Extent::Forever { &self.unless_late_copy(harm).await? } else { self };
         if extent != Extent::Forever || find().await?.is_some() {
             let audit = Audit::begin("place seal order", format!("{id} through {}", extent.through()));
-            audit.around(self.change_orders(change), |()| "done".into()).await?;
+            audit.around(gateway.change_orders(change), |()| "done".into()).await?;
             return find().await.map_err(unfinished);
         }
+        let log = gateway.log_for_change()?;
         let audit = Audit::begin("add seal rule", format!("{id} {}", as_json(filter)));
-        audit.around(self.change_orders(change), |()| "done".into()).await?;
+        audit.around_save(async { Ok(log.change_orders(change, soon()).await.map(drop)?) }).await?;
         let rule = find().await.map_err(unfinished)?;
         Audit::of_facts(services.cluster, rule.clone().map(Fact::Standing).as_slice()).end("done".into());
         Ok(rule)
@@ -350,6 +392,15 @@ impl Gateway {
 }
 
 impl Services {
+    /// A caller that goes on with a sweep says nothing of whether the rule was lifted since, in a lost commit.
+    fn check_confirmed(&self, it: &StandingOrder) -> Result<(), ApiError> {
+        if self.awaits_confirmation(it) { Err(unavailable(RULES_IN_DOUBT)) } else { Ok(()) }
+    }
+
+    pub(super) fn awaits_confirmation(&self, it: &StandingOrder) -> bool {
+        it.is_own && it.order.is_rule() && Some(it.order.created) < self.rules_doubted_at()
+    }
+
     /// For a rule that has just been saved.
     async fn describe(&self, rule: &StandingOrder) -> Result<SealRule, ApiError> {
         Ok(described(rule, &self.orders_of(rule.order.rule()).await.map_err(unfinished)?))
@@ -371,8 +422,18 @@ impl Services {
     ) -> Result<bool, ApiError> {
         let mut after = None;
         loop {
-            let page =
-                self.list(Listing { filter, past_revisions: false, in_doubt: false, least }, after).await?;
+            let page = self
+                .list(
+                    Listing {
+                        filter,
+                        past_revisions: false,
+                        in_doubt: false,
+                        doubted: Doubted::Listed,
+                        least,
+                    },
+                    after,
+                )
+                .await?;
             let is_shown = page.found.iter().any(|listed| listed.revision <= through);
             after = page.last;
             if is_shown || after.is_none() {

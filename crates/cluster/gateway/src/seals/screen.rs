@@ -1,7 +1,8 @@
-//! Tests a keyword batch against the standing orders. A put that one of them seals is saved as a delete or a veil.
+//! Tests a keyword batch against the orders. A put that one of them seals is saved as a delete or a veil, and one that may be
+//! sealed is saved with a doubt.
 //!
 //! The gateway uses the orders that it last read. If they are out of date, the sequencer rejects the write, and the batch
-//! is tested again. So a write makes no extra call unless the orders have changed or one of them matches.
+//! is tested again. Once a cluster has had a seal by filter, each batch also looks up its filings' veils and doubts.
 //! It is also tested again if a filing that it would seal has been put since its [`Look`].
 
 use std::{
@@ -10,16 +11,22 @@ use std::{
     time::Duration,
 };
 
-use tidemark_api::ApiError;
+use tidemark_api::{ApiError, Withheld};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, PutStamp, PutVersion, Revision, Timestamp, record::Put,
+    Commit, CommitStamp, Commits, Digest, DocKey, Doubt, Index, MarkKind, PutStamp, PutVersion, Revision,
+    Timestamp, limits::MAX_REVISION, record::Put,
 };
 use tidemark_log::Submission;
-use tidemark_seals::{Filing, Orders, Replay, Row, Seals, Source, StandingOrders, Verdict};
-use tidemark_wire::{log::Look, shard::Standing};
+use tidemark_seals::{
+    Delivery, ExportedFact, Fact, Filing, Orders, Row, Seals, Source, StandingOrders, Verdict,
+};
+use tidemark_wire::{
+    log::Look,
+    shard::{ExportPuts, Standing},
+};
 use tokio::time::Instant;
 
-use super::{RULES_IN_DOUBT, soon};
+use super::{RULES_IN_DOUBT, drafts::veil_with_late_draft, soon};
 use crate::{
     audit::DeleteList,
     error::unavailable,
@@ -33,7 +40,7 @@ const INLINE_TESTS: usize = 64;
 /// A batch waits this long for the shards to apply what has been acknowledged, so that its look is seldom overtaken.
 const LAG_PATIENCE: Duration = Duration::from_secs(1);
 /// Longer than the index may lag before its puts are throttled.
-const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) fn row(put: &Put) -> Row<'_> {
     let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
@@ -42,6 +49,75 @@ pub(super) fn row(put: &Put) -> Row<'_> {
 
 fn held(standing: &Standing) -> Option<PutVersion> {
     standing.held.keyword.map(|revision| PutVersion { revision, stamp: standing.stamps.keyword })
+}
+
+/// No put up to this version changes the filing.
+fn beaten(standing: &Standing) -> PutVersion {
+    held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed))
+}
+
+/// Whether the put gives a veiled revision a public text.
+fn is_correction(put: &Put, standing: &Standing, verdict: &Verdict) -> bool {
+    let seals = Seals { deleted: standing.sealed, veils: &standing.veils };
+    verdict.admits
+        && verdict.doubts.is_empty()
+        && standing.doubts.is_empty()
+        && put.revision == seals.vectors_through(false)
+        && put.version() > beaten(standing)
+        && !seals.covers(put.version(), || row(put).fields)
+}
+
+/// What a writer must be told of a batch that is saved.
+#[derive(Default)]
+pub struct Screened {
+    /// The ids of the puts that a seal by filter has dropped, or may have.
+    pub dropped: BTreeSet<String>,
+    pub withheld: Vec<Withheld>,
+}
+
+/// The content of a filing's unsealed keyword row.
+struct HeldText {
+    fields: String,
+    digest: Digest,
+}
+
+fn digest(put: &Put) -> Digest {
+    tidemark_keyword::digest_of(&put.content).expect("this gateway encoded it")
+}
+
+/// Whether what is noted of a filing can change the verdict on a put that matches no order.
+fn has_bearing((put, standing): (&Put, &Standing)) -> bool {
+    let may_have_traces = !standing.settled.is_empty()
+        && standing.sealed > Revision(0)
+        && standing.held.keyword <= Some(standing.sealed);
+    may_have_traces || standing.veils.iter().any(|veil| veil.version.revision == put.revision)
+}
+
+/// `standings` has one entry for each put, or none.
+fn report(batch: &Submission, standings: &[Standing], verdicts: &BTreeMap<usize, Verdict>) -> Screened {
+    let mut raised = BTreeMap::<_, Vec<_>>::new();
+    for doubt in verdicts.values().flat_map(|verdict| &verdict.doubts) {
+        raised.entry(doubt.key).or_default().push(doubt);
+    }
+    let mut screened = Screened::default();
+    for (place, (put, standing)) in batch.puts.iter().zip(standings).enumerate() {
+        let seals = Seals { deleted: standing.sealed, veils: &standing.veils };
+        let is_sealed = |verdict: &Verdict| {
+            verdict.delete.is_some()
+                || !verdict.veils.is_empty()
+                || seals.covers(put.version(), || row(put).fields)
+        };
+        if standing.sealed.0 == MAX_REVISION
+            || verdicts.get(&place).is_some_and(|it| !it.admits && is_sealed(it))
+        {
+            screened.dropped.insert(put.id.clone());
+        }
+        let mut doubts = standing.doubts.iter().chain(raised.get(&put.key).into_iter().flatten().copied());
+        if let Some(doubt) = doubts.find(|it| standing.sealed < put.revision && put.revision <= it.through) {
+            screened.withheld.push(Withheld::new(put.id.clone(), put.revision, doubt.cause));
+        }
+    }
+    screened
 }
 
 /// The batch's own watermark, less its writer's lead.
@@ -56,7 +132,8 @@ fn judge(
     batch: &Submission,
     matches: &[(usize, Standing)],
     lifts: &PartitionLifts,
-    replay: Replay,
+    texts: &BTreeMap<DocKey, HeldText>,
+    watermark: Option<Timestamp>,
 ) -> BTreeMap<usize, Verdict> {
     let mut winners = BTreeMap::new();
     for (place, put) in batch.puts.iter().enumerate() {
@@ -72,13 +149,21 @@ fn judge(
         let put = &batch.puts[place];
         let (winner, winners_place) = winners[&put.key];
         let deleted = deleted.get(&put.key).map_or(standing.sealed, |&own| standing.sealed.max(own));
+        let text = texts.get(&put.key);
         let filing = Filing {
+            doubts: &standing.doubts,
+            settled: &standing.settled,
+            held_fields: text.map(|text| &*text.fields),
+            shown: text.filter(|_| standing.doubt_over(put.revision).is_none()).map(|text| text.digest),
             seals: Seals { deleted, veils: &standing.veils },
             held: held(standing).max((winners_place != place).then_some(winner)),
             is_unsealed: standing.held.keyword > Some(deleted) && !standing.is_veiled,
         };
         let stored = Row { version: lifts.version(put), ..row(put) };
-        (place, orders.judge(&stored, Source::Writer { filing, replay }))
+        let delivery = Delivery { digest: digest(put), watermark };
+        let mut verdict = orders.judge(&stored, Source::Writer { filing, delivery });
+        verdict.veils.extend(veil_with_late_draft(&stored, delivery.digest, filing.seals));
+        (place, verdict)
     });
     verdicts.collect()
 }
@@ -97,16 +182,15 @@ fn highest_harmless(put: &Put, held: PutVersion) -> PutVersion {
 /// which spares earlier versions stands for, since that depends on whether the filing is shown.
 fn look_behind(
     verdicts: &BTreeMap<usize, Verdict>,
-    orders: &StandingOrders,
     batch: &Submission,
     matches: &[(usize, Standing)],
     at: Commit,
 ) -> Option<Look> {
-    let (mut filings, mut unswept) = (BTreeMap::new(), BTreeSet::new());
+    let mut filings = BTreeMap::new();
     for (place, standing) in matches {
-        let (put, Verdict { delete, veils, .. }) = (&batch.puts[*place], &verdicts[place]);
-        let beaten = held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed));
-        let seen = if delete.is_some() || !veils.is_empty() {
+        let (put, Verdict { delete, veils, doubts, .. }) = (&batch.puts[*place], &verdicts[place]);
+        let beaten = beaten(standing);
+        let seen = if delete.is_some() || !veils.is_empty() || !doubts.is_empty() {
             Some(beaten.max(highest_harmless(put, beaten)))
         } else {
             Some(beaten)
@@ -117,31 +201,26 @@ fn look_behind(
                 .entry(put.key)
                 .and_modify(|other: &mut PutVersion| *other = seen.min(*other))
                 .or_insert(seen);
-            let matching = orders.matching(row(put).fields);
-            unswept.extend(matching.iter().filter(|it| !it.is_swept).map(|it| it.order.id));
         }
     }
-    (!filings.is_empty()).then(|| Look { at, filings, unswept: Vec::from_iter(unswept) })
+    (!filings.is_empty()).then(|| Look { at, filings, ..Look::default() })
 }
 
 impl Services {
-    /// Returns the commit, and the ids of the puts that came after an erasure had deleted their veiled revisions.
     pub async fn save_screened(
         &self,
         batch: &Arc<Submission>,
         listed: &DeleteList,
-    ) -> Result<(CommitStamp, Vec<String>), Unsaved> {
+    ) -> Result<(CommitStamp, Screened), Unsaved> {
         let deadline = soon();
         let mut standing = self.log.last_standing_orders();
         let mut least = Commit::ZERO;
         loop {
             let conversions = standing.conversions.clone();
             let save = async {
-                self.refuse_doubts(standing.clone(), batch).await?;
                 let mut listed = listed.clone();
-                let screened = self.screen(standing, batch, least, &mut listed).await?;
-                Box::pin(self.close_for_replay(&screened)).await?;
-                self.ingest.save(Index::Keyword, screened, listed).await
+                let (screened, report) = self.screen(standing, batch, least, &mut listed).await?;
+                Ok((self.ingest.save(Index::Keyword, screened, listed).await?, report))
             };
             match save.await {
                 Err(Unsaved::Overtaken { through, .. }) if Instant::now() < deadline => {
@@ -152,8 +231,9 @@ impl Services {
                 }
                 outcome => {
                     let late = batch.puts.iter().filter(|put| conversions.has_deleted(put.key, put.revision));
-                    let ids = BTreeSet::from_iter(late.map(|put| put.id.clone()));
-                    return Ok((outcome?, Vec::from_iter(ids)));
+                    let (stamp, mut report) = outcome?;
+                    report.dropped.extend(late.map(|put| put.id.clone()));
+                    return Ok((stamp, report));
                 }
             }
         }
@@ -165,21 +245,31 @@ impl Services {
         batch: &Arc<Submission>,
         least: Commit,
         listed: &mut DeleteList,
-    ) -> Result<Submission, Unsaved> {
+    ) -> Result<(Submission, Screened), Unsaved> {
         let mut screened = Submission { screened: Some(standing.version), ..Submission::clone(batch) };
-        let (verdicts, look) = self.verdicts(standing, batch, least).await?;
+        if standing.is_blank() {
+            return Ok((screened, Screened::default()));
+        }
+        let (_, mut standings) =
+            self.standings(Commit::ZERO, batch.puts.iter().map(|put| put.key).collect()).await?;
+        let (verdicts, look) = self.verdicts(standing, batch, least, &mut standings).await?;
+        let report = report(batch, &standings, &verdicts);
         screened.look = look;
         let mut places = 0..;
         screened
             .puts
             .retain(|_| places.next().and_then(|place| verdicts.get(&place)).is_none_or(|it| it.admits));
         for (place, verdict) in verdicts {
-            self.add_verdict(&batch.puts[place].id, verdict, &mut screened, listed);
+            let put = &batch.puts[place];
+            if is_correction(put, &standings[place], &verdict) {
+                screened.facts.push(self.views.mark_now(put.key, MarkKind::Corrected));
+            }
+            self.add_verdict(&put.id, verdict, &mut screened, listed);
         }
-        Ok(screened)
+        Ok((screened, report))
     }
 
-    /// Adds a verdict's delete and veils to a submission, and to its entry in the audit log.
+    /// Adds a verdict's facts to a submission, and to its entry in the audit log.
     pub(super) fn add_verdict(
         &self,
         id: &str,
@@ -188,13 +278,20 @@ impl Services {
         listed: &mut DeleteList,
     ) {
         if let Some(delete) = verdict.delete {
-            listed.push(id, delete.revision);
+            listed.push_judged(id, delete.revision);
             to.deletes.push(delete);
         }
         for veil in verdict.veils {
             listed.push_veil(Some(id), &self.exported(&veil));
+            to.facts.push(self.views.mark_now(veil.key, MarkKind::Veiled));
             to.veils.push(veil);
         }
+        for doubt in verdict.doubts {
+            let doubt = Doubt { id: Some(id.into()), ..doubt };
+            listed.push_fact(&ExportedFact::new(Fact::Doubt(doubt.clone()), Some(self.cluster)));
+            to.facts.push(doubt.into());
+        }
+        to.facts.extend(verdict.traces.into_iter().map(Into::into));
     }
 
     /// The look-up is at the keyword commit `least` or a later one.
@@ -203,14 +300,18 @@ impl Services {
         known: Arc<StandingOrders>,
         batch: &Arc<Submission>,
         least: Commit,
+        all: &mut [Standing],
     ) -> Result<(BTreeMap<usize, Verdict>, Option<Look>), Unsaved> {
         let version = known.version;
-        let tests = batch.puts.len() * known.iter().len();
+        let ended = if known.is_refilling { self.seal_orders(soon()).await?.ended } else { Arc::default() };
+        let tests = batch.puts.len() * (known.iter().len() + ended.iter().len());
+        let known = Orders { standing: known, ended: ended.clone() };
+        let noted = Vec::from_iter(batch.puts.iter().zip(&*all).map(has_bearing));
         let find = move |batch: &Submission| {
-            let is_match = |&place: &usize| !known.matching(row(&batch.puts[place]).fields).is_empty();
-            Vec::from_iter((0..batch.puts.len()).filter(is_match))
+            let needs_verdict = |&place: &usize| noted[place] || known.concern(&row(&batch.puts[place]));
+            Vec::from_iter((0..batch.puts.len()).filter(needs_verdict))
         };
-        let places = if tests == 0 { Vec::new() } else { self.run_tests(tests, batch, find).await };
+        let places = self.run_tests(tests, batch, find).await;
         if places.is_empty() {
             return Ok((BTreeMap::new(), None));
         }
@@ -218,6 +319,15 @@ impl Services {
         self.views.readable(saved, Instant::now() + LAG_PATIENCE).await;
         let keys = places.iter().map(|&place| batch.puts[place].key).collect();
         let (at, standings) = self.standings(least, keys).await?;
+        let mut edited = BTreeSet::new();
+        for (&place, standing) in places.iter().zip(&standings) {
+            let Put { key, revision, .. } = batch.puts[place];
+            let is_edit =
+                standing.held.keyword == Some(revision) && revision > standing.sealed && !standing.is_veiled;
+            edited.extend(is_edit.then_some(key));
+            all[place] = standing.clone();
+        }
+        let texts = self.held_texts(at, Vec::from_iter(edited)).await.map_err(not_looked_up)?;
         let lifts = self.lifts_for_puts(Index::Keyword, &batch.puts).await?;
         // The audit log is replayed after a loss, so it should name no seal by a rule that has been lifted. The same rules
         // may also have been made again, or imported.
@@ -226,22 +336,28 @@ impl Services {
             return Err(Unsaved::RulesChanged);
         }
         let doubted_at = self.rules_doubted_at();
-        let replay = self.replay(watermark_of(batch));
+        let watermark = watermark_of(batch).or_else(|| self.views.barriers.seen()?.keyword_source_time);
+        let held =
+            BTreeMap::from_iter(places.iter().map(|&place| (batch.puts[place].key, beaten(&all[place]))));
         let decide = move |batch: &Submission| {
             if let Some(doubted_at) = doubted_at {
                 places
                     .iter()
                     .try_for_each(|&place| refuse_if_doubted(&standing, &batch.puts[place], doubted_at))?;
             }
-            let orders = Orders { standing, ..Orders::default() };
+            let orders = Orders { standing, ended };
             let matches = Vec::from_iter(places.into_iter().zip(standings));
-            let verdicts = judge(&orders, batch, &matches, &lifts, replay);
-            let look = look_behind(&verdicts, &orders.standing, batch, &matches, at);
+            let verdicts = judge(&orders, batch, &matches, &lifts, &texts, watermark);
+            let look = look_behind(&verdicts, batch, &matches, at);
             Ok::<_, ApiError>((verdicts, look))
         };
-        let (verdicts, look) = self.run_tests(tests, batch, decide).await?;
+        // Each verdict takes the digest of a text.
+        let (mut verdicts, mut look) = self.run_tests(usize::MAX, batch, decide).await?;
         if at < saved.keyword {
             self.check_look(&look).await?;
+        }
+        if let Some(look) = &mut look {
+            self.list_drafts(&mut verdicts, look, &held).await?;
         }
         Ok((verdicts, look))
     }
@@ -257,16 +373,36 @@ impl Services {
         Ok(())
     }
 
-    /// As of the last barrier, which a look-up has just passed.
-    fn replay(&self, watermark: Option<Timestamp>) -> Replay {
-        let Some(seen) = self.views.barriers.seen() else { return Replay::No };
-        // The source time says nothing of a writer that sends no watermarks.
-        let is_silent = watermark.is_none() && seen.keyword_source_time.is_some();
-        match seen.terms.refilled_since {
-            _ if seen.terms.closure.is_some() || self.writers_are_behind(watermark) => Replay::Yes,
-            Some(since) if is_silent && seen.terms.is_refill_unconfirmed => Replay::Unannounced(since),
-            _ => Replay::No,
+    /// The keyword index must hold each of these filings at the commit `at`. They are in the order of their keys.
+    async fn held_texts(
+        &self,
+        at: Commit,
+        keys: Vec<DocKey>,
+    ) -> Result<BTreeMap<DocKey, HeldText>, ApiError> {
+        if keys.is_empty() {
+            return Ok(BTreeMap::new());
         }
+        let (mut wanted, keys) = (Wanted::for_write(LOOK_UP_TIMEOUT), &keys);
+        wanted.session.keyword = at;
+        let texts = self.views.pinned(&wanted, |pin| async move {
+            let partition = |key: &DocKey| key.partition(pin.partitions());
+            let mut texts = BTreeMap::new();
+            for mut rest in keys.chunk_by(|one, other| partition(one) == partition(other)) {
+                while let Some(first) = rest.first() {
+                    let export = ExportPuts { index: Index::Keyword, at, keys: rest.to_vec() };
+                    let held = pin.ask_in_turn(partition(first), export, true).await?;
+                    for (&key, held) in rest.iter().zip(&held) {
+                        let damaged = |_| unavailable("a shard sent a damaged text");
+                        let fields = tidemark_keyword::fields_of(&held.content).map_err(damaged)?.into();
+                        let digest = tidemark_keyword::digest_of(&held.content).map_err(damaged)?;
+                        texts.insert(key, HeldText { fields, digest });
+                    }
+                    rest = &rest[held.len()..];
+                }
+            }
+            Ok(texts)
+        });
+        texts.await
     }
 
     pub(super) async fn run_tests<T: Send + 'static>(
@@ -280,11 +416,6 @@ impl Services {
         }
         let batch = batch.clone();
         self.ingest.env.run(self.ingest.lane_for_puts(Index::Keyword), move || work(&batch)).await
-    }
-
-    /// Covers all that the keyword index has acknowledged, and every index's deletes.
-    pub async fn acknowledged_standings(&self, keys: &[DocKey]) -> Result<Vec<Standing>, ApiError> {
-        self.standings_from(self.views.acknowledged().await?.keyword, keys).await
     }
 
     /// Covers the keyword puts through the commit `least`, and every delete and veil that has been acknowledged.
@@ -303,20 +434,22 @@ impl Services {
         standings.await
     }
 
-    /// The same for a batch's matching puts, with a refusal that tells their writer what to do.
+    /// The same for a batch's puts, with a refusal that tells their writer what to do.
     pub(super) async fn standings(
         &self,
         least: Commit,
         keys: Vec<DocKey>,
     ) -> Result<(Commit, Vec<Standing>), ApiError> {
-        self.look_up(least, &keys).await.map_err(|error| {
-            unavailable(format!(
-                "a put matches a seal rule, and its filing could not be looked up: {}. Nothing was saved; send \
-                 the batch again, and its deletes alone at once",
-                error.message
-            ))
-        })
+        self.look_up(least, &keys).await.map_err(not_looked_up)
     }
+}
+
+fn not_looked_up(error: ApiError) -> ApiError {
+    unavailable(format!(
+        "the seals of this batch's filings could not be looked up: {}. Nothing was saved; send the batch again, and its \
+         deletes alone at once",
+        error.message
+    ))
 }
 
 fn refuse_if_doubted(standing: &StandingOrders, put: &Put, doubted_at: Timestamp) -> Result<(), ApiError> {

@@ -6,6 +6,9 @@
 //!
 //! A page's deletes land only on filings that have not been put since it was listed. So a listing of any age is safe to act on.
 
+mod ends;
+mod values;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -14,13 +17,17 @@ use std::{
 use futures::{StreamExt, future::join, stream};
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode, ListedDocument, SweepProgress};
-use tidemark_core::{Commit, DocKey, Index, PerIndex, PutVersion, Timestamp};
+use tidemark_core::{Cause, Commit, DocKey, Index, PerIndex, PutVersion, Timestamp};
 use tidemark_log::Submission;
 use tidemark_seals::{End, Fact, OrderChange, OrderId, StandingOrder, Veil};
-use tidemark_wire::{log::Look, shard::Listed};
+use tidemark_wire::{
+    log::Look,
+    shard::{Doubted, Listed},
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    branch::Branch,
     listing::{Listing, Page, described},
     soon,
 };
@@ -46,7 +53,10 @@ const VECTORS_PATIENCE: Duration = Duration::from_secs(3);
 /// For each standing order, the first keyword commit that this gateway knew to cover it. Every attempt to sweep waits for
 /// that same commit, so a steady lag can't starve it. An order that is lost and imported again has another time.
 #[derive(Default)]
-pub struct SweepTargets(Mutex<BTreeMap<(OrderId, Timestamp), Commit>>);
+pub struct SweepTargets {
+    standing: Mutex<BTreeMap<(OrderId, Timestamp), Commit>>,
+    ended: ends::EndSweep,
+}
 
 /// What one page of a sweep did.
 #[derive(Default)]
@@ -71,7 +81,12 @@ pub fn lifted_meanwhile() -> ApiError {
 }
 
 fn listing(order: &StandingOrder, least: Commit) -> Listing<'_> {
-    Listing { filter: &order.order.filter, past_revisions: true, in_doubt: false, least }
+    // An admin may yet call a doubted filing public, so it is passed over only if this sweep has nothing to add.
+    let doubted = match order.may_be_lifted() {
+        true => Doubted::ListedUnless(Cause::Rule(order.order.id.into())),
+        false => Doubted::Listed,
+    };
+    Listing { filter: &order.order.filter, past_revisions: true, in_doubt: false, doubted, least }
 }
 
 impl Gateway {
@@ -80,7 +95,8 @@ impl Gateway {
         let services = self.services()?;
         let until = Instant::now() + CALL_TIME;
         services.sweep_all(&services.unswept().await?, Some(until)).await?;
-        Ok(SweepProgress { unswept: services.unswept().await?.len() })
+        let ended = Box::pin(services.sweep_imported_ends(until)).await?;
+        Ok(SweepProgress { unswept: services.unswept().await?.len() + ended })
     }
 }
 
@@ -96,6 +112,9 @@ impl Services {
                     cause = error.message,
                     "a seal's sweep is unfinished, and will be tried again"
                 );
+            }
+            if let Err(error) = Box::pin(self.sweep_imported_ends(Instant::now() + WATCH_PAUSE)).await {
+                tracing::debug!(cause = error.message, "cannot sweep for imported seals yet");
             }
         }
     }
@@ -116,13 +135,12 @@ impl Services {
     /// Oldest first. An operator's rule that a lost commit may have lifted is left until an admin has confirmed it.
     async fn unswept(&self) -> Result<Vec<StandingOrder>, ApiError> {
         let standing = self.standing_orders().await?;
-        self.ingest.sweep_targets.0.lock().retain(|&(id, _), _| standing.get(id).is_some());
+        self.ingest.sweep_targets.standing.lock().retain(|&(id, _), _| standing.get(id).is_some());
         let mut orders = Vec::from_iter(standing.iter().filter(|it| !it.is_swept).cloned());
         if !orders.is_empty() {
             self.views.acknowledged().await?;
         }
-        let doubted_at = self.rules_doubted_at();
-        orders.retain(|it| !(it.is_own && it.order.is_rule() && Some(it.order.created) < doubted_at));
+        orders.retain(|it| !self.awaits_confirmation(it));
         orders.sort_by_key(|it| it.order.created);
         Ok(orders)
     }
@@ -130,11 +148,12 @@ impl Services {
     /// Begins no page after `until`.
     async fn sweep_all(&self, orders: &[StandingOrder], until: Option<Instant>) -> Result<(), ApiError> {
         for orders in orders.chunks(ENDED_TOGETHER).take_while(|_| is_before(until)) {
+            let branch = self.branch().await?;
             let targets = orders.iter().zip(self.targets(orders).await?);
             let sweeps = Vec::from_iter(targets.map(|(order, least)| self.sweep_pages(order, least, until)));
             let outcomes: Vec<_> = stream::iter(sweeps).buffered(SWEEPS_AT_ONCE).collect().await;
             let finished = orders.iter().zip(&outcomes).filter(|(_, outcome)| matches!(outcome, Ok(true)));
-            self.end_sweeps(&Vec::from_iter(finished.map(|(order, _)| order))).await?;
+            self.end_sweeps(&Vec::from_iter(finished.map(|(order, _)| order)), branch).await?;
             // An order that was lifted needs no more.
             if let Some(error) =
                 outcomes.into_iter().filter_map(Result::err).find(|it| it.code != ErrorCode::NotFound)
@@ -157,6 +176,7 @@ impl Services {
             let swept = self.sweep_page(order, least, after).await?;
             after = swept.last;
             if swept.is_last_page() {
+                Box::pin(self.doubt_values(order, least)).await?;
                 return Ok(true);
             }
         }
@@ -166,7 +186,7 @@ impl Services {
     /// The commit from which each order's sweep must read. The leader may show an order that no barrier covers yet, so
     /// a new one is made for orders that have none.
     pub(super) async fn targets(&self, orders: &[StandingOrder]) -> Result<Vec<Commit>, ApiError> {
-        let targets = &self.ingest.sweep_targets.0;
+        let targets = &self.ingest.sweep_targets.standing;
         let names = Vec::from_iter(orders.iter().map(|it| (it.order.id, it.order.created)));
         if let Some(known) = names.iter().map(|name| targets.lock().get(name).copied()).collect() {
             return Ok(known);
@@ -269,19 +289,23 @@ impl Services {
         at: Commit,
         swept: &mut Swept,
     ) -> Result<(), Unsaved> {
-        let writers_are_behind = self.writers_are_behind(None);
+        let is_refilling = self.orders_of(order.order.rule()).await?.standing.is_refilling;
         let deleted = self.deleted_through(order, found).await?;
         let (mut seals, mut audited, mut filings) =
             (Submission::default(), DeleteList::default(), BTreeMap::new());
         for listed in found {
             let version = PutVersion { revision: listed.revision, stamp: listed.stamp };
-            let veils = listed.matched.iter().map(|matched| Veil::new(listed.key, version, matched.clone()));
+            let veils = listed.matched.iter().map(|matched| Veil {
+                drafts: listed.drafts.clone(),
+                ..Veil::new(listed.key, version, matched.clone())
+            });
             let mut verdicts =
-                Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, writers_are_behind)));
+                Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, is_refilling)));
             verdicts.dedup();
             for verdict in verdicts {
-                // A later put can only turn a delete into a veil.
-                if verdict.delete.is_some() && !deleted.contains(&listed.key) {
+                // A later put can only turn a delete or a doubt into a veil.
+                if (verdict.delete.is_some() || !verdict.doubts.is_empty()) && !deleted.contains(&listed.key)
+                {
                     filings.insert(listed.key, version);
                 }
                 self.add_verdict(&listed.id, verdict, &mut seals, &mut audited);
@@ -289,12 +313,13 @@ impl Services {
         }
         seals.look = (!filings.is_empty()).then(|| Look { at, filings, ..Look::default() });
         self.check_look(&seals.look).await?;
-        let Some(commit) = self.save_under(order, &seals, &audited).await? else {
+        let Some(commit) = self.save_under(order, is_refilling, &seals, &audited).await? else {
             swept.last = None;
             return Ok(());
         };
         swept.commits.keyword = Some(commit);
-        swept.documents.extend(found.iter().map(|listed| described(listed.clone(), writers_are_behind)));
+        let is_doubted = is_refilling || order.may_be_lifted();
+        swept.documents.extend(found.iter().map(|listed| described(listed.clone(), is_doubted)));
         if !seals.deletes.is_empty() {
             let audited = audited.without_veils();
             let drop_vectors = async |index| {
@@ -332,6 +357,7 @@ impl Services {
     async fn save_under(
         &self,
         order: &StandingOrder,
+        was_refilling: bool,
         seals: &Submission,
         audited: &DeleteList,
     ) -> Result<Option<Commit>, Unsaved> {
@@ -347,6 +373,9 @@ impl Services {
                     Err(lifted_meanwhile().into())
                 };
             }
+            if orders.standing.is_refilling && !was_refilling {
+                return Err(unavailable("a refill has just begun; try again").into());
+            }
             let submission = Submission { screened: Some(orders.standing.version), ..seals.clone() };
             let submit = async { Ok(self.log.submit(Index::Keyword, submission, deadline).await?) };
             match self.ingest.audited(Index::Keyword, audited, submit).await {
@@ -357,11 +386,17 @@ impl Services {
     }
 
     /// Notes that these orders have had their last pages. That ends those which are no rules.
-    pub(super) async fn end_sweeps(&self, orders: &[&StandingOrder]) -> Result<(), ApiError> {
+    pub(super) async fn end_sweeps(
+        &self,
+        orders: &[&StandingOrder],
+        began_on: Branch,
+    ) -> Result<(), ApiError> {
         if orders.is_empty() {
             return Ok(());
         }
-        let fence = self.log.place_fence(soon()).await.map_err(from_log)?.commit;
+        Box::pin(self.views.save_due_marks()).await;
+        let log = self.log_on(began_on);
+        let fence = log.place_fence(soon()).await.map_err(from_log)?.commit;
         let swept_at = Some(self.views.numbering().outer(Index::Keyword, fence));
         let unswept = Vec::from_iter(orders.iter().filter(|order| !order.is_swept));
         let facts = Vec::from_iter(unswept.iter().map(|&&order| {
@@ -369,7 +404,7 @@ impl Services {
             if order.order.is_rule() { Fact::Standing(swept) } else { Fact::Ended(swept.ended()) }
         }));
         let change = OrderChange::NoteSwept(unswept.iter().map(|it| it.order.id).collect());
-        let note = async { self.log.change_orders(change, soon()).await.map(drop).map_err(from_log) };
+        let note = async { log.change_orders(change, soon()).await.map(drop).map_err(from_log) };
         Audit::of_facts(self.cluster, &facts).around(note, |()| "done".into()).await
     }
 }

@@ -102,12 +102,6 @@ impl History {
         self.timelines.map(|timeline| timeline.newest)
     }
 
-    /// The newest commit that a barrier had shown by `instant`, or 0 if that is forgotten.
-    pub fn seen_by(&self, index: Index, instant: Instant) -> Commit {
-        let arrivals = &self.timelines[index].arrivals;
-        arrivals.iter().rfind(|(_, seen)| *seen <= instant).map_or(Commit::ZERO, |(commit, _)| *commit)
-    }
-
     pub fn waivers(&self) -> PerIndex<Option<Waiver>> {
         self.timelines.map(|timeline| timeline.allowances.waiver)
     }

@@ -8,12 +8,11 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode};
-use tidemark_consensus::{Awaited, Barrier, Dating, Passed};
+use tidemark_consensus::{Barrier, Passed};
 use tidemark_core::{
     Closure, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
 };
 use tidemark_env::Env;
-use tidemark_seals::RulesVersion;
 use tidemark_wire::Address;
 use tokio::{
     sync::{Notify, watch},
@@ -35,8 +34,6 @@ pub struct Barriers {
     passed: watch::Sender<Option<Arc<Seen>>>,
     memory: Mutex<Memory>,
     saw_loss: Notify,
-    /// A barrier has been passed since the seal rules got this version.
-    pub rules_covered: Mutex<RulesVersion>,
 }
 
 /// What the barriers up to one wave have shown.
@@ -105,7 +102,6 @@ impl Barriers {
             passed: watch::Sender::new(None),
             memory: Mutex::default(),
             saw_loss: Notify::new(),
-            rules_covered: Mutex::default(),
         })
     }
 
@@ -224,11 +220,6 @@ impl Barriers {
         let heeded = || self.seen().map(|seen| (seen.terms.closure, seen.whole_by_clock));
         let (closure, whole) = self.memory.lock().closure_after_loss.or_else(heeded)?;
         Some((closure?, whole))
-    }
-
-    /// See [`Barrier::date`]. This barrier belongs to no wave.
-    pub async fn date(&self, index: Index, span: Duration, awaited: Awaited) -> Option<Dating> {
-        self.barrier.date(index, span, awaited, Instant::now() + BARRIER_TIMEOUT).await.ok()
     }
 
     /// The newest commits that a barrier has shown.

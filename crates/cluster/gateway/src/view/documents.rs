@@ -44,7 +44,6 @@ impl Pin<'_> {
                     index,
                     at: self.at[index],
                     text_at: self.at.keyword,
-                    is_of_past: self.wanted.at[index].is_some(),
                     seals,
                     keys: keys[held.len()..].to_vec(),
                 };

@@ -6,6 +6,7 @@ mod documents;
 mod early_holds;
 mod pin;
 mod stages;
+mod vector_marks;
 mod views;
 mod wanted;
 

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, Commits, DocKey, Partitioning, SlotRange, View};
+use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
@@ -21,7 +22,7 @@ use super::{
     wanted::Wanted,
 };
 use crate::{
-    error::{from_shard, unavailable},
+    error::{from_shard, lost_view, unavailable},
     fanout::{Errand, Seat},
 };
 
@@ -44,6 +45,7 @@ impl From<ApiError> for Failure {
 pub struct Pin<'a> {
     pub(super) barriers: &'a Barriers,
     early_holds: &'a EarlyHolds,
+    pub(super) log: &'a LogClient,
     pub content: &'a ContentRoom,
     pub wanted: &'a Wanted,
     pub at: Commits,
@@ -58,6 +60,7 @@ impl<'a> Pin<'a> {
     pub(super) fn new(
         barriers: &'a Barriers,
         early_holds: &'a EarlyHolds,
+        log: &'a LogClient,
         content: &'a ContentRoom,
         wanted: &'a Wanted,
         at: Commits,
@@ -66,6 +69,7 @@ impl<'a> Pin<'a> {
         Self {
             barriers,
             early_holds,
+            log,
             content,
             wanted,
             at,
@@ -80,6 +84,12 @@ impl<'a> Pin<'a> {
         let seen = self.barriers.pass(self.seat.wave.number, self.wanted.deadline).await?;
         let seen = self.passed.get_or_init(|| seen);
         seen.check_kept(self.wanted)?;
+        // A cursor's page was ranked under these deletes, and no other commit's rank alike.
+        if let Some((index, &lost)) =
+            self.wanted.seals.iter().find(|&(index, &it)| seen.terms.is_lost(index, it))
+        {
+            return Err(lost_view(index, lost).into());
+        }
         if let Some(at) = self.wanted.at.keyword {
             self.early_holds.check(seen, at, self.wanted.deadline).await?;
         }
@@ -97,6 +107,11 @@ impl<'a> Pin<'a> {
             |index| if named[index] > watermark[index].max(Commit(1)) { named[index] } else { Commit::ZERO };
         seen.check_exists(Commits::from_fn(unproven), self.wanted.whole_session())?;
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
+    }
+
+    /// The pin's commits, or the later ones that every partition can serve.
+    pub(super) fn newest_readable(&self) -> Commits {
+        self.at.merge(self.seat.wave.survey.watermark)
     }
 
     /// No request can read a keyword commit before this one, as far as the pin's barrier has shown.
@@ -145,8 +160,18 @@ impl<'a> Pin<'a> {
         partitions: impl IntoIterator<Item = u16>,
         call: &C,
     ) -> Result<Vec<C::Reply>, Failure> {
+        self.ask_each_at(self.at, partitions, call).await
+    }
+
+    /// The same, for a call that names these commits in place of the pin's.
+    pub(super) async fn ask_each_at<C: ShardCall>(
+        &self,
+        at: Commits,
+        partitions: impl IntoIterator<Item = u16>,
+        call: &C,
+    ) -> Result<Vec<C::Reply>, Failure> {
         let call = self.encode(call);
-        self.round::<C>(partitions.into_iter().map(|partition| (partition, call.clone())).collect()).await
+        self.round::<C>(at, partitions.into_iter().map(|partition| (partition, call.clone())).collect()).await
     }
 
     /// Asks each partition about its own keys, and puts the replies back in the order of the keys.
@@ -157,7 +182,7 @@ impl<'a> Pin<'a> {
     ) -> Result<Vec<T>, Failure> {
         let keys = KeysByPartition::new(keys, self.partitions());
         let calls = keys.groups().map(|(partition, keys)| (partition, self.encode(&call(keys)))).collect();
-        Ok(keys.in_order(self.round::<C>(calls).await?))
+        Ok(keys.in_order(self.round::<C>(self.at, calls).await?))
     }
 
     fn encode<C: ShardCall>(&self, call: &C) -> Bytes {
@@ -168,11 +193,15 @@ impl<'a> Pin<'a> {
     }
 
     /// Hands the calls to the convoy, and waits for all their replies.
-    async fn round<C: ShardCall>(&self, calls: Vec<(u16, Bytes)>) -> Result<Vec<C::Reply>, Failure> {
+    async fn round<C: ShardCall>(
+        &self,
+        at: Commits,
+        calls: Vec<(u16, Bytes)>,
+    ) -> Result<Vec<C::Reply>, Failure> {
         let deadline = self.wanted.deadline;
         let (errands, answers): (Vec<_>, Vec<_>) = (calls.into_iter())
             .map(|(partition, call)| {
-                let (errand, answer) = Errand::new::<C>(partition, self.at, call, deadline);
+                let (errand, answer) = Errand::new::<C>(partition, at, call, deadline);
                 (errand, (partition, answer))
             })
             .unzip();
@@ -181,15 +210,17 @@ impl<'a> Pin<'a> {
         for (partition, answer) in answers {
             let answer = answer.until(deadline).await;
             let reply = answer.and_then(|reply| Ok(shard::decode(&reply).ok_or(LinkError::Malformed)?));
-            replies.push(reply.map_err(|error| self.failure(partition, error))?);
+            replies.push(reply.map_err(|error| self.failure(at, partition, error))?);
         }
         Ok(replies)
     }
 
-    fn failure(&self, partition: u16, error: CallError) -> Failure {
+    fn failure(&self, at: Commits, partition: u16, error: CallError) -> Failure {
         match error {
             // Only commits that the client named can be too old for good.
-            CallError::Refused(Refusal::Expired { index, .. }) if self.wanted.at[index].is_none() => {
+            CallError::Refused(Refusal::Expired { index, .. })
+                if self.wanted.at[index] != Some(at[index]) =>
+            {
                 let moved_on =
                     || unavailable(format!("partition {partition} has moved on from the pinned commits"));
                 Failure::Retry(self.seat.wave.survey.check_overlap().err().unwrap_or_else(moved_on))

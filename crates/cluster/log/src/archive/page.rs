@@ -8,8 +8,8 @@ use tidemark_core::{
     record::{BatchId, Record},
 };
 
-/// The records of format 2 may have veils.
-pub(super) const VERSION: u32 = 2;
+/// The records of format 2 may have veils, and those of format 3 facts and drafts.
+pub(super) const VERSION: u32 = 3;
 const SUFFIX: &str = ".records";
 
 /// Where a batch lies in this node's files.

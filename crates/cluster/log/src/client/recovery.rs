@@ -99,11 +99,6 @@ impl LogClient {
         self.remove_writer(index, &StandIn::Restore(backup.into()).to_string(), deadline).await
     }
 
-    /// Keeps analysts out until the keyword writers' watermarks pass the present time, or until [`Self::open`].
-    pub async fn await_writers(&self, deadline: Instant) -> Result<(), LogError> {
-        self.order(Index::Keyword, Action::AwaitWriters, deadline).await.map(drop)
-    }
-
     /// Keeps analysts out until [`Self::open`].
     pub async fn close(&self, deadline: Instant) -> Result<(), LogError> {
         self.order(Index::Keyword, Action::Close, deadline).await.map(drop)

@@ -6,7 +6,7 @@ use tidemark_core::{CommitStamp, Index, Timestamp};
 use tidemark_seals::{EndedOrder, Kinship, OrderChange, Orders, RuleId, StandingOrder, StandingOrders};
 use tidemark_wire::{
     Refusal,
-    log::{Action, Rejection},
+    log::Action,
     seals::{ChangedOrders, GetOrders, GetOrdersOf},
 };
 use tokio::time::Instant;
@@ -58,32 +58,22 @@ impl LogClient {
         self.order(Index::Keyword, Action::PlaceFence, deadline).await
     }
 
+    /// See [`tidemark_seals::Screen`].
+    pub async fn begin_refill(&self, deadline: Instant) -> Result<CommitStamp, LogError> {
+        self.order(Index::Keyword, Action::BeginRefill, deadline).await
+    }
+
+    /// Ends a refill that began at this commit time or earlier.
+    pub async fn end_refill(&self, through: Timestamp, deadline: Instant) -> Result<CommitStamp, LogError> {
+        self.order(Index::Keyword, Action::EndRefill(through), deadline).await
+    }
+
     pub async fn change_orders(
         &self,
         change: OrderChange,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
         self.order(Index::Keyword, Action::ChangeOrders(change), deadline).await
-    }
-
-    /// Adds ends whose history the writers may yet deliver, and first closes the cluster if a writer is behind `began`.
-    /// Each commit gets as long as there now is until `deadline`.
-    pub async fn import_ends(
-        &self,
-        ended: Vec<EndedOrder>,
-        kinship: Kinship,
-        began: Timestamp,
-        deadline: Instant,
-    ) -> Result<(), LogError> {
-        let patience = deadline - Instant::now();
-        for import in OrderChange::imports(ended, kinship, began, UNION_BYTES) {
-            let deadline = Instant::now() + patience;
-            while let Err(error) = self.change_orders(import.clone(), deadline).await {
-                let LogError::Rejected(Rejection::RulesChanged) = error else { return Err(error) };
-                self.await_writers(deadline).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Adds another cluster's orders and ends, in as many commits as that takes. Each gets as long as there now is until

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidemark_core::{
-    CommitStamp, Index, Timestamp, Veil,
+    CommitStamp, FilingFact, Index, Timestamp, Veil,
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tidemark_env::warn_if_slow;
@@ -12,7 +12,7 @@ use tidemark_seals::RulesVersion;
 use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
-    log::{Action, Arrival, Leads, Look, Order, Screening, StoreBatch, Submit, Write},
+    log::{Action, Leads, Look, Order, PutCheck, PutMark, Screening, StoreBatch, Submit, Write},
 };
 use tokio::time::Instant;
 
@@ -32,6 +32,8 @@ pub struct Submission {
     pub deletes: Vec<Delete>,
     /// Only the keyword index takes any.
     pub veils: Vec<Veil>,
+    /// Likewise.
+    pub facts: Vec<FilingFact>,
     /// Writers' names, each with its `complete_through`.
     pub watermarks: Vec<(String, Timestamp)>,
     pub leads: Leads,
@@ -42,8 +44,8 @@ pub struct Submission {
     /// The last commit that they may land in, if their writer names one.
     pub last_commit: Option<LastCommit>,
     /// One for each writer's batch that the puts come from.
-    pub arrivals: Vec<Arrival>,
-    /// How often the leader has suspected it of a rival, or a batch that it was joined with.
+    pub checks: Vec<PutCheck>,
+    /// How often the leader has turned it away for its puts, or for those of a batch that it was joined with.
     pub times_turned_away: usize,
 }
 
@@ -72,19 +74,19 @@ impl LogClient {
             directives,
             deletes,
             veils,
+            facts,
             watermarks,
             leads,
             screened,
             look,
             last_commit,
-            arrivals,
+            checks,
             times_turned_away: _,
         } = submission;
         let id = self.env.random_id();
         let expires = self.expiry(index, last_commit, deadline).await?;
-        let put_versions =
-            puts.iter().filter(|_| index == Index::Keyword).map(|put| (put.key, put.version())).collect();
-        let screening = Screening { version: screened, veils };
+        let marks = puts.iter().map(PutMark::of).collect();
+        let screening = Screening { version: screened, veils, facts };
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
         let mut stored = None;
@@ -111,8 +113,8 @@ impl LogClient {
             index,
             order: Arc::new(Order { id, expires, action: Action::Write(write) }),
             leads,
-            arrivals,
-            put_versions,
+            checks,
+            puts: marks,
             look,
             known_step: last_commit.map(|last| last.known_step),
         };

@@ -299,8 +299,7 @@ impl Leader {
 
     async fn remove(&self, index: Index, rows: &[Removal]) -> Result<Commit, Failure> {
         // The sequencer can't see that this batch has no puts to screen.
-        let screened =
-            (index == Index::Keyword).then(|| self.group.read(|state| state.seal_orders().version()));
+        let screened = (index == Index::Keyword).then(|| self.group.read(|state| state.screen().version()));
         let directives = vec![Removals::erased(rows.to_vec()).encode()];
         let submission = Submission { directives, screened, ..Submission::default() };
         Ok(self.client.submit(index, submission, soon()).await?.commit)

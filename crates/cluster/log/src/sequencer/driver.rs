@@ -13,7 +13,7 @@ use std::{
 };
 
 use tidemark_consensus::{Draft, Group, GroupId, Position, Voter, VoterClocks};
-use tidemark_core::{Commit, Index, Timestamp};
+use tidemark_core::{Commit, Index, PutStamp, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
     Refusal,
@@ -30,10 +30,10 @@ use super::{
     changed_filings::ChangedFilings,
     commit_clock::CommitClock,
     holdback::Holdback,
-    recent_puts::RecentPuts,
     resumption,
     slack::Slack,
     state::{Outcome, Readings, Rules, State, Tick, sole_order},
+    winners::Winners,
 };
 use crate::LogClient;
 
@@ -104,9 +104,9 @@ impl Driver {
         let (mut proposed, mut gap) = (started, SHORTEST_GAP);
         let (mut has_announced_skip, mut held_over) = (false, None);
         let mut last_stamped = Timestamp::default();
-        let mut recent_puts_term = None;
-        let mut recent_puts = RecentPuts::after(Commit::NEVER);
+        let mut changed_term = None;
         let mut changed = ChangedFilings::default();
+        let mut winners = Winners::after(Commit::ZERO);
         loop {
             sleep_until(proposed + gap).await;
             // The commit after a skip takes no orders, so that the number before a write's always names a commit.
@@ -138,12 +138,15 @@ impl Driver {
             (proposed, gap) = (Instant::now(), gap_after(&waiting));
             let term = self.group.status().borrow().leading;
             let newest = self.group.read(State::newest);
-            if term.is_none() || term != recent_puts_term {
-                recent_puts_term = term;
-                recent_puts = RecentPuts::after(if term.is_some() { newest.commit } else { Commit::NEVER });
+            if term.is_none() || term != changed_term {
+                changed_term = term;
                 changed = ChangedFilings::default();
             }
             changed.continue_from(newest.commit);
+            match term {
+                Some(_) => winners.continue_from(newest.commit),
+                None => winners.note_unknown_outcome(),
+            }
             let continues = counted.is_some_and(|(last, _)| last == newest.commit);
             commit_clock.take_if(|_| !continues);
             holdback.take_if(|_| !continues);
@@ -163,9 +166,8 @@ impl Driver {
                 continue;
             }
             self.refuse_stepped_over(&mut waiting);
-            let (waiting, overtaken) = self.part_overtaken(&changed, waiting);
-            let (waiting, mut suspects) = self.part_suspects(&mut recent_puts, waiting);
-            suspects.extend(overtaken);
+            let (waiting, mut suspects) = self.part_overtaken(&changed, waiting);
+            let (waiting, left_out) = self.part_by_checks(&winners, waiting);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
@@ -213,7 +215,9 @@ impl Driver {
                         changed
                             .note_commit(commit, landed.clone().flat_map(|(it, _)| it.changes()).collect());
                     }
-                    recent_puts.note_commit(commit, landed.flat_map(|(waiting, _)| &waiting.arrivals));
+                    let writes = landed.filter_map(|(it, _)| Some((it.write()?, &it.puts[..])));
+                    winners.note_commit(commit, writes, &|stamp| self.lifted(stamp));
+                    suspects.extend(left_out.into_iter().map(|it| self.with_findings(&winners, it)));
                     let mut answers = Vec::from_iter(waiting.into_iter().zip(ticked.outcomes));
                     answers.extend(self.turn_away(suspects));
                     self.acknowledge(position, answers);
@@ -221,9 +225,9 @@ impl Driver {
                 // A deposed leader's entry may still be committed by a voter that has it.
                 Err(_) => {
                     counted = None;
-                    recent_puts.note_unknown_outcome();
+                    winners.note_unknown_outcome();
                     changed = ChangedFilings::default();
-                    refuse(waiting, &lost_majority(self.index));
+                    refuse(waiting.into_iter().chain(left_out), &lost_majority(self.index));
                     refuse(suspects.into_iter().map(|(waiting, _)| waiting), &lost_majority(self.index));
                 }
             }
@@ -253,7 +257,7 @@ impl Driver {
 
     /// Takes out the orders whose seals rest on a look that no longer holds.
     fn part_overtaken(&self, changed: &ChangedFilings, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
-        let lifted = |stamp| self.group.read(|state| state.highest_lifted(stamp));
+        let lifted = |stamp| self.lifted(stamp);
         let rejection = |waiting: &Waiting| {
             let look = waiting.look.as_ref()?;
             let (through, are_unswept) = self.group.read(|state| {
@@ -276,18 +280,27 @@ impl Driver {
         (clear, overtaken)
     }
 
-    /// Takes out the orders whose puts may have rivals.
-    fn part_suspects(&self, recent: &mut RecentPuts, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
+    fn lifted(&self, stamp: PutStamp) -> PutStamp {
+        self.group.read(|state| state.highest_lifted(stamp))
+    }
+
+    /// Takes out the orders whose puts meet others that their gateways have not allowed for.
+    fn part_by_checks(&self, winners: &Winners, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Waiting>) {
         let undecided = self.group.read(|state| {
             Vec::from_iter(
-                all.iter().map(|it| if state.has_decided(&it.order) { &[] } else { &it.arrivals[..] }),
+                all.iter().map(|it| if state.has_decided(&it.order) { &[] } else { &it.checks[..] }),
             )
         });
-        let places = recent.suspects(&undecided);
-        let (clear, suspects): (Vec<_>, _) =
-            all.into_iter().zip(places).partition(|(_, places)| places.is_empty());
-        let suspects = suspects.into_iter().map(|(it, places)| (it, Rejection::MayHaveRivals(places)));
-        (clear.into_iter().map(|(waiting, _)| waiting).collect(), suspects.collect())
+        let mut admitted = winners.admit(&undecided, &|stamp| self.lifted(stamp)).into_iter();
+        all.into_iter().partition(|_| admitted.next() == Some(true))
+    }
+
+    /// Call it once the tick that left the order out is committed, so that the findings cover that too.
+    fn with_findings(&self, winners: &Winners, waiting: Waiting) -> Suspect {
+        let findings =
+            waiting.checks.iter().map(|check| winners.findings(check, &|stamp| self.lifted(stamp)));
+        let rejection = Rejection::MetOtherPuts(findings.collect());
+        (waiting, rejection)
     }
 
     /// The outcomes of the suspects, once the tick that they were left out of is committed.

@@ -188,6 +188,7 @@ impl State {
                 ..CommitStamp::default()
             },
             previous_hash: previous.hash,
+            is_of_earlier_release: tick.rules < Rules::Format6,
             ..Record::default()
         };
         let commit = record.stamp.commit;
@@ -199,7 +200,7 @@ impl State {
         if tick.rules < Rules::Format5 {
             self.ranking.last_without_formula = commit;
         }
-        if tick.rules < Rules::Format6 {
+        if record.is_of_earlier_release {
             self.last_fourth_commit = commit;
         }
         self.clocks.note_tick(previous.time, record.stamp.time, since.is_some(), tick.readings);
@@ -231,7 +232,7 @@ impl State {
         }
         record.stamp.source_time = self.writers.values().copied().chain(doubted_from).min();
         self.clocks.note_commit(&record.stamp, &self.writers, doubted_from);
-        if let Some(claimed) = record.stamp.source_time {
+        if let Some(claimed) = record.stamp.source_time.filter(|_| tick.rules < Rules::Format6) {
             let source_time = claimed.minus_millis(self.clocks.allowances.lead_ms(commit));
             self.provenance.door.note_source_time(source_time, &record.stamp);
         }
@@ -312,7 +313,7 @@ impl State {
             Action::RemoveWriter(name) => {
                 self.clocks.remove_writer(name);
                 let is_found = StandIn::named(name)
-                    .is_some_and(|it| self.provenance.end(&it, index, &record.stamp))
+                    .is_some_and(|it| self.provenance.end(rules, &it, index, &record.stamp))
                     || self.writers.remove(name).is_some();
                 if is_found { Ok(()) } else { Err(Rejection::NotFound) }
             }
@@ -412,6 +413,14 @@ impl State {
                 self.provenance.door.catching_up_to = Some(record.stamp.time);
                 Ok(())
             }
+            Action::BeginRefill => {
+                self.provenance.door.refilled_since = Some(record.stamp.time);
+                Ok(())
+            }
+            Action::EndRefill(through) => {
+                self.provenance.door.refilled_since.take_if(|since| *since <= *through);
+                Ok(())
+            }
             Action::NoteLoss(of, seen) => {
                 self.recoveries.note_loss(*of, *seen);
                 Ok(())
@@ -422,7 +431,7 @@ impl State {
             }
             Action::Open(through) => {
                 self.provenance.door.open(*through, &record.stamp);
-                self.provenance.loss.open(*through, rules < Rules::Format6 || self.writers.is_empty());
+                self.provenance.loss.open(*through, rules < Rules::Format6);
                 Ok(())
             }
             Action::ConfirmRules(through) => {
@@ -459,10 +468,11 @@ impl State {
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
     ) -> Result<(), Rejection> {
-        self.check_screening(write)?;
+        self.check_screening(rules, write)?;
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
-        if self.writers.len() + self.provenance.stand_ins().count() + newcomers.len() > MAX_WRITERS {
+        let stand_ins = if rules < Rules::Format6 { self.provenance.stand_ins().count() } else { 0 };
+        if self.writers.len() + stand_ins + newcomers.len() > MAX_WRITERS {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {
@@ -478,6 +488,7 @@ impl State {
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
         record.veils.extend_from_slice(&write.screening.veils);
+        record.facts.extend_from_slice(&write.screening.facts);
         Ok(())
     }
 
@@ -568,12 +579,10 @@ impl State {
             skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
             closure: self.provenance.closure(),
-            is_catching_up: self.provenance.door.catching_up_to.is_some(),
             whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
             rules_in_doubt: self.provenance.loss.rules_in_doubt(&self.seal_orders),
             restored_at: self.provenance.door.restored_at,
             refilled_since: self.provenance.door.refilled_since,
-            is_refill_unconfirmed: self.provenance.restored.awaited.is_some(),
             ranking: self.ranking.clone(),
             era: 0,
         }

@@ -154,12 +154,8 @@ impl Keeper {
         self.strangers.note_seeker(&heartbeat, &self.client.identity().address);
         self.check_leading()?;
         let era = self.group.era();
-        self.strangers.check(
-            &heartbeat,
-            &self.client.identity().address,
-            era,
-            &self.group.status().borrow().voters,
-        )?;
+        let (me, voters) = (&self.client.identity().address, self.group.status().borrow().voters.clone());
+        self.strangers.check(&heartbeat, me, era, &voters, || self.unaccounted())?;
         let (version, started_by) = self.read(|history| {
             (history.version, plan::started_by(&heartbeat, &history.roster, history.version))
         })?;
@@ -180,6 +176,12 @@ impl Keeper {
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
         term.seen.hear(heartbeat, started_by);
         Ok(HeartbeatReply { version, era, trim_point: term.trim_point })
+    }
+
+    /// The log nodes that a forced recovery left out, and that are not following this log.
+    fn unaccounted(&self) -> Vec<Address> {
+        let left_out = self.read(|history| history.left_out.clone()).unwrap_or_default();
+        left_out.difference(&self.callers().following).cloned().collect()
     }
 
     fn note_commits(&self, seen: Commits) {

@@ -7,6 +7,9 @@
 //! A *stranger* is a node that knows of fewer recoveries than this log has had, and had none of its voters for a voter. So
 //! is one that has seen later voters than this log has. Its heartbeats are refused until it is *adopted*, which the command
 //! that forces the recovery does for those that are calling.
+//!
+//! A gateway confirms writes, so one that starts is a stranger to a recovery that it missed whatever its voters were, for as
+//! long as the replaced log may still run on a log node that the recovery left out.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +17,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_wire::{Address, Refusal, map::Heartbeat};
+use tidemark_wire::{
+    Address, Refusal,
+    map::{Heartbeat, Role},
+};
 use tokio::time::Instant;
 
 /// Several elections. After that a node asks the spares too, since a forced recovery may have made them the voters.
@@ -48,12 +54,14 @@ impl Strangers {
     }
 
     /// Refuses the sender if it is a stranger to the log of this era and these voters, which `me` leads, and has not been adopted.
+    /// The log that this one replaced may still run on the `unaccounted` nodes.
     pub fn check(
         &self,
         heartbeat: &Heartbeat,
         me: &Address,
         era: u64,
         voters: &BTreeSet<Address>,
+        unaccounted: impl FnOnce() -> Vec<Address>,
     ) -> Result<(), Refusal> {
         let Heartbeat { identity, allegiance, .. } = heartbeat;
         let is_own = |node: &Address| voters.contains(node) || self.former_addresses.contains(node);
@@ -61,7 +69,10 @@ impl Strangers {
             || allegiance.voters.is_empty()
             || allegiance.voters.iter().any(is_own)
             || voters.contains(&identity.address);
-        let may_follow = (is_familiar && !allegiance.doubted.contains(me))
+        let is_new_gateway =
+            identity.role == Role::Gateway && heartbeat.map_version == 0 && allegiance.era < era;
+        let rivals = if is_new_gateway { unaccounted() } else { Vec::new() };
+        let may_follow = (is_familiar && rivals.is_empty() && !allegiance.doubted.contains(me))
             || self
                 .adopted
                 .lock()
@@ -70,10 +81,19 @@ impl Strangers {
         if may_follow {
             return Ok(());
         }
+        let reason = match rivals.is_empty() {
+            true => REASON.into(),
+            false => format!(
+                "this log was forced without the log nodes {}, where the earlier log may still run. If they are lost for \
+                 good, run `tidemark admin forget` for each, or `tidemark admin adopt` for this gateway alone. If not, stop \
+                 this log's nodes and empty their folders",
+                rivals.join(", ")
+            ),
+        };
         if self.refused.lock().insert(identity.address.clone(), Instant::now()).is_none() {
-            tracing::warn!(node = %identity.address, "turning a node away: {REASON}");
+            tracing::warn!(node = %identity.address, "turning a node away: {reason}");
         }
-        Err(Refusal::NotReady(REASON.into()))
+        Err(Refusal::NotReady(reason))
     }
 
     /// A caller that has this node for no voter has lost its own. If a recovery is forced here, it is a stranger at once, or

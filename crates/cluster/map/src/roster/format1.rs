@@ -88,6 +88,7 @@ impl From<History> for super::History {
             changes_from,
             checksum,
             ring: Default::default(),
+            left_out: Default::default(),
         }
     }
 }

@@ -48,6 +48,10 @@ fn text_bytes(changes: &Changes) -> usize {
     changes.puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content)).sum()
 }
 
+fn batch_bytes(step: &Step) -> u64 {
+    step.iter().map(|(record, _)| record.batch_bytes()).sum()
+}
+
 /// Cuts a step between its commits, and gives each part's size. A commit that resplits rows begins a part.
 fn cut(store: &Store, step: Step) -> Vec<(Step, usize)> {
     let mut parts: Vec<(Step, usize)> = Vec::new();
@@ -88,15 +92,9 @@ impl Applier<'_> {
                     1 + rest[1..].iter().take_while(|(_, changes)| changes.directives.is_empty()).count();
                 let step = Vec::from_iter(rest.drain(..length));
                 self.until_there_is_room().await;
-                let bytes: u64 = step.iter().map(|(record, _)| record.batch_bytes()).sum();
+                let bytes = batch_bytes(&step);
                 self.run(self.lane_for(&step).await, move |store| store.apply(index, &step)).await;
-                if index == Index::Dense {
-                    // A replica that rejoins applies steps which it has not counted. It is opened anew before it follows.
-                    self.replica.update(|state| {
-                        state.waiting_dense_bytes = state.waiting_dense_bytes.saturating_sub(bytes)
-                    });
-                }
-                self.note_applied();
+                self.note_applied(bytes);
             }
         }
     }
@@ -118,9 +116,13 @@ impl Applier<'_> {
         }
     }
 
-    fn note_applied(&self) {
+    fn note_applied(&self, batch_bytes: u64) {
         let Self { replica, index, .. } = *self;
-        replica.update(|state| state.applied[index] = replica.store.applied()[index]);
+        replica.update(|state| {
+            state.applied[index] = replica.store.applied()[index];
+            // A replica that rejoins applies steps which it has not counted. It is opened anew before it follows.
+            state.waiting_bytes[index] = state.waiting_bytes[index].saturating_sub(batch_bytes);
+        });
     }
 
     /// Beside applying, not between its steps: a replica that stalls for a merge falls out of the rotation.
@@ -156,6 +158,7 @@ impl Applier<'_> {
                     .await
                     .expect("it is never closed");
                 self.until_there_is_room().await;
+                let place = (place, batch_bytes(&step));
                 Ok((self.run(OWN_LANE, |store| store.decide_keyword(step)).await?, place))
             };
             let decided =
@@ -171,9 +174,9 @@ impl Applier<'_> {
             Ok(())
         };
         let publish = async {
-            while let Some((step, _place)) = to_publish.recv().await {
+            while let Some((step, (_place, bytes))) = to_publish.recv().await {
                 self.run(OWN_LANE, |store| store.publish_keyword(step)).await?;
-                self.note_applied();
+                self.note_applied(bytes);
             }
             Ok(())
         };

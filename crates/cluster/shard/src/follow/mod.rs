@@ -107,9 +107,7 @@ impl Follower<'_> {
                 last = record.stamp;
                 replica.update(|state| {
                     state.sealed[index] = last.commit;
-                    if index == Index::Dense {
-                        state.waiting_dense_bytes += record.batch_bytes();
-                    }
+                    state.waiting_bytes[index] += record.batch_bytes();
                 });
                 replica.relays[index].add_record(&record);
                 let _ = sealed.send((record, Instant::now() + self.shard.config.apply_delay[index]));
@@ -121,7 +119,7 @@ impl Follower<'_> {
     /// the result, so it takes the one lane on which a shard has no queue.
     async fn note_seals(&self, record: &Arc<Record>) {
         let index = self.index;
-        if record.veils.is_empty() {
+        if record.veils.is_empty() && record.facts.is_empty() {
             return self.replica.store.seal(index, record);
         }
         let store = self.replica.store.clone();

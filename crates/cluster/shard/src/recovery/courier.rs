@@ -1,12 +1,15 @@
 //! Writes again what the log has lost and a partition lacks. That is safe at any time, and any number of times:
 //!
-//! - Each delete and veil was once committed, and neither is ever withdrawn.
+//! - Each delete, veil, doubt and settlement was once committed, and none is ever withdrawn.
 //! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that. A stamp
 //!   that a lost history took above the log's numbers is first brought under a [`Ceiling`].
 //! - A put is left out if it has been sealed since, by id or by filter. One that a filter covers leaves a veil.
 //! - So is a put that a veil hides, if an erasure has gone by since.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tidemark_core::{
     Commit, CommitStamp, DocKey, Index, Partition, PutStamp, PutVersion, Veil, View,
@@ -115,6 +118,11 @@ impl<'a> Courier<'a> {
                 veils.iter_mut().for_each(|veil| veil.version.stamp = ceiling.of_veil(veil.version.stamp));
                 self.send_seals(parcel.index, &[], &veils).await
             }
+            Contents::Facts(facts) => {
+                let submission = Submission { facts: facts.clone(), ..Submission::default() };
+                self.log.submit(parcel.index, submission, Instant::now() + CALL_TIME).await?;
+                Ok(())
+            }
             Contents::Puts(puts) => {
                 let ceiling = self.ceiling(parcel).await?;
                 let lowered = |put: &Put| Put { stamp: ceiling.of_put(put.stamp), ..put.clone() };
@@ -175,7 +183,8 @@ impl<'a> Courier<'a> {
             }
         }
         if index == Index::Keyword {
-            covered.extend(self.screen(&mut submission, last_keyword_commit).await?);
+            let standings = puts.iter().map(|put| put.key).zip(standings).collect();
+            covered.extend(self.screen(&mut submission, &standings, last_keyword_commit).await?);
         }
         if !submission.puts.is_empty() || !submission.veils.is_empty() {
             let puts = submission.puts.len();
@@ -196,7 +205,12 @@ impl<'a> Courier<'a> {
     }
 
     /// Takes out the puts that a seal by filter would have found if they had not been lost, and returns their keys.
-    async fn screen(&self, submission: &mut Submission, last: CommitStamp) -> Result<Vec<DocKey>, Obstacle> {
+    async fn screen(
+        &self,
+        submission: &mut Submission,
+        standings: &BTreeMap<DocKey, Standing>,
+        last: CommitStamp,
+    ) -> Result<Vec<DocKey>, Obstacle> {
         let orders = self.log.seal_orders(Instant::now() + CALL_TIME).await?;
         let terms = &self.log.pass_barrier(Instant::now() + CALL_TIME).await?.terms;
         let is_ruled = |put: &Put| !orders.standing.matching(fields(put)).is_empty();
@@ -207,7 +221,13 @@ impl<'a> Courier<'a> {
         submission.screened = Some(orders.standing.version);
         let covered = submission.puts.extract_if(.., |put| {
             let row = Row { key: put.key, version: put.version(), fields: fields(put) };
-            let verdict = orders.judge(&row, Source::Handover { last });
+            let (source, now) = (Source::Handover { last }, &standings[&put.key]);
+            if orders.leave_to_admin(&row, source, &now.doubts, &now.settled, || {
+                tidemark_keyword::digest_of(&put.content).ok()
+            }) {
+                return false;
+            }
+            let verdict = orders.judge(&row, source);
             submission.veils.extend(verdict.veils);
             !verdict.admits
         });

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tidemark_core::{
-    DocKey, Index, PerIndex, PutVersion, Veil, View,
+    DocKey, FilingFact, Index, PerIndex, PutVersion, Veil, View,
     limits::MAX_BATCH_OPS,
     record::{Delete, Put},
 };
@@ -34,7 +34,7 @@ const KEPT_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A log may refuse deletes until it is trimmed, which waits for this replica.
 const UNSAVED_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Hands over the deletes and veils that a replica has noted ahead of applying, which closing its store would forget.
+/// Hands over the seals and doubts that a replica has noted ahead of applying, which closing its store would forget.
 pub(super) async fn unsaved_seals(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
     let handover = Handover::new(shard, replica, WithoutPeer::Wait);
     let send = async {
@@ -46,8 +46,11 @@ pub(super) async fn unsaved_seals(shard: &Shard, replica: &Replica) -> Result<()
                 }
             }
         }
-        for part in handover.on_store(|store| store.unsaved_veils()).await.chunks(MAX_BATCH_OPS) {
-            let parcel = handover.parcel(Index::Keyword, Contents::Veils(part.into()));
+        let (veils, facts) = handover.on_store(|store| (store.unsaved_veils(), store.unsaved_doubts())).await;
+        let veils = Vec::from_iter(veils.chunks(MAX_BATCH_OPS).map(|part| Contents::Veils(part.into())));
+        let facts = Vec::from_iter(facts.chunks(MAX_BATCH_OPS).map(|part| Contents::Facts(part.into())));
+        for contents in veils.into_iter().chain(facts) {
+            let parcel = handover.parcel(Index::Keyword, contents);
             while let Err(obstacle) = handover.courier.deliver(&parcel, &mut BTreeSet::new()).await {
                 handover.wait_out(obstacle).await?;
             }
@@ -145,6 +148,7 @@ fn explain(shard: &Shard, obstacle: &Obstacle) {
 struct Lacked {
     deletes: Vec<Delete>,
     veils: Vec<Veil>,
+    facts: Vec<FilingFact>,
     puts: Vec<DocKey>,
 }
 
@@ -173,7 +177,7 @@ impl<'a> Handover<'a> {
         }
     }
 
-    /// Sends the deletes and veils that the peer lacks, and returns the keys of the puts that it lacks, in order.
+    /// Sends the seals and doubts that the peer lacks, and returns the keys of the puts that it lacks, in order.
     async fn compare(&mut self, index: Index) -> Result<Vec<DocKey>, Ended> {
         let (at, mut after, mut lacked) = (self.replica.store.applied()[index], None, Vec::new());
         loop {
@@ -182,13 +186,17 @@ impl<'a> Handover<'a> {
             let page = self.insist(|| async { Ok(self.on_store(list).await?) }).await?;
             let Some(last) = page.last() else { return Ok(lacked) };
             for part in page.chunks(MAX_BATCH_OPS) {
-                let Lacked { deletes, veils, puts } = self.insist(|| self.compare_part(index, part)).await?;
+                let Lacked { deletes, veils, facts, puts } =
+                    self.insist(|| self.compare_part(index, part)).await?;
                 lacked.extend(puts);
                 if !deletes.is_empty() {
                     self.send(index, Contents::Deletes(deletes)).await?;
                 }
                 if !veils.is_empty() {
                     self.send(index, Contents::Veils(veils)).await?;
+                }
+                if !facts.is_empty() {
+                    self.send(index, Contents::Facts(facts)).await?;
                 }
             }
             after = Some(last.key);
@@ -206,6 +214,11 @@ impl<'a> Handover<'a> {
                 veil.version.revision > peers.sealed && !peers.veils.iter().any(|it| it.includes(veil))
             };
             lacked.veils.extend(stocked.veils.iter().filter(is_new).cloned());
+            let doubts = stocked.doubts.iter().filter(|it| !peers.doubts.contains(it));
+            let settled = stocked.settled.iter().filter(|it| !peers.settled.contains(it));
+            lacked
+                .facts
+                .extend(doubts.cloned().map(FilingFact::from).chain(settled.copied().map(FilingFact::from)));
             if index == Index::Keyword && own.is_veiled {
                 continue;
             }

@@ -8,7 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Index, Partition, PutStamp, Veil,
+    Commit, CommitStamp, FilingFact, Index, Partition, PutStamp, Veil,
     record::{Delete, Put, UnstampedPut},
 };
 use tidemark_env::{
@@ -17,7 +17,8 @@ use tidemark_env::{
 };
 
 const FOLDER: &str = "handover";
-const VERSION: u32 = 3;
+/// The third differs only in having no facts.
+const VERSION: u32 = 4;
 /// It lacks [`Parcel::last_commit`], as does the first.
 const UNDATED_VERSION: u32 = 2;
 /// Its puts have no stamps.
@@ -40,6 +41,7 @@ pub(super) enum Contents<P = Put> {
     Deletes(Vec<Delete>),
     Puts(Vec<P>),
     Veils(Vec<Veil>),
+    Facts(Vec<FilingFact>),
 }
 
 /// The first format has the lost commit of each put in place of a stamp.
@@ -50,6 +52,7 @@ impl Parcel<(UnstampedPut, Commit), ()> {
         let contents = match contents {
             Contents::Deletes(deletes) => Contents::Deletes(deletes),
             Contents::Veils(veils) => Contents::Veils(veils),
+            Contents::Facts(facts) => Contents::Facts(facts),
             Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
         };
         Parcel { partition, index, last_keyword_commit, contents, last_commit }
@@ -70,6 +73,8 @@ impl Parcel {
         let (turn, first) = match &self.contents {
             Contents::Deletes(deletes) => ("0", deletes[0].key),
             Contents::Veils(veils) => ("0-veils", veils[0].key),
+            // A settlement must follow the delete or veil that came with it.
+            Contents::Facts(facts) => ("0-withheld", facts[0].key()),
             Contents::Puts(puts) if self.index == Index::Keyword => ("1", puts[0].key),
             Contents::Puts(puts) => ("2", puts[0].key),
         };
@@ -139,6 +144,8 @@ mod tests {
         let old = Parcel::load(&disk, "old").unwrap().unwrap();
         assert!(matches!(&old.contents, Contents::Deletes(read) if *read == deletes));
         let new = Parcel { last_commit: Commit(40), ..old };
+        state_file::save(&disk, "handover/third", 3, &new).unwrap();
+        assert_eq!(Parcel::load(&disk, "third").unwrap().unwrap().last_commit, Commit(40));
         new.save(&disk).unwrap();
         assert_eq!(Parcel::load(&disk, &new.name()).unwrap().unwrap().last_commit, Commit(40));
     }

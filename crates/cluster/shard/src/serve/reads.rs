@@ -7,9 +7,9 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps,
-    GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListGroups, LookUp, Missing, Prepare, Read,
-    ReadError, ReadPassages,
+    AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetDueMarks,
+    GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups, ListRows,
+    ListSpared, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -60,6 +60,16 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         |call| call.view,
         |call, job| job.read(|store| store.try_standings(call, job.stop)),
     );
+    routes.add::<GetDueMarks>(
+        Lookup,
+        |call| call.view,
+        |call, job| job.read(|store| store.due_marks(call, job.stop)),
+    );
+    routes.add::<ListSpared>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.spared(call, job.stop)),
+    );
     routes.add::<Missing>(
         Search,
         |call| call.view,
@@ -71,6 +81,16 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         |call, job| job.read(|store| store.lacked_deletes(call, job.stop)),
     );
     routes.add::<List>(Search, |call| call.view, |call, job| job.read(|store| store.list(call, job.stop)));
+    routes.add::<ListRows>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.list_rows(call, job.stop)),
+    );
+    routes.add::<ListDoubts>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.list_doubts(call, job.stop)),
+    );
     routes.add::<Count>(
         Search,
         |call| call.selection.view,

@@ -1,7 +1,7 @@
 //! The gaps' one duty, tried on every view of many short histories of a single document.
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{CommitStamp, DocKey, MatchedValues, Veil, record::Delete};
+use tidemark_core::{CommitStamp, DocKey, MarkKind, MatchedValues, VectorMark, Veil, record::Delete};
 
 use super::*;
 use crate::{
@@ -35,8 +35,18 @@ fn judge(documents: &Documents, ordinal: Ordinal, new: Option<(Commit, Veil)>) {
     }
 }
 
+/// Seals the vectors from before some commits, which the replica may have yet to apply.
+fn mark(documents: &Documents, ordinal: Ordinal, commit: Commit, random: &mut StdRng) {
+    let mut document = documents.table.lock(ordinal);
+    let (key, before) = (document.key, OpenGaps::of(&document));
+    let at = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
+    if document.add_mark(commit, &VectorMark { key, kind: MarkKind::Replaced, at }) {
+        documents.gaps.after_veiled_change(ordinal, &document, &before, Change::Seal(Index::Keyword, commit));
+    }
+}
+
 /// Seals run ahead of applies, and commits often share a time.
-fn random_history(random: &mut StdRng, with_veils: bool) -> (Documents, Ordinal) {
+fn random_history(random: &mut StdRng, with_veils: bool, with_marks: bool) -> (Documents, Ordinal) {
     let (documents, key) = (Documents::default(), DocKey::default());
     let ordinal = documents.table.find_or_add(Document::new(key));
     let (mut sealed, mut applied) = (Commits::default(), PerIndex::<CommitStamp>::default());
@@ -58,6 +68,9 @@ fn random_history(random: &mut StdRng, with_veils: bool) -> (Documents, Ordinal)
             } else if random.random_bool(0.25) {
                 let revision = Revision(revision(sealed[index], random).0.saturating_sub(1).max(1));
                 documents.delete(index, sealed[index], &[Delete { key, revision }]);
+            }
+            if with_marks && index == Index::Keyword && random.random() {
+                mark(&documents, ordinal, sealed[index], random);
             }
         } else if applied[index].commit < sealed[index] {
             let stamp = &mut applied[index];
@@ -89,19 +102,24 @@ fn all_views() -> impl Iterator<Item = View> {
 
 #[test]
 fn every_view_that_lacks_a_document_gets_a_lead_to_it() {
-    check_leads(false);
+    check_leads(false, false);
 }
 
 #[test]
 fn every_view_that_lacks_a_document_with_veils_gets_a_lead_to_it() {
-    check_leads(true);
+    check_leads(true, false);
 }
 
-fn check_leads(with_veils: bool) {
+#[test]
+fn every_view_that_lacks_a_document_with_vector_marks_gets_a_lead_to_it() {
+    check_leads(true, true);
+}
+
+fn check_leads(with_veils: bool, with_marks: bool) {
     let seeds = std::env::var("STORE_SEEDS")
         .map_or(if with_veils { 200 } else { 600 }, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
-        let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed), with_veils);
+        let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed), with_veils, with_marks);
         let (document, restored) = (documents.table.lock(ordinal), Gaps::default());
         restored.restore(ordinal, &document, &Default::default());
         for (view, index) in all_views().flat_map(|view| Index::ALL.map(|index| (view, index))) {

@@ -4,6 +4,8 @@
 //! also hide vectors or bring them back. So after each event, these rules go through every time since which a view that
 //! includes the event may newly find the document missing. Each gets an open gap if it is real now, and otherwise closed ones.
 //! Views without the event keep the leads that they had.
+//!
+//! Doubts play no part here. They make no document missing, so they only leave surplus leads.
 
 use itertools::Itertools;
 use smallvec::{SmallVec, smallvec};
@@ -16,7 +18,7 @@ use crate::table::{Document, Ordinal, Version};
 #[derive(Clone, Copy)]
 pub enum Change {
     Put(Index, Commit),
-    /// A delete, a removal, or a veil in the keyword index.
+    /// A delete, a removal, or a veil or a mark in the keyword index.
     Seal(Index, Commit),
 }
 
@@ -31,7 +33,7 @@ impl OpenGaps {
     pub(super) fn of_veiled(document: &Document) -> Self {
         let all = Commits::from_fn(|_| Commit::NEVER);
         let now = View { at: all, seals: all };
-        let unsealed = document.unsealed(&now);
+        let unsealed = document.kept(&now);
         let since = document.awaiting_others(&now).map(|own| own.map(|(version, cut)| version.since(cut)));
         Self(unsealed.map(|own| if own.is_none() { since } else { PerIndex::default() }))
     }
@@ -126,12 +128,13 @@ fn closing_events(
     version: &Version,
 ) -> SmallVec<[Event; 6]> {
     let is_text = holder == Index::Keyword;
-    // Beside an unsealed text, only a delete can seal a vector.
+    // Beside an unsealed text, only a delete or a mark can seal a vector.
     let veiled = if is_text { Revision(0) } else { document.veiled_through(Commit::NEVER).vectors };
     // And whatever seals a revision as high as the holder's leaves the holder nothing to wait with.
     let enough = document.all_sealed().max(veiled).min(Revision(version.revision().0 - 1));
     let removed = document.removals(lacking).last().map_or(Commit::ZERO, |it| it.commit);
-    if let Some(arrived) = document.versions_above(lacking, enough).find(|it| it.born() >= removed) {
+    let unsealed_from = removed.max(document.sealed_before(lacking, Commit::NEVER));
+    if let Some(arrived) = document.versions_above(lacking, enough).find(|it| it.born() >= unsealed_from) {
         return smallvec![Event::put(lacking, arrived.born())];
     }
     let veils = document.veils(Commit::NEVER);
@@ -147,7 +150,11 @@ fn last_events(document: &Document) -> SmallVec<[Event; 6]> {
     let mut events = SmallVec::new();
     for index in Index::ALL {
         let deleted = document.tombstone_at(index, Commit::NEVER).map(|tombstone| tombstone.commit.get());
-        let veiled = veils.last().filter(|_| index == Index::Keyword).map(|noted| noted.commit);
+        let veiled = veils
+            .last()
+            .map(|noted| noted.commit)
+            .max(document.vectors_sealed_at())
+            .filter(|_| index == Index::Keyword);
         events.extend(deleted.max(veiled).map(|commit| Event::delete(index, commit)));
         // A view includes a removal as it does a put: by the commit that it pins.
         let removed = document.removals(index).last().map(|it| it.commit);

@@ -26,7 +26,7 @@ use crate::{
     assignments::Assignments,
     documents::own_deletes,
     formats::IndexFormat,
-    segment::{self, NewRow, NewSeals, Segment, Span},
+    segment::{self, Drafts, NewRow, NewSeals, Segment, Span, Written},
     table::{Contender, Joining, Ordinal, Version},
     tombstones::{DeletedRevision, StoredTombstone},
 };
@@ -46,8 +46,9 @@ struct Winner {
     ordinal: Ordinal,
     version: Version,
     written: Commit,
-    /// The birth of the row that it replaces, if a writer has put that row's revision again.
-    repeats: Option<Commit>,
+    /// The birth and stamp of the row that it replaces, if that has the same revision. A vector that the store moves has none.
+    repeats: Option<(Commit, PutStamp)>,
+    is_move: bool,
     /// Its place among its commit's puts.
     put: usize,
 }
@@ -56,6 +57,8 @@ struct Winner {
 pub struct Outcome {
     pub span: Span,
     winners: Vec<Winner>,
+    /// By a keyword winner's place, the places of its commit's puts of the same revision that lost to it.
+    beaten: HashMap<usize, Vec<usize>>,
     pub(super) seals: NewSeals,
     /// Each version that ends, by its birth; and for each, the commit that ends it.
     pub ended: Vec<(Ordinal, Commit)>,
@@ -77,37 +80,59 @@ impl Outcome {
 
     /// Whether a revision is put again whose row is in an earlier run, after the `published` commit.
     pub fn repeats_a_row_after(&self, published: Commit) -> bool {
-        self.winners.iter().filter_map(|it| it.repeats).any(|born| published < born && born < self.span.first)
+        self.winners
+            .iter()
+            .filter_map(|it| it.repeats)
+            .any(|(born, _)| published < born && born < self.span.first)
     }
 
     fn put_of<'a>(&self, winner: &Winner, steps: &[Step<'a>]) -> &'a Put {
         &steps[self.place_of(winner.version.born())].puts[winner.put]
     }
 
-    /// For each winner, the commit since which the index has held its revision with its content.
-    fn written<F: IndexFormat>(&self, steps: &[Step<'_>], published: &[Arc<Segment<F>>]) -> Vec<Commit> {
-        let mut written = Vec::from_iter(self.winners.iter().map(|winner| winner.written));
-        if self.winners.iter().all(|winner| winner.repeats.is_none()) {
-            return written;
-        }
+    /// Each winner's row, with what it takes over from the row of its revision that it replaces.
+    fn rows<'a, F: IndexFormat>(
+        &'a self,
+        steps: &[Step<'a>],
+        published: &[Arc<Segment<F>>],
+    ) -> Vec<NewRow<'a>> {
+        let has_repeats = self.winners.iter().any(|winner| winner.repeats.is_some());
+        let mut rows = Vec::<NewRow>::with_capacity(self.winners.len());
         let mut latest = HashMap::default();
         for (place, winner) in self.winners.iter().enumerate() {
-            let in_this_run = latest.insert(winner.ordinal.0, place);
-            let Some(born) = winner.repeats else { continue };
-            let held = match in_this_run {
-                Some(held) => Some((self.put_of(&self.winners[held], steps).content.clone(), written[held])),
-                None => segment::locate_all(published, &[(winner.ordinal, born)])[0].map(|found| {
-                    let segment = &published[found.segment];
-                    (segment.format.encode(found.row), segment.written(found.row))
-                }),
+            let mut row = NewRow {
+                ordinal: winner.ordinal,
+                version: &winner.version,
+                written: Written { commit: winner.written, stamp_rise: 0 },
+                drafts: if F::INDEX == Index::Keyword { Drafts::NONE } else { Drafts::default() },
+                put: self.put_of(winner, steps),
             };
-            if let Some((content, since)) = held
-                && F::is_same(&content, &self.put_of(winner, steps).content)
-            {
-                written[place] = since;
+            let in_this_run = has_repeats.then(|| latest.insert(winner.ordinal.0, place)).flatten();
+            let held = winner.repeats.and_then(|(born, _)| match in_this_run.map(|held| &rows[held]) {
+                Some(held) => Some((held.put.content.clone(), held.written, held.drafts.clone())),
+                None => segment::locate_all(published, &[(winner.ordinal, born)])[0].map(|found| {
+                    let (segment, row) = (&published[found.segment], found.row);
+                    (segment.format.encode(row), segment.first_put(row), segment.catalog.drafts.get(row))
+                }),
+            });
+            if let Some(((content, written, drafts), (_, stamp))) = held.zip(winner.repeats) {
+                let record = steps[self.place_of(winner.version.born())].record;
+                row.drafts = drafts;
+                if !winner.is_move && !F::is_same(&content, &row.put.content) {
+                    row.drafts.add(&content);
+                } else if winner.is_move || !record.is_of_earlier_release {
+                    row.written = written;
+                    if F::INDEX == Index::Keyword {
+                        row.written.stamp_rise += row.put.stamp.0.saturating_sub(stamp.0);
+                    }
+                }
             }
+            for &put in self.beaten.get(&place).into_iter().flatten() {
+                row.drafts.add(&steps[self.place_of(winner.version.born())].puts[put].content);
+            }
+            rows.push(row);
         }
-        written
+        rows
     }
 
     /// Nothing, if the commits change nothing. If `published` lacks a [repeated row](Self::repeats_a_row_after), the
@@ -120,13 +145,7 @@ impl Outcome {
         if self.winners.is_empty() && self.seals.is_empty() {
             return None;
         }
-        let rows = self.winners.iter().zip(self.written(steps, published)).map(|(winner, written)| NewRow {
-            ordinal: winner.ordinal,
-            version: &winner.version,
-            written,
-            put: self.put_of(winner, steps),
-        });
-        let segment = segment::build(self.span, &Vec::from_iter(rows), &self.seals);
+        let segment = segment::build(self.span, &self.rows(steps, published), &self.seals);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
     }
 }
@@ -143,8 +162,8 @@ impl<F: IndexFormat> IndexStore<F> {
     pub fn decide(&self, steps: &[Step<'_>]) -> Outcome {
         let commit = |place: usize| steps[place].record.stamp.commit;
         let span = Span { first: commit(0), last: commit(steps.len() - 1) };
-        let (winners, seals, ended, ended_by, superseded) = Default::default();
-        let mut outcome = Outcome { span, winners, seals, ended, ended_by, superseded };
+        let (winners, beaten, seals, ended, ended_by, superseded) = Default::default();
+        let mut outcome = Outcome { span, winners, beaten, seals, ended, ended_by, superseded };
         for step @ Step { record, .. } in steps {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
             assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
@@ -152,6 +171,7 @@ impl<F: IndexFormat> IndexStore<F> {
             self.waiver_times.lock().follow(step.directives);
             self.decide_deletes(record, &mut outcome);
             outcome.seals.veils.extend(self.new_veils(record));
+            outcome.seals.facts.extend(self.new_facts(record));
             self.decide_removals(step, &mut outcome);
             self.decide_puts(step, &mut outcome);
         }
@@ -191,7 +211,11 @@ impl<F: IndexFormat> IndexStore<F> {
             (u128::from_be_bytes(put.key.0), Reverse((put.version(), place < moved.len(), place)))
         });
         // A removal can keep out the best put and yet let in one with stamp 0, so that one gets its turn too.
-        best.dedup_by(|(_, put), (_, better)| {
+        let mut beaten = HashMap::<usize, Vec<usize>>::default();
+        best.dedup_by(|(place, put), (betters_place, better)| {
+            if F::INDEX == Index::Keyword && (put.key, put.revision) == (better.key, better.revision) {
+                beaten.entry(*betters_place).or_default().push(*place);
+            }
             put.key == better.key && (put.stamp != PutStamp::ZERO || better.stamp == PutStamp::ZERO)
         });
 
@@ -205,10 +229,19 @@ impl<F: IndexFormat> IndexStore<F> {
                 return;
             };
             let written = moved.get(place).copied().unwrap_or(record.stamp.commit);
-            let repeats =
-                born.replaced.as_ref().filter(|old| !contender.is_move && old.revision() == put.revision);
-            let repeats = repeats.map(Version::born);
-            outcome.winners.push(Winner { ordinal, version: born.version, written, repeats, put: place });
+            let is_move = contender.is_move;
+            let repeats = born.replaced.as_ref().filter(|old| old.revision() == put.revision);
+            let repeats = repeats.filter(|_| !is_move || F::INDEX == Index::Keyword);
+            let repeats = repeats.map(|old| (old.born(), old.put_version().stamp));
+            outcome.beaten.extend(beaten.remove(&place).map(|puts| (outcome.winners.len(), puts)));
+            outcome.winners.push(Winner {
+                ordinal,
+                version: born.version,
+                written,
+                repeats,
+                is_move,
+                put: place,
+            });
             if let Some(replaced) = born.replaced {
                 outcome.end(ordinal, replaced.born(), record.stamp.commit);
             }

@@ -19,6 +19,7 @@ mod compact;
 mod demand;
 mod erase;
 mod export;
+mod facts;
 mod files;
 mod join;
 mod limits;
@@ -203,6 +204,7 @@ impl<F: IndexFormat> IndexStore<F> {
             assert!(record.may_follow(self.sealed()), "{} commits are sealed in order", F::INDEX);
             self.documents.delete(F::INDEX, commit, &own_deletes(record, self.config.shape.slots));
             self.note_veils(&Vec::from_iter(self.own_veils(record)));
+            self.note_facts(self.own_facts(record));
             promised.follow(record);
             self.timeline.write().push(record.stamp);
             self.sealed.store(commit.0, Ordering::Release);

@@ -35,20 +35,25 @@ impl<F: IndexFormat> IndexStore<F> {
             return;
         }
         let segments = Arc::clone(&self.snapshot().segments);
-        let key = |(_, veil): &(Commit, &Veil)| veil.key;
-        let note = |&(commit, veil): &(Commit, &Veil), ordinal| {
+        // A document may get a veil for each of its rows, so one commit's veils judge them together.
+        let mut veils = veils.to_vec();
+        veils.sort_by_key(|&(commit, veil)| (commit, veil.key));
+        let groups = Vec::from_iter(veils.chunk_by(|one, next| (one.0, one.1.key) == (next.0, next.1.key)));
+        let key = |group: &&[(Commit, &Veil)]| group[0].1.key;
+        let note = |group: &&[(Commit, &Veil)], ordinal| {
+            let commit = group[0].0;
+            self.documents.table.unusual.note_veiling(commit);
             let mut document = self.documents.table.lock(ordinal);
             let before = OpenGaps::of(&document);
-            if !document.add_veil(commit, veil) {
-                return;
-            }
+            let added = group.iter().filter(|(_, veil)| document.add_veil(commit, veil));
+            let Some(reach) = added.map(|(_, veil)| veil.version.revision).max() else { return };
             // A store that reopens has its texts before their veils, even the texts that came later.
             let last_text = document.versions_above(Index::Keyword, Revision(0)).map(Version::born).max();
             if let Some(born) = last_text.filter(|&born| born > commit) {
                 self.documents.note_text_under_veil(born);
             }
             let versions = document.versions_above(Index::Keyword, Revision(0));
-            let within_reach = versions.take_while(|version| version.revision() <= veil.version.revision);
+            let within_reach = versions.take_while(|version| version.revision() <= reach);
             let uncovered = within_reach.filter(|version| document.veiled_at(version).is_none());
             for born in Vec::from_iter(uncovered.map(Version::born)) {
                 // A version that has no row is not published yet, or can no longer be read.
@@ -64,7 +69,7 @@ impl<F: IndexFormat> IndexStore<F> {
             );
         };
         // If the fields were damaged, the store is condemned before any view includes these veils.
-        tidemark_segment::checked_apart(|| self.documents.with_entries(veils, key, note));
+        tidemark_segment::checked_apart(|| self.documents.with_entries(&groups, key, note));
     }
 
     /// Judges the rows of a segment that is about to be published.
@@ -95,7 +100,7 @@ impl<F: IndexFormat> IndexStore<F> {
         self.own_veils(record).filter(is_new).map(|(commit, veil)| (commit, veil.clone()))
     }
 
-    /// Notes the veils of the files again. All three indexes must be open, as new entries are made from their tombstones.
+    /// Notes the veils and facts of the files again. All three indexes must be open, as new entries are made from their tombstones.
     pub(super) fn note_saved_veils(&self) -> Result<(), StoreError> {
         let snapshot = self.snapshot.load_full();
         let oldest = snapshot.retention.oldest();
@@ -110,6 +115,9 @@ impl<F: IndexFormat> IndexStore<F> {
             let needed =
                 saved.iter().filter(|(_, veil)| is_needed(veil)).map(|(commit, veil)| (*commit, veil));
             self.note_veils(&Vec::from_iter(needed));
+            let facts =
+                segment.catalog.facts.read().map_err(StoreError::damaged(&files::folder(F::INDEX)))?;
+            self.note_facts(facts.iter().map(|(commit, fact)| (*commit, fact)));
         }
         Ok(())
     }

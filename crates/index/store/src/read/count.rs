@@ -9,8 +9,8 @@ use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{
-    Collapse, Count, Counted, FacetPart, FacetWanted, Group, ListGroups, ListedGroups, PageWanted, ReadError,
-    Selection, SortPlace,
+    Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, ListGroups, ListedGroups, PageWanted,
+    ReadError, Selection, Since, SortPlace,
 };
 use tidemark_segment::Stopped;
 
@@ -35,6 +35,8 @@ pub(super) const ROWS_BETWEEN_CHECKS: usize = 1 << 13;
 
 pub(super) type Part<'a> = (&'a Segment<KeywordFormat>, &'a FixedBitSet);
 type Page<'a> = Vec<(SortKey<'a>, DocKey)>;
+/// As [`Counted::groups`].
+type PageGroups = Vec<Option<(Group, bool)>>;
 
 impl Store {
     /// Whether the keyword index holds an unsealed document that passes, even one that another index lacks.
@@ -59,9 +61,9 @@ impl Store {
             let selected = reader.select(&request.selection, stop)?;
             let parts = parts(reader, &selected.rows);
             let _room = self.room_to_order(&parts, Some(&any_order), &[])?;
-            let Collapsed { firsts, members, .. } = Collapsed::of(&parts, &any_order, &collapse, stop)?;
+            let Collapsed { firsts, members, .. } = Collapsed::of(&parts, None, &any_order, &collapse, stop)?;
             let groups =
-                firsts.into_iter().map(|(_, group)| group).filter(|&group| Some(group) > request.after);
+                firsts.into_iter().map(|(_, (group, _))| group).filter(|&group| Some(group) > request.after);
             Ok(ListedGroups { groups: groups.take(request.most as usize).collect(), members })
         })
     }
@@ -73,7 +75,9 @@ impl Store {
             let parts = parts(reader, &selected.rows);
             let _room = self.room_to_order(&parts, request.page.as_ref(), &request.facets)?;
             let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, stop);
-            let page = request.page.as_ref().map(|wanted| page_with_groups(&parts, wanted, stop));
+            let since = request.selection.since.as_ref();
+            let page =
+                request.page.as_ref().map(|wanted| page_with_groups(reader, &parts, since, wanted, stop));
             let (page, groups) = page.transpose()?.unwrap_or_default();
             let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
             let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps)?);
@@ -179,12 +183,16 @@ fn places(page: &[(SortKey<'_>, DocKey)]) -> Result<Vec<SortPlace>, ReadError> {
 }
 
 fn page_with_groups<'a>(
+    reader: &Reader<'_>,
     parts: &[Part<'a>],
+    since: Option<&Since>,
     wanted: &PageWanted,
     stop: &dyn Fn() -> bool,
-) -> Result<(Page<'a>, Vec<Option<Group>>), Stopped> {
+) -> Result<(Page<'a>, PageGroups), Stopped> {
     let Some(collapse) = &wanted.collapse else { return Ok((page(parts, wanted, stop)?, Vec::new())) };
-    let collapsed = Collapsed::of(parts, wanted, collapse, stop)?;
+    let since = since.filter(|since| since.renewed != Further::default());
+    let new = since.map(|since| reader.new_since(since.commits, stop)).transpose()?;
+    let collapsed = Collapsed::of(parts, new.as_ref(), wanted, collapse, stop)?;
     let page = page(&Vec::from_iter(parts.iter().map(|part| part.0).zip(&collapsed.rows)), wanted, stop)?;
     let groups = collapsed.groups_of(page.iter().map(|place| place.1));
     Ok((page, groups))

@@ -140,6 +140,11 @@ impl Store {
             let standing = |document: &Document, _| {
                 let held = PerIndex::from_fn(|index| document.held(index, view.at[index]));
                 Standing {
+                    doubts: document
+                        .doubts_above(view, document.sealed(&view.seals))
+                        .map(|it| it.1.clone())
+                        .collect(),
+                    settled: document.settlements(view.at.keyword).iter().map(|it| it.1).collect(),
                     sealed: document.sealed(&view.seals),
                     deleted: PerIndex::from_fn(|index| document.deleted(index, view.seals[index])),
                     held: held.map(|version| version.map(|it| it.revision())),
@@ -234,6 +239,8 @@ impl Store {
             held.deleted_revision =
                 document.tombstone_at(F::INDEX, at).map(|tombstone| tombstone.revision.get());
             let seals = *seals?;
+            let mut view = View { at: Commits { keyword: request.text_at, ..seals }, seals };
+            view.at[F::INDEX] = at;
             if F::INDEX == Index::Keyword && version.is_none() {
                 // The text was never stored, or has been removed. A correction must still outrank it.
                 let removed = document.highest_removed(F::INDEX, at).unwrap_or_default().revision;
@@ -241,18 +248,12 @@ impl Store {
                     removed.max(document.veiled_through(seals.keyword).vectors) > document.sealed(&seals);
             }
             let version = version.filter(|version| version.revision() > document.sealed(&seals))?;
-            let is_under_veil = version.revision() <= document.veiled_through(seals.keyword).vectors;
-            if is_under_veil && F::INDEX != Index::Keyword && request.is_of_past {
-                // A correction may have come with vectors of its own, and past ones are then the sealed draft's. Only
-                // clocks could tell which text they went with, and clocks can be wrong.
-                held.is_veiled = true;
-            } else if is_under_veil {
-                let mut view = View { at: Commits { keyword: request.text_at, ..seals }, seals };
-                view.at[F::INDEX] = at;
+            if version.revision() <= document.veiled_through(seals.keyword).vectors {
                 // It is asked under the document's lock, so that the table can forget nothing before the verdict.
                 text_is_readable = self.keyword.snapshot().check_readable(view.at.keyword);
                 held.is_veiled = document.unsealed(&view)[F::INDEX].is_none();
             }
+            held.is_veiled |= version.revision() <= document.doubted(&view);
             ordinal.filter(|_| !held.is_veiled).map(|ordinal| (ordinal, version.born()))
         });
         text_is_readable.map_err(Halt::Refused)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, DocKey, Index, PerIndex, PutStamp, PutVersion, Veil,
+    Commit, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, Veil, View,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -98,6 +98,11 @@ impl Store {
             if index == Index::Keyword {
                 stocked.veils = document.needed_veils(at).map(|noted| noted.veil.clone()).collect();
                 stocked.is_veiled = held.is_some_and(|text| document.is_veiled(text, at));
+                let commits = Commits::from_fn(|_| at);
+                let doubts =
+                    document.doubts_above(&View { at: commits, seals: commits }, document.deleted(index, at));
+                stocked.doubts = doubts.map(|it| it.1.clone()).collect();
+                stocked.settled = document.settlements(at).iter().map(|it| it.1).collect();
             }
             if document.key == key && stocked != (Stocked { key, ..Stocked::default() }) {
                 page.add(stocked);

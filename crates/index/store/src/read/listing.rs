@@ -1,8 +1,8 @@
 //! The documents that the keyword index holds and a filter matches, whatever the other indexes hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_core::{Index, MatchedValues};
+use tidemark_core::{Index, MatchedValues, Revision};
 use tidemark_requests::{List, Listed, ReadError};
 
 use crate::{Store, view::check};
@@ -20,7 +20,7 @@ impl Store {
             for segment in snapshot.segments.iter() {
                 let rows = match request.in_doubt {
                     true => segment.format.fields.rows_in_doubt(&request.filter, stop)?,
-                    false => segment.format.fields.matcher(&request.filter, stop)?.rows(),
+                    false => segment.format.fields.listed_rows(&request.filter, stop)?,
                 };
                 for (count, row) in rows.ones().enumerate() {
                     if count % ROWS_BETWEEN_CHECKS == 0 {
@@ -46,6 +46,10 @@ impl Store {
                     if document.is_veiled(version, reader.view.seals.keyword) {
                         continue;
                     }
+                    let mut doubts = document.doubts_above(&reader.view, Revision(version.revision().0 - 1));
+                    if doubts.any(|(_, doubt)| request.doubted.hides(doubt.cause)) {
+                        continue;
+                    }
                     page.entry(key).or_default().push((version.put_version(), segment, row));
                     if page.len() > limit {
                         page.pop_last();
@@ -63,6 +67,7 @@ impl Store {
                     revision: version.revision,
                     stamp: version.stamp,
                     matched: fields.map(|fields| MatchedValues::of(&request.filter, fields)).collect(),
+                    drafts: segment.catalog.drafts.get(row).0.map(BTreeSet::from_iter),
                     replaced: segment.died(row) <= at,
                 }
             });

@@ -5,14 +5,17 @@ mod cases;
 mod collapse;
 mod count;
 mod documents;
+mod doubts;
 mod export;
 mod listing;
 mod long_texts;
 mod missing;
 mod passages;
 mod prepare;
+mod rows;
 mod titles;
 mod upkeep;
+mod vector_marks;
 
 pub use budget::Budget;
 pub use long_texts::LongTexts;

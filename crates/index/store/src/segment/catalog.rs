@@ -5,12 +5,12 @@ use std::{
     ops::Range,
 };
 
-use tidemark_core::{Commit, DocKey, Veil};
+use tidemark_core::{Commit, DocKey, FilingFact, Veil};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
-use super::{CommitList, versions::VersionSections, written::WrittenSection};
+use super::{CommitList, drafts::DraftSections, versions::VersionSections, written::WrittenSections};
 use crate::{
     table::{Version, packed::PackedCommit},
     tombstones::{Carried, TombstoneSection},
@@ -50,11 +50,13 @@ pub struct Catalog {
     pub span: Span,
     keys: Paged,
     versions: VersionSections,
-    pub(super) written: WrittenSection,
+    pub written: WrittenSections,
+    pub drafts: DraftSections,
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
     pub veils: CommitList<Veil>,
+    pub facts: CommitList<FilingFact>,
     pub removals: CommitList<Removal>,
     pub carried: CommitList<Carried>,
 }
@@ -93,11 +95,13 @@ impl Catalog {
             span: Span { first: first.get(), last: last.get() },
             keys: sections.paged("s.keys")?,
             versions: VersionSections::open(sections)?,
-            written: WrittenSection::open(sections),
+            written: WrittenSections::open(sections),
+            drafts: DraftSections::open(sections),
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
             veils: CommitList::open(sections),
+            facts: CommitList::open(sections),
             removals: CommitList::open(sections),
             carried: CommitList::open(sections),
         };
@@ -148,7 +152,7 @@ impl Catalog {
 
     /// The mean over all rows, since ids are short and finding one's length would miss the cache.
     pub fn row_bytes(&self) -> u64 {
-        let versions = self.versions.bytes() + self.written.bytes();
+        let versions = self.versions.bytes() + self.written.bytes() + self.drafts.bytes();
         ((self.keys.len() + versions + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
     }
 }

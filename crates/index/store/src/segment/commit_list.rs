@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_core::{Commit, DocKey, SlotRange, Veil};
+use tidemark_core::{Commit, DocKey, FilingFact, SlotRange, Veil};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
 
@@ -24,6 +24,14 @@ impl Listed for Veil {
 
     fn key(&self) -> DocKey {
         self.key
+    }
+}
+
+impl Listed for FilingFact {
+    const SECTION: &'static str = "s.facts";
+
+    fn key(&self) -> DocKey {
+        self.key()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where a segment keeps the rows that searches have found to be dead or sealed, for later searches to skip.
 //!
-//! Only a vector under a veil can come back, with a public text. So a set that has such rows is dropped when one arrives.
+//! Only a vector under a veil can come back, with a public text, or a row under a doubt, with a settlement.
+//! So a set that has such rows is dropped when one arrives.
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ const STRAYS_KEPT_COMMITS: u64 = 32;
 struct GoneRows {
     from: PerIndex<Commit>,
     rows: Arc<FixedBitSet>,
-    /// The earliest keyword commit at which one of them was found to be a vector under a veil, or never.
+    /// The earliest keyword commit at which one of them was found to be a vector under a veil or a row under a doubt, or never.
     veiled_at: Commit,
 }
 

@@ -4,11 +4,13 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tidemark_core::{Commit, DocKey, Index, SlotRange, Veil, record::Put};
+use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, Veil, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, CommitList, Segment, Span, written::WrittenSection};
+use super::{
+    Catalog, CommitList, Drafts, Segment, Span, Written, drafts::DraftSections, written::WrittenSections,
+};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -19,8 +21,8 @@ use crate::{
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
     pub version: &'a Version,
-    /// The commit in which a writer put it.
-    pub written: Commit,
+    pub written: Written,
+    pub drafts: Drafts,
     pub put: &'a Put,
 }
 
@@ -29,6 +31,7 @@ pub struct NewRow<'a> {
 pub struct NewSeals {
     pub tombstones: Vec<StoredTombstone>,
     pub veils: Vec<(Commit, Veil)>,
+    pub facts: Vec<(Commit, FilingFact)>,
     pub removals: Vec<(Commit, Removal)>,
     pub carried: Vec<(Commit, Carried)>,
 }
@@ -36,7 +39,10 @@ pub struct NewSeals {
 impl NewSeals {
     /// Only a row carries tombstones, so those don't count.
     pub fn is_empty(&self) -> bool {
-        self.tombstones.is_empty() && self.veils.is_empty() && self.removals.is_empty()
+        self.tombstones.is_empty()
+            && self.veils.is_empty()
+            && self.facts.is_empty()
+            && self.removals.is_empty()
     }
 }
 
@@ -44,7 +50,7 @@ impl NewSeals {
 pub fn build<F: Format>(
     span: Span,
     rows: &[NewRow<'_>],
-    NewSeals { tombstones, veils, removals, carried }: &NewSeals,
+    NewSeals { tombstones, veils, facts, removals, carried }: &NewSeals,
 ) -> io::Result<Segment<F>> {
     let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
     // All that a vector index needs, and a good start for a keyword segment.
@@ -56,10 +62,12 @@ pub fn build<F: Format>(
         let (keys, ids) =
             (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
         Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
-        WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
+        WrittenSections::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
+        DraftSections::write(ordered.clone().map(|row| row.drafts.clone()), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
         CommitList::write(veils, &mut out)?;
+        CommitList::write(facts, &mut out)?;
         CommitList::write(removals, &mut out)?;
         CommitList::write(carried, &mut out)?;
         out.finish()
@@ -155,9 +163,13 @@ impl<'a, F: Format> Merge<'a, F> {
         let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;
-        let commits =
-            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].written(row)));
-        WrittenSection::write(commits, &mut out)?;
+        let written =
+            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].first_put(row)));
+        WrittenSections::write(written, &mut out)?;
+        DraftSections::write(
+            rows().map(|(input, row)| self.inputs[input].catalog.drafts.get(row)),
+            &mut out,
+        )?;
         let catalogs = || self.inputs.iter().map(|input| &input.catalog);
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
         let is_kept = |it: &&StoredTombstone| {
@@ -168,6 +180,7 @@ impl<'a, F: Format> Merge<'a, F> {
         let sorted = kept.into_iter().kmerge_by(|a, b| a.order() < b.order()).copied();
         TombstoneSection::write(self.unsuperseded(sorted), at_most, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.veils), Commit::ZERO, self.only, &mut out)?;
+        CommitList::merge(catalogs().map(|it| &it.facts), Commit::ZERO, self.only, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.removals), Commit::ZERO, self.only, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.carried), self.cooled, self.only, &mut out)?;
         out.finish()

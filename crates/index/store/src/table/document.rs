@@ -159,18 +159,32 @@ impl Document {
         noted.expect("a delete is noted before it is applied").held_nothing = true;
     }
 
-    /// The unsealed version that each pinned view holds.
+    /// The version that each pinned view holds, unless it is sealed or under a doubt.
     #[inline]
     pub fn unsealed(&self, view: &View) -> PerIndex<Option<&Version>> {
+        self.unsealed_above(view, self.doubted(view))
+    }
+
+    /// The same, with the versions that only a doubt hides. Those are neither erased nor lacking.
+    pub fn kept(&self, view: &View) -> PerIndex<Option<&Version>> {
+        self.unsealed_above(view, Revision(0))
+    }
+
+    #[inline]
+    fn unsealed_above(&self, view: &View, doubted: Revision) -> PerIndex<Option<&Version>> {
         // An index's own deletes are among the seals, which are never behind the pinned commits.
-        let sealed = self.sealed(&view.seals);
+        let sealed = self.sealed(&view.seals).max(doubted);
         let undeleted = PerIndex::from_fn(|index| {
             self.unremoved_at(index, view.at[index]).filter(|version| version.revision() > sealed)
         });
-        if !self.has_veils()
-            || undeleted.keyword.is_some_and(|text| !self.is_veiled(text, view.seals.keyword))
-        {
+        if !self.has_veils() {
             return undeleted;
+        }
+        if undeleted.keyword.is_some_and(|text| !self.is_veiled(text, view.seals.keyword)) {
+            let sealed_before = |index| self.sealed_before(index, view.seals.keyword);
+            return PerIndex::from_fn(|index| {
+                undeleted[index].filter(|it| it.born() >= sealed_before(index))
+            });
         }
         // A covered keyword version is never above this.
         let veiled = self.veiled_through(view.seals.keyword).vectors;
@@ -181,7 +195,7 @@ impl Document {
     /// to which its index's arrivals don't count. Vectors that a public text uses again are not among them, since the
     /// document only came back with that text.
     pub fn awaiting_others(&self, view: &View) -> PerIndex<Option<(&Version, Revision)>> {
-        let versions = self.unsealed(view);
+        let versions = self.kept(view);
         let sealed = self.sealed(&view.seals);
         let veiled = self.veiled_through(view.seals.keyword);
         PerIndex::from_fn(|index| {
@@ -190,9 +204,10 @@ impl Document {
         })
     }
 
-    /// If `index` lacks the document and another has it: since when.
+    /// If `index` lacks the document and another has it: since when. It is not missing while a doubt hides any of it.
     pub fn missing_since(&self, index: Index, view: &View) -> Option<Timestamp> {
-        if self.unsealed(view)[index].is_some() {
+        let (kept, doubted) = (self.kept(view), self.doubted(view));
+        if kept[index].is_some() || kept.values().flatten().any(|version| version.revision() <= doubted) {
             return None;
         }
         self.awaiting_others(view).values().flatten().map(|&(version, cut)| version.since(cut)).min()

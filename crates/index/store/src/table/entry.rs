@@ -317,6 +317,7 @@ impl Drop for Locked<'_> {
 fn is_long(document: &Document) -> bool {
     document.earlier.len().max(document.tombstones.len()).max(document.veils(Commit::NEVER).len())
         > PACKED_PAST
+        || document.doubt_facts() > PACKED_PAST
         || document.is_still_veiled() && Index::ALL.into_iter().any(|index| document.latest(index).is_some())
 }
 

@@ -8,6 +8,7 @@
 //! queues may still have its ordinal. That does no harm: the new document's versions are born after all of them.
 
 mod document;
+mod doubts;
 mod entry;
 mod key_map;
 pub mod packed;
@@ -15,6 +16,7 @@ mod removals;
 mod tombstone;
 mod unusual;
 mod varints;
+mod vector_marks;
 mod veils;
 mod version;
 

@@ -21,6 +21,14 @@ pub struct Unusual {
     floor: AtomicU64,
     /// Those with veils.
     pub veiled: OrdinalSet,
+    /// Those for which a vector mark may be due.
+    pub unmarked: OrdinalSet,
+    /// The last keyword commit with a veil or a mark. It rises before any bit is cleared on its account.
+    last_veiling: AtomicU64,
+    /// Those that a doubt hides in some view.
+    pub doubted: OrdinalSet,
+    /// Those that await an admin's word, and their number.
+    undecided: (OrdinalSet, AtomicU64),
     has_had_seals: AtomicBool,
     /// Those with an earlier version, or whose latest versions differ in revision.
     pub revised: OrdinalSet,
@@ -44,14 +52,36 @@ impl Unusual {
         self.sealed.set(ordinal, last_sealed.is_some() || Index::ALL.into_iter().any(is_deleted));
         self.recently_sealed.set(ordinal, is_recent);
         self.veiled.set(ordinal, document.has_veils());
+        self.unmarked.set(ordinal, document.may_lack_marks());
+        self.doubted.set(ordinal, document.ever_doubted() > Revision(0));
+        let ((undecided, count), is_undecided) = (&self.undecided, document.is_undecided());
+        if undecided.contains(ordinal) != is_undecided {
+            undecided.set(ordinal, is_undecided);
+            match is_undecided {
+                true => count.fetch_add(1, Ordering::Relaxed),
+                false => count.fetch_sub(1, Ordering::Relaxed),
+            };
+        }
         if !self.has_had_seals() {
             self.has_had_seals.store(true, Ordering::Release);
         }
     }
 
+    pub fn undecided(&self) -> u64 {
+        self.undecided.1.load(Ordering::Relaxed)
+    }
+
     /// Whether any entry has had a tombstone or a veil since the store was opened.
     pub fn has_had_seals(&self) -> bool {
         self.has_had_seals.load(Ordering::Acquire)
+    }
+
+    pub fn note_veiling(&self, commit: Commit) {
+        self.last_veiling.fetch_max(commit.0, Ordering::SeqCst);
+    }
+
+    pub fn last_veiling(&self) -> Commit {
+        Commit(self.last_veiling.load(Ordering::SeqCst))
     }
 
     pub fn raise_floor(&self, floor: Commit) {

@@ -4,12 +4,13 @@
 //! each row is [judged](crate::index) once, when it meets a veil, and the verdict is kept here.
 //!
 //! A veil also seals the vectors through its revision, but only in a view that has no unsealed keyword version. A later
-//! public version uses them again. At fixed commits, later seals still only ever take versions away.
+//! public version uses them again, unless a [mark](super::vector_marks) has sealed them for good. At fixed commits, later seals
+//! still only ever take versions away.
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision, Veil};
 
-use super::{Document, NotedRemoval, Version};
+use super::{Document, NotedRemoval, Version, doubts::Doubts, vector_marks::NotedMark};
 
 /// A veil that covers a version with no fields covers it whatever fields it has.
 const NO_FIELDS: &str = "{}";
@@ -54,21 +55,30 @@ pub(super) struct Veils {
     covered: Vec<(Commit, Commit)>,
     /// By index and then commit. A vector's may be applied before its veil is noted.
     pub(super) removals: Vec<NotedRemoval>,
+    /// In commit order.
+    pub(super) marks: Vec<NotedMark>,
+    pub(super) doubts: Option<Box<Doubts>>,
 }
 
 impl Document {
-    /// Whether it has a veil, or the [removal](super::removals) that follows one.
+    /// Whether it has a veil, the [removal](super::removals) that follows one, a [doubt](super::doubts) or a settlement.
     pub fn has_veils(&self) -> bool {
         self.veils.is_some()
     }
 
-    /// Whether it has veils that no public text has outlived, or an erasure has removed one of its latest versions.
+    /// Whether it has veils that no public text has outlived, or an erasure, a mark or a doubt has taken one of its latest versions.
     /// Otherwise its veils hide none of those.
     pub(super) fn is_still_veiled(&self) -> bool {
-        let is_removed = |index| self.latest(index).is_some_and(|it| self.removed_by(index, it).is_some());
+        let is_taken = |index| {
+            self.latest(index).is_some_and(|it| {
+                self.removed_by(index, it).is_some()
+                    || it.born() < self.sealed_before(index, Commit::NEVER)
+                    || it.revision() <= self.ever_doubted()
+            })
+        };
         self.has_veils()
             && (self.latest(Index::Keyword).is_none_or(|text| self.veiled_at(text).is_some())
-                || Index::ALL.into_iter().any(is_removed))
+                || Index::ALL.into_iter().any(is_taken))
     }
 
     /// The veils that the keyword index had at `commit`, oldest first.
@@ -139,7 +149,8 @@ impl Document {
         let Veils { noted, covered, .. } = self.veils.as_deref_mut()?;
         let place = covered.binary_search_by_key(&born, |entry| entry.0).err()?;
         let start = noted.partition_point(|it| it.commit < from || it.through.vectors < version.revision);
-        let first = noted[start..].iter().find(|it| it.veil.covers(version, &fields))?;
+        let first =
+            &noted[start + Veil::first_covering(noted[start..].iter().map(|it| &it.veil), version, fields)?];
         covered.insert(place, (born, first.commit));
         Some(first.commit)
     }

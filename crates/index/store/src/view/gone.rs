@@ -97,7 +97,9 @@ impl<F: IndexFormat> Pass<'_, F> {
         for (segment, rows) in self.segments.iter().zip(&self.weeded) {
             if rows.len() >= Gone::LEAST_KEPT && Index::ALL.into_iter().all(is_readable) {
                 let is_veiled = |&row: &u32| documents.table.unusual.veiled.contains(segment.ordinal(row));
-                let may_return = F::INDEX != Index::Keyword && rows.iter().any(is_veiled);
+                let is_doubted = |&row: &u32| documents.table.unusual.doubted.contains(segment.ordinal(row));
+                let may_return =
+                    F::INDEX != Index::Keyword && rows.iter().any(is_veiled) || rows.iter().any(is_doubted);
                 segment.gone.add(at, documents.last_text_under_veil(), rows, may_return);
             }
         }

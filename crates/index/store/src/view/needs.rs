@@ -49,7 +49,7 @@ impl Reader<'_> {
         born
     }
 
-    /// Includes every document of which `index` has a version that will not do.
+    /// Includes every document of which `index` has a version that will not do, or that a doubt hides.
     pub(super) fn maybe_unusable(&self, index: Index, needs: Needs) -> impl Iterator<Item = Ordinal> {
         let revised = needs.same_revision.then(|| self.documents.table.unusual.revised.members());
         let blank = (needs.real_tokens && index == Index::Token).then(|| {
@@ -57,6 +57,10 @@ impl Reader<'_> {
                 .held_rows(true)
                 .flat_map(|(segment, rows)| rows.into_ones().map(|row| segment.ordinal(row as u32)))
         });
-        blank.into_iter().flatten().chain(revised.into_iter().flatten())
+        blank
+            .into_iter()
+            .flatten()
+            .chain(revised.into_iter().flatten())
+            .chain(self.documents.table.unusual.doubted.members())
     }
 }

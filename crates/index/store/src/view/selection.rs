@@ -256,7 +256,8 @@ impl Reader<'_> {
         let unusual = &self.documents.table.unusual;
         let revised = same_revision.then(|| unusual.revised.members()).into_iter().flatten();
         let sealed = unusual.sealed_at(self.view.at.keyword, most + 1);
-        let mut suspects = Vec::from_iter(sealed.into_iter().chain(revised).take(most + 1));
+        let mut suspects =
+            Vec::from_iter(sealed.into_iter().chain(revised).chain(unusual.doubted.members()).take(most + 1));
         for index in [Index::Dense, Index::Token] {
             self.documents.gaps.visit(&self.missing_from(index), Timestamp(0), |_, ordinal| {
                 suspects.push(ordinal);

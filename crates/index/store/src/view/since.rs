@@ -5,10 +5,12 @@
 //!
 //! No document can become eligible without being new. Say that it is eligible now, and not new. Each index then had the
 //! same revision and content at the earlier commit, and seals only ever grow, so it was eligible there too. Only a veil tells
-//! two such puts apart, and only in the keyword index. So the text of a document with a veil is new whenever it is put.
+//! two such puts apart, and only in the keyword index. So a text that was put again unchanged is new too if a veil covers
+//! its first put. That counts from the veil's own commit, so a later seal adds nothing to a held search.
+//! A doubt is the one thing that ends, so its settlement makes a document new too.
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Commits, Index};
+use tidemark_core::{Commit, Commits, Index, Veil};
 use tidemark_segment::Stopped;
 
 use super::{Pinned, Reader, check};
@@ -20,14 +22,46 @@ impl Reader<'_> {
         let table = &self.documents.table;
         let mut new = FixedBitSet::new();
         for index in Index::ALL {
-            let has_veil = |ordinal| {
-                index == Index::Keyword
-                    && table.unusual.veiled.contains(ordinal)
-                    && table.lock(ordinal).needed_veils(self.view.seals.keyword).next().is_some()
-            };
-            with_index!(self, index, |pinned| pinned.add_new(since[index], has_veil, &mut new, stop))?;
+            with_index!(self, index, |pinned| pinned.add_new(since[index], &mut new, stop))?;
         }
+        self.add_parted_by_veils(since.keyword, &mut new, stop)?;
+        let is_back =
+            |&ordinal: &Ordinal| table.lock(ordinal).was_settled_between(since.keyword, self.view.at.keyword);
+        new.extend(table.unusual.doubted.members().filter(is_back).map(|ordinal| ordinal.0 as usize));
         Ok(new)
+    }
+
+    fn add_parted_by_veils(
+        &self,
+        since: Commit,
+        ordinals: &mut FixedBitSet,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<(), Stopped> {
+        let (table, at) = (&self.documents.table, self.view.at.keyword);
+        for segment in self.keyword.snapshot.segments.iter() {
+            let has_news = segment.span().last.max(table.unusual.last_veiling()) > since;
+            if !has_news || !segment.catalog.written.has_stamp_rises() {
+                continue;
+            }
+            check(stop)?;
+            for row in
+                segment.visible_rows(at).filter(|&row| table.unusual.veiled.contains(segment.ordinal(row)))
+            {
+                let rise @ 1.. = segment.first_put(row).stamp_rise else { continue };
+                check(stop)?;
+                let document = table.lock(segment.ordinal(row));
+                let Some(mut first) = document.held(Index::Keyword, at).map(|it| it.put_version()) else {
+                    continue;
+                };
+                first.stamp.0 = first.stamp.0.saturating_sub(rise);
+                let veils = document.veils(at).iter().filter(|it| it.commit.max(segment.born(row)) > since);
+                let fields = || segment.format.text.fields(row);
+                if Veil::first_covering(veils.map(|it| &it.veil), first, fields).is_some() {
+                    ordinals.grow_and_insert(segment.ordinal(row).0 as usize);
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -35,7 +69,6 @@ impl<F> Pinned<F> {
     fn add_new(
         &self,
         since: Commit,
-        has_veil: impl Fn(Ordinal) -> bool,
         ordinals: &mut FixedBitSet,
         stop: &dyn Fn() -> bool,
     ) -> Result<(), Stopped> {
@@ -43,7 +76,7 @@ impl<F> Pinned<F> {
         for segment in self.snapshot.segments.iter().filter(|segment| segment.span().last > since) {
             check(stop)?;
             for row in segment.visible_rows(self.stamp.commit).filter(|&row| segment.born(row) > since) {
-                if segment.written(row) > since || has_veil(segment.ordinal(row)) {
+                if segment.written(row) > since {
                     ordinals.grow_and_insert(segment.ordinal(row).0 as usize);
                 }
             }

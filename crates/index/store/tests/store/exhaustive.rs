@@ -9,7 +9,7 @@ use tidemark_requests::{Count, Counted, FacetWanted, PageWanted, Selection, Sinc
 use tidemark_store::Store;
 
 use crate::{
-    history::{History, Op, compact, key, open, put, restart, veil},
+    history::{Filing, History, Op, compact, key, open, put, restart, veil},
     model::Model,
     queries::Search,
 };
@@ -163,5 +163,46 @@ fn a_few_exceptions_among_many_matches_are_all_found() {
                 check(&store, &model, view, &search, random.random(), random.random());
             }
         }
+    }
+}
+
+fn count_new(store: &Store, view: View, commits: Commits) -> u64 {
+    let (further, filter, facets, gaps) = Default::default();
+    let since = Some(Since { commits, ..Since::default() });
+    let selection = Selection { view, keyword: None, further, filter, same_revision: false, since };
+    store.count(&Count { selection, facets, facet_bytes: 0, page: None, gaps }, &|| false).unwrap().total
+}
+
+#[test]
+fn an_unchanged_put_is_new_only_from_the_commit_of_a_veil_that_parts_it_from_the_first() {
+    for (veiled_below, parts_them) in [(2, false), (4, true), (6, true)] {
+        let disk = MemoryDisk::new(0);
+        let (store, mut history) = (open(&disk), History::new());
+        let [first, _, repeated] = [3, 5, 7].map(|stamp| {
+            history.commit_to_all([Op::Stamped(0, 1, PutStamp(stamp), Filing::from_seed(0))]);
+            history.newest()
+        });
+        history.commit(Index::Keyword, [Op::Veil(veil(0, 1, PutStamp(veiled_below), 9))]);
+        history.feed(&store);
+        compact(&store);
+        let (store, seals) = (restart(store, &disk), history.newest());
+        assert_eq!(count_new(&store, View { at: repeated, seals }, first), 0, "a held search has changed");
+        for since in [first, repeated] {
+            assert_eq!(count_new(&store, history.view(), since), u64::from(parts_them));
+        }
+        assert_eq!(count_new(&store, history.view(), seals), 0);
+    }
+}
+
+#[test]
+fn an_unchanged_put_in_a_commit_of_an_earlier_release_is_new_as_it_was_then() {
+    for index in Index::ALL {
+        let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+        history.commit_to_all([put(0, 1)]);
+        let since = history.newest();
+        history.commit_to_all([put(0, 1)]);
+        history.commits[index].iter_mut().for_each(|(record, _)| record.is_of_earlier_release = true);
+        history.feed(&store);
+        assert_eq!(count_new(&store, history.view(), since), 1);
     }
 }

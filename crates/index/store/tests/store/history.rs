@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Condition, DocKey, Filter, Index, MatchedValues, PerIndex, PutStamp,
-    PutVersion, Revision, Scalar, SlotRange, Timestamp, Veil, View,
+    Commit, CommitStamp, Commits, Condition, DocKey, Doubt, FilingFact, Filter, Index, MatchedValues,
+    PerIndex, PutStamp, PutVersion, Revision, Scalar, Settled, SlotRange, Timestamp, VectorMark, Veil, View,
     record::{Changes, Delete, HeldChange, Put, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -69,6 +69,9 @@ pub enum Op {
     Stamped(u32, u64, PutStamp, Filing),
     Delete(u32, u64),
     Veil(Veil),
+    Mark(VectorMark),
+    Doubt(Doubt),
+    Settle(Settled),
     Remove(Removal),
     RestoreRemoval(Removal),
 }
@@ -165,6 +168,12 @@ impl History {
                 record.deletes.push(Delete { key: key(document), revision: Revision(revision) });
             } else if let Op::Veil(veil) = op {
                 record.veils.push(veil);
+            } else if let Op::Mark(mark) = op {
+                record.facts.push(FilingFact::VectorMark(mark));
+            } else if let Op::Doubt(doubt) = op {
+                record.facts.push(doubt.into());
+            } else if let Op::Settle(settled) = op {
+                record.facts.push(settled.into());
             } else if let Op::Remove(removal) = op {
                 changes.directives.push(Removals::erased(vec![removal]).encode());
             } else if let Op::RestoreRemoval(removal) = op {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    CommitStamp, Commits, DocKey, Index, MatchedValues, PerIndex, PutStamp, PutVersion, Revision, Timestamp,
-    Veil, View,
+    Commit, CommitStamp, Commits, DocKey, Doubt, Index, MarkKind, MatchedValues, PerIndex, PutStamp,
+    PutVersion, Revision, Settled, Timestamp, VectorMark, Veil, View,
 };
 use tidemark_requests::{
-    Content, Fetch, GetStandings, Inventory, List, Missing, MissingDocument, Removal, StageList,
+    Content, Fetch, GetStandings, Inventory, List, ListDoubts, Missing, MissingDocument, Removal, StageList,
 };
 use tidemark_store::Store;
 use tidemark_text::Statistics;
@@ -22,6 +22,7 @@ struct Held {
     revision: u64,
     stamp: PutStamp,
     filing: Filing,
+    born: Commit,
     /// Each revision that the index has got since it last lacked the document, and when.
     arrivals: Vec<(u64, Timestamp)>,
 }
@@ -48,6 +49,9 @@ struct State {
     deleted: BTreeMap<u32, u64>,
     veils: BTreeMap<DocKey, Vec<Veil>>,
     removed: Vec<Removal>,
+    marks: Vec<VectorMark>,
+    doubts: Vec<Doubt>,
+    settled: Vec<Settled>,
 }
 
 fn fills_a_lack(index: Index, put: PutVersion, removed: &Removal) -> bool {
@@ -55,6 +59,10 @@ fn fills_a_lack(index: Index, put: PutVersion, removed: &Removal) -> bool {
 }
 
 impl State {
+    fn has_settled(&self, doubt: &Doubt) -> bool {
+        self.settled.iter().any(|it| (it.key, it.nonce) == (doubt.key, doubt.nonce))
+    }
+
     fn highest_removed(&self, document: u32) -> Option<PutVersion> {
         self.removed.iter().filter(|it| it.key == key(document)).map(|it| it.version).max()
     }
@@ -77,6 +85,10 @@ impl Model {
                 let deleted = state.deleted.entry(document).or_default();
                 *deleted = revision.max(*deleted);
                 state.held.retain(|&other, held| other != document || held.revision > revision);
+            } else if let &Op::Mark(mark) = op {
+                state.marks.push(mark);
+            } else if let &Op::Settle(settled) = op {
+                state.settled.extend((!state.settled.contains(&settled)).then_some(settled));
             } else if let Op::Veil(veil) = op {
                 let veils = state.veils.entry(veil.key).or_default();
                 if !veils.iter().any(|earlier| earlier.includes(veil)) {
@@ -97,6 +109,18 @@ impl Model {
                 state.held.retain(|&document, held| key(document) != removal.key || !had_lost(held));
                 state.removed.push(removal);
             }
+        }
+        for (place, op) in ops.iter().enumerate() {
+            let Op::Doubt(doubt) = op else { continue };
+            let is_its_own = |key, nonce| (key, nonce) == (doubt.key, doubt.nonce);
+            let is_known = self.states[index].last().unwrap().has_settled(doubt)
+                || ops[..place].iter().any(|op| matches!(op, Op::Settle(it) if is_its_own(it.key, it.nonce)))
+                || state.doubts.iter().any(|it| is_its_own(it.key, it.nonce));
+            let is_moot = state
+                .deleted
+                .iter()
+                .any(|(&it, &deleted)| deleted >= doubt.through.0 && key(it) == doubt.key);
+            state.doubts.extend((!is_known && !is_moot).then(|| doubt.clone()));
         }
         let before = state.held.clone();
         for op in ops {
@@ -119,7 +143,13 @@ impl Model {
                 arrivals.push((revision, stamp.time));
                 state.held.insert(
                     document,
-                    Held { revision, stamp: version.stamp, filing: filing.clone(), arrivals },
+                    Held {
+                        revision,
+                        stamp: version.stamp,
+                        filing: filing.clone(),
+                        born: stamp.commit,
+                        arrivals,
+                    },
                 );
             }
         }
@@ -135,8 +165,20 @@ impl Model {
         Index::ALL.into_iter().filter_map(deleted).copied().max().unwrap_or(0)
     }
 
+    fn doubts(&self, view: View, document: u32) -> Vec<Doubt> {
+        let (key, sealed) = (key(document), self.sealed(view, document));
+        let raised = self.states.keyword[view.seals.keyword.0 as usize].doubts.iter();
+        let own = raised.filter(|it| it.key == key && it.through.0 > sealed);
+        own.filter(|it| !self.at(view, Index::Keyword).has_settled(it)).cloned().collect()
+    }
+
     fn unsealed(&self, view: View, document: u32) -> PerIndex<Option<&Held>> {
-        let sealed = self.sealed(view, document);
+        let doubted = self.doubts(view, document).iter().map(|it| it.through.0).max();
+        self.unsealed_above(view, document, doubted.unwrap_or(0))
+    }
+
+    fn unsealed_above(&self, view: View, document: u32, doubted: u64) -> PerIndex<Option<&Held>> {
+        let sealed = self.sealed(view, document).max(doubted);
         let above = |index, revision| {
             self.at(view, index).held.get(&document).filter(|held| held.revision > revision)
         };
@@ -144,7 +186,11 @@ impl Model {
         let keyword = above(Index::Keyword, sealed).filter(|held| !held.is_under(veils));
         let hiding = veils.iter().filter(|_| keyword.is_none());
         let sealed = hiding.map(|veil| veil.version.revision.0).fold(sealed, u64::max);
-        PerIndex { keyword, dense: above(Index::Dense, sealed), token: above(Index::Token, sealed) }
+        let marks = &self.states.keyword[view.seals.keyword.0 as usize].marks;
+        let own = || marks.iter().filter(|it| it.kind == MarkKind::Replaced && it.key == key(document));
+        let vectors =
+            |index| above(index, sealed).filter(|held| own().all(|mark| mark.at[index] <= held.born));
+        PerIndex { keyword, dense: vectors(Index::Dense), token: vectors(Index::Token) }
     }
 
     fn veils(&self, view: View, document: u32) -> &[Veil] {
@@ -189,6 +235,9 @@ impl Model {
     fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {
         let missing = |document| {
             let has = self.unsealed(view, document);
+            if has.map(Option::is_some) != self.unsealed_above(view, document, 0).map(Option::is_some) {
+                return None;
+            }
             let since = |holder| {
                 let cut = self.undated_through(view, document, holder);
                 Some(has[holder]?.arrivals.iter().find(|arrival| arrival.0 > cut)?.1)
@@ -323,22 +372,39 @@ impl Model {
     }
 
     /// Whether some index holds a revision or content of the document that it has not held all the while from `since`.
-    /// Under a veil, any put of its text counts.
+    /// Any put of its text counts if a veil covers the first with that content, and so does that veil, or the end of a doubt.
     pub fn is_new(&self, view: View, since: Commits, document: u32) -> bool {
-        let seals = self.at(View { at: view.seals, ..view }, Index::Keyword);
-        let deleted = seals.deleted.get(&document).copied().unwrap_or(0);
-        let has_veil =
-            seals.veils.get(&key(document)).into_iter().flatten().any(|it| it.version.revision.0 > deleted);
+        let (then, now) = (
+            &self.states.keyword[since.keyword.min(view.at.keyword).0 as usize],
+            self.at(view, Index::Keyword),
+        );
+        if now.doubts.iter().any(|it| it.key == key(document) && now.has_settled(it) && !then.has_settled(it))
+        {
+            return true;
+        }
         Index::ALL.into_iter().any(|index| {
             let held_at = |commit: u64| self.states[index][commit as usize].held.get(&document);
             let Some(now) = held_at(view.at[index].0) else { return false };
-            let is_same = |then: &Held| {
-                then.version() == now.version()
-                    || (!(has_veil && index == Index::Keyword)
-                        && then.revision == now.revision
-                        && then.filing.content(index) == now.filing.content(index))
+            let is_same = |then: &&Held| {
+                then.revision == now.revision
+                    && (then.filing == now.filing || then.filing.content(index) == now.filing.content(index))
             };
-            !(since[index].0..view.at[index].0).all(|commit| held_at(commit).is_some_and(is_same))
+            let run = Vec::from_iter(
+                (0..=view.at[index].0).rev().map_while(|commit| held_at(commit).filter(is_same)),
+            );
+            let Some(at_since) = run.get(view.at[index].0.saturating_sub(since[index].0) as usize) else {
+                return true;
+            };
+            let veils = |commit: u64| {
+                self.states.keyword[commit as usize].veils.get(&key(document)).into_iter().flatten()
+            };
+            let is_fresh = |veil| {
+                at_since.version() != now.version() || !veils(since[index].0).any(|it| it.includes(veil))
+            };
+            let first = run[run.len() - 1].version();
+            index == Index::Keyword
+                && veils(view.at[index].0)
+                    .any(|veil| is_fresh(veil) && veil.covers(first, || now.filing.fields()))
         })
     }
 
@@ -403,6 +469,7 @@ impl Model {
             filter: of_court(court),
             past_revisions_from: None,
             in_doubt: false,
+            doubted: Default::default(),
             after: None,
             limit: self.documents,
         };
@@ -418,7 +485,11 @@ impl Model {
             let found = listed.iter().find(|it| it.key == key(document));
             let matching = shown.filter(|held| held.filing.court == court);
             assert_eq!(found.map(|it| (it.revision.0, it.stamp)), matching.map(|it| (it.revision, it.stamp)));
-            assert_eq!(standing.held.keyword > Some(standing.sealed) && !standing.is_veiled, shown.is_some());
+            let is_doubted = standing.held.keyword.is_some_and(|it| standing.doubt_over(it).is_some());
+            assert_eq!(
+                standing.held.keyword > Some(standing.sealed) && !standing.is_veiled && !is_doubted,
+                shown.is_some()
+            );
 
             let pinned = View { at: view.at, seals: view.at };
             let stocked = inventory.iter().find(|it| it.key == key(document)).cloned().unwrap_or_default();
@@ -433,6 +504,37 @@ impl Model {
                 assert!(told.iter().all(|veil| all.contains(veil)));
                 assert!(all.iter().all(|veil| is_deleted(veil) || told.iter().any(|it| it.includes(veil))));
             }
+        }
+    }
+
+    /// Checks what admins, writers and backups are told of doubts.
+    pub fn check_doubts(&self, store: &Store, view: View, limit: u32) {
+        let mut listed: Vec<(DocKey, Vec<Doubt>)> = Vec::new();
+        loop {
+            let request = ListDoubts { view, keys: None, after: listed.last().map(|it| it.0), limit };
+            let page = store.list_doubts(&request, &|| false).unwrap();
+            let is_last = page.len() < limit as usize;
+            listed.extend(page.into_iter().map(|it| (it.key, it.doubts)));
+            if is_last {
+                break;
+            }
+        }
+        let all = (0..self.documents).map(|document| (key(document), self.doubts(view, document)));
+        assert_eq!(listed, Vec::from_iter(BTreeMap::from_iter(all.filter(|it| !it.1.is_empty()))));
+
+        let keys = Vec::from_iter((0..self.documents).map(key));
+        let request =
+            Inventory { index: Index::Keyword, at: view.at.keyword, after: None, limit: self.documents };
+        let (inventory, state) =
+            (store.inventory(&request, &|| false).unwrap(), self.at(view, Index::Keyword));
+        for (document, standing) in (0..).zip(store.standings(&GetStandings { view, keys }).unwrap()) {
+            let (key, deleted) = (key(document), state.deleted.get(&document));
+            let settled = Vec::from_iter(state.settled.iter().filter(|it| it.key == key).copied());
+            assert_eq!((standing.doubts, &standing.settled), (self.doubts(view, document), &settled));
+            let own = state.doubts.iter().filter(|it| it.key == key && Some(&it.through.0) > deleted);
+            let open = Vec::from_iter(own.filter(|it| !state.has_settled(it)).cloned());
+            let stocked = inventory.iter().find(|it| it.key == key).cloned().unwrap_or_default();
+            assert_eq!((stocked.doubts, stocked.settled), (open, settled));
         }
     }
 

@@ -89,14 +89,7 @@ pub fn read(store: &Store, view: View, index: Index, documents: impl IntoIterato
     let keys = documents.into_iter().map(key).collect();
     store
         .read(
-            &Read {
-                index,
-                at: view.at[index],
-                text_at: view.at.keyword,
-                is_of_past: false,
-                seals: Some(view.seals),
-                keys,
-            },
+            &Read { index, at: view.at[index], text_at: view.at.keyword, seals: Some(view.seals), keys },
             &|| false,
         )
         .unwrap()

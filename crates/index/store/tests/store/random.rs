@@ -13,11 +13,12 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tidemark_core::{
-    Commit, Commits, Index, PerIndex, PutStamp, PutVersion, Revision, SlotRange, Timestamp, Veil, View,
+    Cause, Commit, Commits, Digest, Doubt, Index, MarkKind, PerIndex, PutStamp, PutVersion, Revision,
+    Sealing, Settled, SlotRange, Timestamp, Veil, View,
     record::{Changes, Record},
 };
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{Candidate, Gathered, ReadError, Removal};
+use tidemark_requests::{Candidate, Gathered, GetDueMarks, ReadError, Removal};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_text::Statistics;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
@@ -39,6 +40,10 @@ enum Extras {
     /// Many puts have blank token vectors. Searches take other paths as soon as a store has one.
     Blanks,
     Veils,
+    /// Veils, and the vector marks that fall due.
+    Marks,
+    /// Veils, doubts and settlements.
+    Doubts,
     /// Veils, and the removals that a restore brings.
     Restores,
     /// Most documents are deleted from every index, reach the cold store, and now and then come back.
@@ -125,8 +130,20 @@ impl World {
             0 => Op::Delete(document, revision),
             2 | 3 if self.extras == Extras::Turnover => Op::Delete(document, *newest),
             1 => Op::Delete(document, (revision - 1).max(1)),
-            2 if matches!(self.extras, Extras::Veils | Extras::Restores) && index == Index::Keyword => {
+            2 if matches!(self.extras, Extras::Veils | Extras::Restores | Extras::Marks | Extras::Doubts)
+                && index == Index::Keyword =>
+            {
                 Op::Veil(self.random_veil(document, revision))
+            }
+            8 if self.extras == Extras::Doubts && index == Index::Keyword => {
+                let through = Revision(if self.random.random() { revision } else { 1000 });
+                let (key, nonce, if_sealed) =
+                    (key(document), self.random.random_range(0..3), Sealing::Delete(through));
+                Op::Doubt(Doubt { key, nonce, id: None, through, cause: Cause::EarlierText, if_sealed })
+            }
+            9 if self.extras == Extras::Doubts && index == Index::Keyword => {
+                let public = self.random.random::<bool>().then(Digest::default);
+                Op::Settle(Settled { key: key(document), nonce: self.random.random_range(0..3), public })
             }
             6 | 7 if let Some(removal) = self.model.erased(index, document) => Op::Remove(removal),
             8 if self.extras == Extras::Restores => {
@@ -185,7 +202,19 @@ impl World {
             _ => {}
         }
         let count = self.random.random_range(0..=self.model.documents / 3 + 1);
-        let ops: Vec<Op> = (0..count).map(|_| self.random_op(index)).collect();
+        let mut ops: Vec<Op> = (0..count).map(|_| self.random_op(index)).collect();
+        if self.extras == Extras::Marks
+            && index == Index::Keyword
+            && self.history.commits.values().all(|it| !it.is_empty())
+        {
+            let request = GetDueMarks { view: self.history.view(), limit: 5 };
+            for mark in self.reference.due_marks(&request, &|| false).unwrap().marks {
+                if mark.kind == MarkKind::Replaced {
+                    self.mark("a draft's vectors");
+                }
+                ops.push(Op::Mark(mark));
+            }
+        }
         let stamp = self.history.commit(index, ops.clone());
         self.history.now = now;
         self.model.commit(index, stamp, &ops);
@@ -328,6 +357,9 @@ impl World {
         self.model.check_search(&self.store, view, &search);
         self.model.check_documents(&self.store, view);
         self.model.check_veils(&self.store, view, search.depth % 4);
+        if self.extras == Extras::Doubts {
+            self.model.check_doubts(&self.store, view, search.depth);
+        }
         for has_text in [true, false] {
             exhaustive::check(
                 &self.store,
@@ -391,7 +423,11 @@ fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, search: &Search) {
 }
 
 fn check_random_histories(extras: Extras) {
-    let (seeds, steps, paths) = if extras == Extras::Turnover { (20, 1500, 11) } else { (60, 500, 10) };
+    let (seeds, steps, paths) = match extras {
+        Extras::Turnover => (20, 1500, 11),
+        Extras::Marks => (60, 500, 11),
+        _ => (60, 500, 10),
+    };
     let seeds = std::env::var("STORE_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
     let mut marks = BTreeMap::new();
     for seed in 0..seeds {
@@ -416,6 +452,16 @@ fn random_histories_with_blank_token_vectors_agree_with_the_model() {
 #[test]
 fn random_histories_with_veils_agree_with_the_model() {
     check_random_histories(Extras::Veils);
+}
+
+#[test]
+fn random_histories_with_vector_marks_agree_with_the_model() {
+    check_random_histories(Extras::Marks);
+}
+
+#[test]
+fn random_histories_with_doubts_agree_with_the_model() {
+    check_random_histories(Extras::Doubts);
 }
 
 #[test]

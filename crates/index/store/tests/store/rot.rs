@@ -59,6 +59,7 @@ fn requests(view: View) -> Vec<Request> {
         filter: Filter([("court".into(), courts)].into()),
         past_revisions_from: Some(Commit::ZERO),
         in_doubt: false,
+        doubted: Default::default(),
         after: None,
         limit: 100,
     };

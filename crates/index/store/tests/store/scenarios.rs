@@ -244,7 +244,6 @@ fn a_large_read_is_answered_in_parts() {
         index: Index::Keyword,
         at,
         text_at: at,
-        is_of_past: false,
         seals: Some(history.newest()),
         keys: (0..3).map(key).collect(),
     };

@@ -39,14 +39,7 @@ pub fn assert_deleted(store: &Store, view: View, documents: Range<u32>, revision
     for (index, &at) in view.at.iter() {
         let read = store
             .read(
-                &Read {
-                    index,
-                    at,
-                    text_at: view.at.keyword,
-                    is_of_past: false,
-                    seals: Some(view.seals),
-                    keys: keys.clone(),
-                },
+                &Read { index, at, text_at: view.at.keyword, seals: Some(view.seals), keys: keys.clone() },
                 &|| false,
             )
             .unwrap();

@@ -2,7 +2,7 @@
 
 use tidemark_core::{Commit, Index, PerIndex, PutStamp, Revision, Timestamp, Veil, View, Waiver};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{FindSealed, Held, Missing, MissingDocument, Read};
+use tidemark_requests::{FindSealed, GetDueMarks, Held, Missing, MissingDocument};
 use tidemark_store::Store;
 
 use crate::{
@@ -107,12 +107,28 @@ fn a_correction_uses_the_vectors_again_and_a_hold_keeps_hiding_the_draft() {
     }
 }
 
+/// Whether a read of a past commit gives the filing's vectors. The gateway saves the marks that are due, and adds the newest texts.
+fn is_read_at(history: &mut History, store: &Store, index: Index, at: Commit) -> bool {
+    let due = store.due_marks(&GetDueMarks { view: history.view(), limit: 9 }, &|| false).unwrap();
+    history.commit(Index::Keyword, due.marks.into_iter().map(Op::Mark));
+    history.feed(store);
+    let mut view = history.view();
+    view.at[index] = at;
+    let documents = read(store, view, index, [FILING, 0]);
+    assert!(documents[1].content.is_some());
+    documents[0].content.is_some()
+}
+
 #[test]
-fn a_held_read_hides_all_vectors_of_a_veiled_revision_but_not_those_of_a_later_one() {
+fn a_held_read_hides_a_drafts_vectors_but_not_those_of_its_correction_or_a_later_revision() {
     let (mut history, disk, store) = loaded(3);
     let holds = [(1, SEALED_COURT), (1, PUBLIC_COURT), (2, PUBLIC_COURT)].map(|(revision, court)| {
         history.now = history.now.plus_millis(60_000);
-        history.commit_to_all([in_court(revision, court)]);
+        history.commit_to_all([Op::Put(
+            FILING,
+            revision,
+            Filing { court, ..Filing::from_seed(court.into()) },
+        )]);
         let held = history.newest();
         history.hold(held);
         held
@@ -123,20 +139,8 @@ fn a_held_read_hides_all_vectors_of_a_veiled_revision_but_not_those_of_a_later_o
     compact(&store);
     let store = restart(store, &disk);
     for index in [Index::Dense, Index::Token] {
-        let shown = holds.map(|held| {
-            // A read names only its own index's commit, and the gateway adds the newest texts.
-            let now = history.newest();
-            let request = Read {
-                index,
-                at: held[index],
-                text_at: now.keyword,
-                is_of_past: true,
-                seals: Some(now),
-                keys: vec![key(FILING)],
-            };
-            store.read(&request, &|| false).unwrap().documents[0].content.is_some()
-        });
-        assert_eq!(shown, [false, false, true], "{index}");
+        let shown = holds.map(|held| is_read_at(&mut history, &store, index, held[index]));
+        assert_eq!(shown, [false, true, true], "{index}");
     }
 }
 
@@ -148,38 +152,31 @@ fn a_held_read_hides_a_drafts_vectors_whose_clock_was_ahead() {
     history.commit(Index::Token, [in_court(1, SEALED_COURT)]);
     let held = history.newest();
     history.hold(held);
-    history.commit(Index::Keyword, [in_court(2, PUBLIC_COURT)]);
+    history.commit_to_all([in_court(2, PUBLIC_COURT)]);
     history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1, PutStamp::ZERO, SEALED_COURT))]);
     history.feed(&store);
-    let now = history.newest();
-    let request = Read {
-        index: Index::Token,
-        at: held.token,
-        text_at: now.keyword,
-        is_of_past: true,
-        seals: Some(now),
-        keys: vec![key(FILING), key(0)],
-    };
-    let documents = store.read(&request, &|| false).unwrap().documents;
-    assert_eq!([0, 1].map(|place| documents[place].content.is_some()), [false, true]);
+    assert!(!is_read_at(&mut history, &store, Index::Token, held.token));
 }
 
 #[test]
 fn a_held_read_hides_a_drafts_vectors_on_a_replica_that_has_yet_to_apply_their_replacement() {
-    let (mut history, _, store) = loaded(3);
+    let (mut history, _, late) = loaded(3);
     history.commit_to_all([in_court(1, SEALED_COURT)]);
     let held = history.newest();
     history.hold(held);
     history.now = history.now.plus_millis(60_000);
     history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1, PutStamp::ZERO, SEALED_COURT))]);
-    history.commit(Index::Keyword, [in_court(2, PUBLIC_COURT)]);
-    history.feed(&store);
-    let now = history.newest();
+    let corrected = history.commit(Index::Keyword, [in_court(2, PUBLIC_COURT)]).commit;
+    history.feed(&late);
+    history.commit_to_all([in_court(2, PUBLIC_COURT)]);
+    let current = open(&MemoryDisk::new(1));
+    history.feed(&current);
     for index in [Index::Dense, Index::Token] {
-        let keys = vec![key(FILING), key(0)];
-        let request =
-            Read { index, at: held[index], text_at: now.keyword, is_of_past: true, seals: Some(now), keys };
-        let documents = store.read(&request, &|| false).unwrap().documents;
+        assert!(!is_read_at(&mut history, &current, index, held[index]));
+        history.commits.keyword.iter().for_each(|(record, _)| late.seal(Index::Keyword, record));
+        let seals = PerIndex { keyword: history.newest().keyword, ..held };
+        let view = View { at: PerIndex { keyword: corrected, ..held }, seals };
+        let documents = read(&late, view, index, [FILING, 0]);
         assert_eq!([0, 1].map(|place| documents[place].content.is_some()), [false, true], "{index}");
     }
 }
@@ -401,4 +398,28 @@ fn a_veil_that_is_repeated_or_already_deleted_is_not_stored() {
     history.commit(Index::Keyword, [whole(0), Op::Veil(veil(0, 2, PutStamp::at(Commit(2)), SEALED_COURT))]);
     history.feed(&store);
     assert_eq!(store.unsaved_veils(), [Veil::whole(key(0), Revision(2))]);
+}
+
+/// This took hours when each veil tested every row against all the others.
+#[test]
+fn a_veil_for_each_of_many_drafts_is_noted_at_once() {
+    let (mut history, _, store) = loaded(3);
+    let other_field = Some(format!("{:?}", Vec::from_iter(0..200)));
+    for court in 0..800 {
+        let draft = Filing { court, other_field: other_field.clone(), ..Filing::from_seed(0) };
+        history.commit_to_all([Op::Put(FILING, 1, draft)]);
+    }
+    Index::ALL.into_iter().for_each(|index| store.apply(index, &history.commits[index][1..]));
+    let stamp = PutStamp::before(Commit(401));
+    history.commit(Index::Keyword, (0..400).map(|court| Op::Veil(veil(FILING, 1, stamp, court))));
+    let (done, noted) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        history.feed(&store);
+        let is_shown = |commit| {
+            let view = View { at: PerIndex::from_fn(|_| Commit(commit)), ..history.view() };
+            finds(&store, view, FILING)
+        };
+        done.send([401, 402].map(is_shown))
+    });
+    assert_eq!(noted.recv_timeout(std::time::Duration::from_secs(60)), Ok([false, true]));
 }

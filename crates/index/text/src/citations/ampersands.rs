@@ -10,6 +10,8 @@ const PARTNERS: &[&str] =
     &["associates", "bros", "brothers", "company", "manufacturing", "mfg", "others", "son", "sons"];
 const OTHER_BODIES: &[&str] =
     &["agency", "authority", "comrs", "council", "dept", "dist", "district", "fund", "society", "works"];
+/// Such a company is named for the places that it joins.
+const RAILROADS: &[&str] = &["r", "railroad", "railway", "rr", "ry"];
 
 /// Whether the query names just one case, and each `&` stands in the name of a company, as in `coal & coke co. v. ohio`.
 pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
@@ -32,6 +34,21 @@ pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
     };
     names_one_case(pieces)
         && (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).all(is_in_company)
+}
+
+/// The offset of an `&` that may as well stand between a subject and a whole name: the first party has two full words after
+/// it, and more than before it. `Libel & Ford Motor Co. v. Doe` has the shape of `Jones & Laughlin Steel Corp. v. Doe`.
+pub(crate) fn with_two_readings(pieces: &[Piece<'_>]) -> Option<usize> {
+    let party = &pieces[..pieces.iter().position(|piece| piece.is(VERSUS))?];
+    let at = party.iter().position(|piece| piece.role == Role::Ampersand)?;
+    let is_ending =
+        |piece: &Piece<'_>| [SUFFIXES, BODIES, OTHER_BODIES, PARTNERS].iter().any(|words| piece.is(words));
+    let name = party[at + 1..].iter().take_while(|piece| !is_ending(piece));
+    let full_words = name.filter(|piece| piece.is_loose() && !piece.is_dotted()).count();
+    // With a citation, the name only improves the rank, and is likely to have been pasted whole.
+    let is_plain = party.iter().any(|piece| piece.is(RAILROADS))
+        || pieces.iter().any(|piece| matches!(piece.role, Role::Citation(_)));
+    (full_words > at.max(1) && !is_plain).then(|| party[at].place.start)
 }
 
 pub(crate) fn names_one_case(pieces: &[Piece<'_>]) -> bool {

@@ -20,6 +20,8 @@ pub(super) struct Reading {
 
 pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
     let mut loose = tokenize(text, terms, &[])?;
+    let unclear =
+        loose.has_only_ampersands(text).then(|| ampersands::with_two_readings(&loose.pieces(text))).flatten();
     if loose.has_only_ampersands(text) && ampersands::are_in_companies(&loose.pieces(text)) {
         loose.tokens.retain(|(_, token)| !token.is_operator());
     }
@@ -37,6 +39,9 @@ pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
                 loose.tokens.retain(|token| !sentence::joins_name(text, token));
             }
         }
+    }
+    if let Some(at) = unclear.filter(|_| !loose.has_operator()) {
+        return Err(QueryError::new(text, at, Problem::UnclearAmpersand));
     }
     loose.join(text).map(|()| loose)
 }

@@ -126,7 +126,7 @@ fn write_wide(row: &[f32], out: &mut [u8]) -> f32 {
 }
 
 /// A document's content, read in place.
-pub(super) struct Document<'a> {
+pub(crate) struct Document<'a> {
     dims: usize,
     form: Form,
     scales: &'a [F32],

@@ -5,6 +5,7 @@ mod max_sim;
 mod packed;
 mod segment;
 
+pub(crate) use document::Document;
 pub use document::{encode_tokens, encode_tokens_in, reduce_tokens};
 pub use max_sim::MaxSim;
 pub use segment::TokenSegment;

@@ -119,7 +119,7 @@ impl<G: Gateway> Run<'_, G> {
         });
     }
 
-    /// Repeats a filing's draft with the stamp that it first had, as a proxy might. It mostly lands after the correction.
+    /// Repeats a filing's draft as a proxy might, with the stamp that it first had or with none. It mostly lands after the correction.
     fn hand_out_late_draft(&self, filing: &Filing) {
         for index in Index::ALL {
             self.backlogs[index][0].borrow_mut().push(Delivery {

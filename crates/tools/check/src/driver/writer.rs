@@ -54,16 +54,23 @@ impl<G: Gateway> Run<'_, G> {
                 changes.push(Change::Put(random.pick(&self.filings.borrow()), POISON, 0));
             }
             let watermark = self.watermark(index, number).filter(|_| !deletes_alone);
-            // Nobody else writes these filings, so the last acknowledged commit is a sound stamp. Every other writer leaves
-            // the stamping to its gateway.
+            // Nobody else writes these filings, so the last acknowledged commit is a sound stamp. Every other writer sends one
+            // only with a correction.
             let sent_after = self.newest.get()[index];
-            let stamp = late_stamp.or(number.is_multiple_of(2).then_some(sent_after));
+            let corrects = changes.iter().any(|change| matches!(change, Change::Put(_, _, 1..)));
+            let stamp = match late_stamp {
+                Some(stamp) => random.percent(50).then_some(stamp),
+                None => (corrects || number.is_multiple_of(2)).then_some(sent_after),
+            };
             // Before any acknowledgement, the first commit serves, since a stamp of 0 is refused.
             let stamp = stamp.map(|stamp| stamp.max(Commit(1)));
             let batch = Batch { index, changes, watermark, spoiled, stamp, sent_after };
             match self.send(batch, &mut receipt, &mut random).await {
                 Ok(_) if !deletes_alone => continue,
                 Ok(_) => throttled = false,
+                Err(failure) if late_stamp.is_some() && failure.code() == Some(ErrorCode::NeedsStamp) => {
+                    continue;
+                }
                 Err(failure) => {
                     throttled =
                         matches!(failure.code(), Some(ErrorCode::IndexLagging | ErrorCode::Overloaded));

@@ -109,7 +109,7 @@ pub struct Batch {
     pub watermark: Option<(usize, Timestamp)>,
     /// It also has an invalid op, so none of it may be saved.
     pub spoiled: bool,
-    /// Without one, the gateway stamps the batch.
+    /// Without one, its puts replace none of their own revisions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamp: Option<Commit>,
     /// The index's newest commit that had been acknowledged when the batch was sent.

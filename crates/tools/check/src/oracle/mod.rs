@@ -145,6 +145,12 @@ impl Oracle {
                 self.model.refused(name, &batch);
                 let invalid = failure.code() == Some(ErrorCode::InvalidRequest);
                 require!(batch.spoiled || !invalid, Saved, "a valid {index} batch was rejected: {failure}");
+                let needs_stamp = failure.code() == Some(ErrorCode::NeedsStamp);
+                require!(
+                    !needs_stamp || self.model.may_need_stamp(&batch),
+                    Saved,
+                    "a sound {index} batch was refused: {failure}"
+                );
                 let throttled = failure.code() == Some(ErrorCode::IndexLagging);
                 let has_puts = batch.changes.iter().any(|change| !change.is_delete());
                 require!(has_puts || !throttled, Sealed, "{index} deletes were throttled: {failure}");

@@ -29,6 +29,9 @@ pub struct Put {
     /// The bounds of its stamp. They differ if the gateway chose it.
     least_stamp: PutStamp,
     most_stamp: PutStamp,
+    is_stamped: bool,
+    /// The index has held this revision since this commit, at the latest.
+    held_by: Commit,
     /// The index may hold another put of this revision instead, with other content.
     pub disputed: bool,
 }
@@ -42,12 +45,14 @@ impl Put {
 
     /// What an index holds once `next`, a put of the same revision, has landed too.
     fn against(&self, next: &Self) -> Self {
-        if self.surely_beats(next) {
+        let is_copy = !next.is_stamped && self.held_by < next.landing.earliest;
+        if is_copy || self.surely_beats(next) {
             return self.clone();
-        } else if next.surely_beats(self) {
-            return next.clone();
+        } else if next.is_stamped && next.surely_beats(self) {
+            return Self { held_by: self.held_by, ..next.clone() };
         }
         Self {
+            held_by: self.held_by,
             least_stamp: self.least_stamp.max(next.least_stamp),
             most_stamp: self.most_stamp.max(next.most_stamp),
             disputed: self.disputed || self.variant != next.variant,
@@ -148,6 +153,8 @@ pub struct Record {
     puts: BTreeMap<Revision, Moment>,
     /// The indexes that have been sent a put. An erasure gives deletes to no other.
     was_put: PerIndex<bool>,
+    /// The highest revision for which a correction was sent.
+    corrected: Revision,
 }
 
 impl Record {
@@ -251,7 +258,10 @@ impl Model {
         for &change in batch.changes.iter().filter(|_| !batch.spoiled) {
             let record = self.record_mut(change.doc());
             match change {
-                Change::Put(_, revision, _) => {
+                Change::Put(_, revision, variant) => {
+                    if variant > 0 {
+                        record.corrected = record.corrected.max(revision);
+                    }
                     record.was_put[batch.index] = true;
                     record.puts.entry(revision).or_insert(name);
                 }
@@ -260,6 +270,11 @@ impl Model {
                 }
             }
         }
+    }
+
+    pub fn may_need_stamp(&self, batch: &Batch) -> bool {
+        let is_draft = |change: &Change| matches!(*change, Change::Put(doc, revision, _) if self.record(doc).corrected == revision);
+        batch.stamp.is_none() && batch.changes.iter().any(is_draft)
     }
 
     pub fn refused(&mut self, name: Moment, batch: &Batch) {
@@ -291,6 +306,8 @@ impl Model {
                             landing,
                             least_stamp,
                             most_stamp,
+                            is_stamped: batch.stamp.is_some(),
+                            held_by: landing.latest,
                             disputed: false,
                         }),
                     )
@@ -385,7 +402,7 @@ mod tests {
         assert_eq!(after_correction((&[0], Some(5), 7, 8)), Some(1));
         assert_eq!(after_correction((&[0], Some(6), 7, 8)), Some(1));
         assert_eq!(after_correction((&[0], Some(7), 7, 8)), Some(0));
-        assert_eq!(after_correction((&[0], None, 7, 8)), Some(0));
-        assert_eq!(after_correction((&[0], None, 3, 8)), None);
+        assert_eq!(after_correction((&[0], None, 7, 8)), Some(1));
+        assert_eq!(after_correction((&[0], None, 3, 8)), Some(1));
     }
 }

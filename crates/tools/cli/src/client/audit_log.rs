@@ -1,9 +1,11 @@
 //! Reading the seals out of gateways' logs, as text or as JSON, so that they can be made again after a loss.
 //!
 //! A change has one event before it and one with its outcome, and a gateway that is killed leaves only the first. So every
-//! change that is named counts, unless each attempt at it is known not to have been saved.
+//! change that is named counts, unless each attempt at it is known not to have been saved. The exception is the delete of a
+//! rule or a sweep, which a correction may have turned away. Unless it is known to be saved, it becomes a doubt.
 
 mod event;
+mod gaps;
 mod rules;
 
 use std::{
@@ -14,20 +16,27 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tidemark_client::api::{Seal, SealRule};
-use tidemark_core::{DocKey, Index, Revision, record::Delete};
-use tidemark_gateway::audit::{ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, KEEP_ORDER, NOT_SAVED};
+use tidemark_client::api::{Seal, SealRule, Status};
+use tidemark_core::{Cause, Digest, DocKey, Doubt, Index, Revision, Sealing, Timestamp, record::Delete};
+use tidemark_gateway::audit::{
+    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, IF_UNCHANGED, KEEP_ORDER, NOT_SAVED,
+};
 use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
+use tidemark_wire::log::StandIn;
 
 use self::{
-    event::{Event, has_json_subject, own_part},
+    event::{Event, has_json_subject, own_part, time_of},
+    gaps::Gaps,
     rules::{ADD_RULE, LIFT_RULE, LoggedRules},
 };
 use super::seal_file::Entry;
+use crate::cluster::log_file::{CONTINUE_FILE, LEAVE_FILE};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
     Delete(Index, DocKey, Revision),
+    /// A rule's or a sweep's, in the keyword index.
+    JudgedDelete(DocKey, Revision),
     Fact(String),
 }
 
@@ -51,49 +60,55 @@ struct Changes {
     all: BTreeMap<Change, Attempts>,
     /// The parts so far of long facts, by their events' message and the order's name.
     unfinished: BTreeMap<(String, String), String>,
+    /// Those of the judged deletes.
+    ids: BTreeMap<DocKey, String>,
     rules: LoggedRules,
-    numbers: Vec<EventNumber>,
+    gaps: Gaps,
 }
 
 /// What the logs leave open.
 pub struct Doubts {
     rules: LoggedRules,
-    /// The events on either side of each gap.
-    gaps: Vec<String>,
+    gaps: Gaps,
 }
 
 impl Doubts {
+    pub fn has_unknown_lift(&self, rule: &SealRule) -> bool {
+        rule.id.parse().is_ok_and(|id| self.rules.has_unknown_lift(id))
+    }
+
     /// Fails if the cluster may lack a seal although all that the logs have is imported.
-    pub fn check(self, in_force: &[SealRule]) -> Result<()> {
+    pub fn check(self, in_force: &[SealRule], seals_through: Option<Timestamp>) -> Result<()> {
         const NAMED_GAPS: usize = 10;
         let of_rules = self.rules.check(in_force);
+        let gaps = self.gaps.named(seals_through);
         ensure!(
-            self.gaps.is_empty(),
+            gaps.is_empty(),
             "all else was imported, but the logs lack events, and so perhaps seals. Give every file of each gateway, or \
-             repeat from the source the seals that were made between:\n{}{}",
-            self.gaps[..self.gaps.len().min(NAMED_GAPS)].join("\n")
-                + if self.gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
+             repeat from the source the seals that were made:\n{}{}",
+            gaps[..gaps.len().min(NAMED_GAPS)].join("\n")
+                + if gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
             of_rules.err().map(|error| format!("\nBesides, {error}")).unwrap_or_default()
         );
         of_rules
     }
 }
 
-/// A run's first events may be in older files that nobody needs, so only what is missing between two events counts.
-fn gaps(mut numbers: Vec<EventNumber>) -> Vec<String> {
-    numbers.sort_unstable();
-    let is_gap = |pair: &&[EventNumber]| pair[0].run == pair[1].run && pair[1].number - pair[0].number > 1;
-    numbers.windows(2).filter(is_gap).map(|pair| format!("events {} and {}", pair[0], pair[1])).collect()
+/// The time after which a closed cluster may have lost anything, to a restore or a forced recovery.
+pub fn whole_through(status: &Status) -> Option<Timestamp> {
+    let writers = status.indexes.values().flat_map(|index| &index.writers);
+    let losses = writers.filter(|it| status.closed.is_some() && StandIn::named(&it.name).is_some());
+    losses.map(|it| it.complete_through).min()
 }
 
 impl Changes {
     /// Returns `None` if the event is about a seal, but is not whole.
-    fn note(&mut self, Event { message, number, subject, outcome }: Event) -> Option<()> {
+    fn note(&mut self, Event { message, number, subject, outcome }: Event, line: &str) -> Option<()> {
         if let Some(number) = number {
-            self.numbers.push(EventNumber::parse(&number)?);
+            self.gaps.note(EventNumber::parse(&number)?, time_of(line));
         }
         let changes = match message.trim_start_matches(ABOUT_TO) {
-            DELETE => deletes(&subject)?,
+            DELETE => deletes(&subject, &mut self.ids)?,
             KEEP_ORDER | END_ORDER => {
                 let (rest, text) = subject.rsplit_once(' ')?;
                 let (name, numbers) = rest.rsplit_once(' ')?;
@@ -111,6 +126,14 @@ impl Changes {
                 self.rules.note_lift(&subject, outcome.as_deref());
                 Vec::new()
             }
+            LEAVE_FILE => {
+                self.gaps.left.insert(subject);
+                Vec::new()
+            }
+            CONTINUE_FILE => {
+                self.gaps.continued.insert(subject);
+                Vec::new()
+            }
             _ => Vec::new(),
         };
         for change in changes {
@@ -120,7 +143,7 @@ impl Changes {
                 Some(outcome) if outcome.starts_with(NOT_SAVED) => attempts.open -= 1,
                 Some(outcome) => {
                     attempts.may_be_saved = true;
-                    attempts.is_done |= outcome == "done";
+                    attempts.is_done |= outcome == "done" || outcome.starts_with("commit ");
                 }
             }
         }
@@ -134,12 +157,13 @@ impl Changes {
         let mut is_log = lines.peek().is_none();
         for (line, number) in lines.zip(1_u64..) {
             let line = line?;
-            let line = String::from_utf8_lossy(&line);
-            let Some(line) = own_part(&line) else { continue };
+            let whole = String::from_utf8_lossy(&line);
+            let Some(line) = own_part(&whole) else { continue };
             is_log = true;
             let event = Event::of(line);
             has_events |= event.is_some();
-            let is_sound = event.map_or_else(|| !has_json_subject(line), |event| self.note(event).is_some());
+            let is_sound =
+                event.map_or_else(|| !has_json_subject(line), |event| self.note(event, &whole).is_some());
             ensure!(
                 is_sound,
                 "line {number} was cut short or changed; mend it, or remove it and seal what it names"
@@ -156,7 +180,7 @@ impl Changes {
     /// repeating the rule could veil filings that were public. Its sweep binds the earlier receipts and backups either way,
     /// so its end is kept, under an id that ends no order.
     fn finish(self) -> (impl Iterator<Item = Result<Entry>>, Doubts) {
-        let Self { mut all, mut rules, numbers, .. } = self;
+        let Self { mut all, mut rules, mut ids, gaps, .. } = self;
         all.retain(|_, attempts| attempts.may_be_saved || attempts.open > 0);
         let mut lifts = BTreeMap::<OrderId, bool>::new();
         for (change, attempts) in &all {
@@ -171,10 +195,19 @@ impl Changes {
             }
         }
         lifts.retain(|id, is_done| !*is_done && rules.note_unknown_end(id.rule));
-        let entries = all.into_keys().filter_map(move |change| {
+        let entries = all.into_iter().filter_map(move |(change, attempts)| {
             let word = match change {
                 Change::Delete(index, key, revision) => {
                     return Some(Ok(Entry::Seal(Seal::new(index, Delete { key, revision }))));
+                }
+                Change::JudgedDelete(key, revision) if attempts.is_done => {
+                    return Some(Ok(Entry::Seal(Seal::new(Index::Keyword, Delete { key, revision }))));
+                }
+                Change::JudgedDelete(key, revision) => {
+                    let (id, delete) = (ids.remove(&key), Sealing::Delete(revision));
+                    let doubt =
+                        Doubt::new(key, id, revision, Cause::UnknownOutcome, delete, Digest::default());
+                    ExportedFact::new(Fact::Doubt(doubt), None).to_string()
                 }
                 Change::Fact(word) => word,
             };
@@ -190,7 +223,7 @@ impl Changes {
         });
         (
             entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)),
-            Doubts { rules, gaps: gaps(numbers) },
+            Doubts { rules, gaps },
         )
     }
 }
@@ -206,31 +239,38 @@ fn split_id(text: &str) -> Option<(String, &str)> {
 }
 
 /// Reads a list such as `keyword: "ca1-7"@3 key:00ff…@1 veil("ca1-8")=WORD`.
-fn deletes(subject: &str) -> Option<Vec<Change>> {
+fn deletes(subject: &str, ids: &mut BTreeMap<DocKey, String>) -> Option<Vec<Change>> {
     let (index, mut rest) = subject.split_once(": ")?;
     let index = index.parse().ok()?;
     let mut deletes = Vec::new();
     // An outcome may repeat only the start of its list, which the event before the change has in full.
     while !rest.is_empty() && rest != AND_MORE {
-        if let Some(veil) = rest.strip_prefix("veil(") {
+        if let Some(veil) = rest.strip_prefix("veil(").or(rest.strip_prefix("fact(")) {
             let after_name = split_id(veil).map_or(veil, |(_, after)| after).strip_prefix(")=")?;
             let (word, after) = after_name.split_once(' ').unwrap_or((after_name, ""));
             deletes.push(fact(word.into())?);
             rest = after;
             continue;
         }
-        let (key, after_name) = match rest.strip_prefix("key:") {
-            Some(entry) => entry.split_once('@').map(|(key, after)| (key.to_owned(), after))?,
+        let (key, id, after_name) = match rest.strip_prefix("key:") {
+            Some(entry) => entry.split_once('@').map(|(key, after)| (key.to_owned(), None, after))?,
             None => {
                 let (id, after) = split_id(rest)?;
                 let key = DocKey::of(&id);
                 let seal = Seal::new(index, Delete { key, revision: Revision(0) });
-                (seal.key, after.strip_prefix('@')?)
+                (seal.key, Some(id), after.strip_prefix('@')?)
             }
         };
         let (revision, after) = after_name.split_once(' ').unwrap_or((after_name, ""));
-        let delete = Seal { index, key, revision: Revision(revision.parse().ok()?) }.delete().ok()?;
-        deletes.push(Change::Delete(index, delete.key, delete.revision));
+        let judged = revision.strip_suffix(IF_UNCHANGED);
+        let revision = Revision(judged.unwrap_or(revision).parse().ok()?);
+        let Delete { key, .. } = Seal { index, key, revision }.delete().ok()?;
+        if judged.is_some() && index == Index::Keyword {
+            ids.extend(id.map(|id| (key, id)));
+            deletes.push(Change::JudgedDelete(key, revision));
+        } else {
+            deletes.push(Change::Delete(index, key, revision));
+        }
         rest = after;
     }
     Some(deletes)
@@ -298,6 +338,24 @@ mod tests {
     }
 
     #[test]
+    fn a_rules_delete_is_only_a_doubt_unless_it_is_known_to_be_saved() {
+        let about_to = r#" INFO audit: about to delete subject=keyword: "a"@3(if-unchanged)"#;
+        for (outcome, expected) in [
+            (None, [0, 1]),
+            (Some("unavailable"), [0, 1]),
+            (Some("not saved"), [0, 0]),
+            (Some("commit 9"), [1, 0]),
+        ] {
+            let outcome = outcome.map(|it| format!("\n{} outcome={it}", about_to.replace("about to ", "")));
+            let mut changes = Changes::default();
+            changes.read(format!("{about_to}{}", outcome.unwrap_or_default()).as_bytes()).unwrap();
+            let mut totals = crate::client::seal_file::Totals::default();
+            changes.finish().0.for_each(|entry| drop(totals.add(&entry.unwrap())));
+            assert_eq!([totals.seals, totals.doubts], expected);
+        }
+    }
+
+    #[test]
     fn a_file_that_is_not_a_plain_log_is_refused_but_an_idle_gateways_log_is_not() {
         let line = "2027-01-08T10:00:00Z  INFO tidemark: the node is starting\n";
         let utf16 = Vec::from_iter(line.encode_utf16().flat_map(u16::to_le_bytes));
@@ -326,7 +384,24 @@ mod tests {
             let mut changes = Changes::default();
             changes.read(lines.join("\n").as_bytes()).unwrap();
             let (entries, rules) = changes.finish();
-            assert_eq!((entries.count(), rules.check(&[]).is_err()), (made, is_in_doubt), "{lines:?}");
+            assert_eq!((entries.count(), rules.check(&[], None).is_err()), (made, is_in_doubt), "{lines:?}");
+        }
+    }
+
+    #[test]
+    fn a_runs_first_events_are_missed_only_if_the_cluster_may_have_lost_their_seals() {
+        let text =
+            r#"gw[7]: 2027-01-08T10:00:00.5Z  INFO audit: about to delete event=ab-2 subject=keyword: "a"@3"#;
+        let json = r#"{"timestamp":"2027-01-08T10:00:00.5Z","fields":{"message":"about to open","event":"ab-2","subject":""},"target":"audit"}"#;
+        for line in [text, json] {
+            let is_whole = |line: &str, seals_through: &str| {
+                let mut changes = Changes::default();
+                changes.read(line.as_bytes()).unwrap();
+                changes.finish().1.check(&[], seals_through.parse().ok()).is_ok()
+            };
+            assert!(!is_whole(line, "2027-01-08T09:00:00Z"));
+            assert!(is_whole(line, "2027-01-08T11:00:00Z") && is_whole(line, ""));
+            assert!(is_whole(&line.replace("ab-2", "ab-1"), "2027-01-08T09:00:00Z"));
         }
     }
 

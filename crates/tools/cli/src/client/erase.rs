@@ -109,7 +109,15 @@ pub async fn run(args: Args) -> Result<()> {
             shown = progress;
         }
     }
-    args.format.print(&Erasure { ended_holds, ..erasure }, describe)
+    super::doubts::note_unerased(&client).await;
+    let has_spared = !erasure.spared.is_empty();
+    args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
+    if args.wait && has_spared {
+        bail!(
+            "all is erased but some vectors that came after their filings' veils. If no correction is on its way, erase again"
+        );
+    }
+    Ok(())
 }
 
 /// Whether `latest` is the awaited erasure or a later one. After a forced recovery, it may be neither.
@@ -198,6 +206,12 @@ fn describe(erasure: &Erasure) -> String {
         parts.push(format!("It has ended these holds:\n{}", hold::describe(&erasure.ended_holds)));
     }
     parts.extend(holds_in_doubt(&erasure.doubted_holds));
+    if !erasure.spared.is_empty() {
+        parts.push(format!(
+            "It has left these veiled filings' newest vectors, which may be a correction's: {:?}",
+            erasure.spared
+        ));
+    }
     if !erasure.nodes.is_empty() {
         let row = |node: &ErasureNode| [node.address.clone(), node.role.to_string(), state(node)];
         parts.push(table(["node", "role", "state"], erasure.nodes.iter().map(row)));

@@ -36,6 +36,7 @@ impl RoleArgs {
             title: self.title_field.clone(),
             citation: self.citation_field.clone(),
             date: self.date_field.clone(),
+            ..FieldRolesRequest::default()
         };
         RoleChange::from(request.clone()).check().map_err(|cause| anyhow!(cause))?;
         Ok((request != FieldRolesRequest::default()).then_some(request))

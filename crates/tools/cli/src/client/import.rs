@@ -1,6 +1,7 @@
 //! `tidemark import`.
 
 use std::{
+    collections::BTreeMap,
     io::{self, BufWriter, Write},
     panic, process,
     sync::Arc,
@@ -12,7 +13,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tidemark_client::{
     Client, ClientOptions, Method, Request,
-    api::{MadeBy, MissingResponse, Status, Tokens, Vector},
+    api::{MadeBy, MissingResponse, Status, Tokens, Vector, Withheld},
 };
 use tidemark_core::{Index, PerIndex};
 use tidemark_import::{Encode, Import, Input, Outcome, Survey, file_being_decoded};
@@ -122,7 +123,20 @@ pub async fn run(args: Args) -> Result<()> {
         Report { filings: survey.filings, outcome, seconds, missing, warnings: survey.warnings.clone() };
     report.warn_of_losses(&survey);
     report.warn_of_gaps(&client, &short, survey.encodable > 0).await;
-    args.output.print(&report, Report::describe)
+    args.output.print(&report, Report::describe)?;
+    check_none_withheld(&report.outcome.withheld)
+}
+
+fn check_none_withheld(withheld: &[Withheld]) -> Result<()> {
+    let causes = BTreeMap::from_iter(withheld.iter().map(|put| (&put.id, put.cause)));
+    ensure!(
+        causes.is_empty(),
+        "everything is saved, but {} may be sealed, and will not be shown until an admin says otherwise. See `tidemark \
+         seals doubts`:{}",
+        count(causes.len() as u64, "filing"),
+        String::from_iter(causes.iter().take(10).map(|(id, cause)| format!("\n  {id:?}: {cause}")))
+    );
+    Ok(())
 }
 
 fn report_panics_over_damaged_files() {
@@ -180,7 +194,7 @@ impl Report {
             (
                 survey.replaced.texts(),
                 "filing",
-                "replaced by a later one in the input with the same id and revision",
+                "replaced by a later one in the input with the same id and revision, or by a higher revision",
             ),
             (
                 self.outcome.strangers,

@@ -2,6 +2,7 @@
 
 mod audit_log;
 pub mod check;
+mod doubts;
 pub mod erase;
 pub mod fields;
 mod filter;

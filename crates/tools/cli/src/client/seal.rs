@@ -371,8 +371,8 @@ impl Report {
         let cut_short = self.documents.iter().filter(|document| document.is_cut_short).count();
         if cut_short > 0 {
             self.warnings.push(format!(
-                "the writers are delivering again, so this seals {} only through the present revision. Once they have \
-                 caught up, seal by id with --forever those that had not stopped matching.",
+                "the cluster is refilling, so this seals {} only through the present revision, and withholds the later \
+                 ones. Once the writers have caught up, settle them: see `tidemark seals doubts`.",
                 count(cut_short as u64, "filing")
             ));
         }

@@ -17,7 +17,7 @@ use tidemark_core::Timestamp;
 use tidemark_seals::{ExportedFact, Fact};
 
 /// Version 1 has no past seals, version 2 no times of rules, version 3 no veils or ids of orders, version 4 no
-/// recoveries in its veils, and version 5 no veil over a day apart from its times.
+/// recoveries in its veils, and version 5 no doubts, no digests of what was shown, and no veil over a day apart from its times.
 const VERSION: u32 = 6;
 
 /// One line.
@@ -33,11 +33,13 @@ pub enum Entry {
         created: Timestamp,
     },
     Seal(Seal),
-    /// A standing order. This and the next two are words of [`ExportedFact`].
+    /// A standing order. This and the next four are words of [`ExportedFact`].
     Order(String),
     /// An ended order.
     PastSeal(String),
     Veil(String),
+    Doubt(String),
+    Settlement(String),
     End(Totals),
 }
 
@@ -46,7 +48,9 @@ impl Entry {
         Ok(match word.parse::<ExportedFact>().context("a seal can't be read; run a newer Tidemark")?.fact {
             Fact::Standing(_) => Self::Order(word),
             Fact::Ended(_) => Self::PastSeal(word),
-            Fact::Veil(_) => Self::Veil(word),
+            Fact::Veil(_) | Fact::ExportedVeil(_) => Self::Veil(word),
+            Fact::Doubt(_) => Self::Doubt(word),
+            Fact::FoundPublic(_) | Fact::Note(_) => Self::Settlement(word),
         })
     }
 }
@@ -59,6 +63,8 @@ pub struct Totals {
     pub past_seals: u64,
     #[serde(default)]
     pub veils: u64,
+    #[serde(default)]
+    pub doubts: u64,
     /// A CRC-32 of those entries as they are written, without their line ends.
     checksum: u32,
 }
@@ -70,6 +76,8 @@ impl Totals {
         match entry {
             Entry::Rule(_) | Entry::DatedRule { .. } | Entry::Order(_) => self.rules += 1,
             Entry::Veil(_) => self.veils += 1,
+            Entry::Doubt(_) => self.doubts += 1,
+            Entry::Settlement(_) => {}
             Entry::Seal(_) => self.seals += 1,
             Entry::PastSeal(_) => self.past_seals += 1,
             Entry::TidemarkSeals(_) | Entry::End(_) => return json,

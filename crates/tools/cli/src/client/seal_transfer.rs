@@ -6,12 +6,13 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{SealImport, SealRule, SearchFilter},
+    api::{DoubtedFiling, SealImport, SealRule, SearchFilter, Status},
 };
-use tidemark_core::{Timestamp, limits::MAX_BATCH_OPS};
-use tidemark_seals::{ExportedFact, Fact, RuleId, SealOrder, StandingOrder};
+use tidemark_core::{Doubt, Timestamp, Veil, limits::MAX_BATCH_OPS};
+use tidemark_seals::{End, ExportedFact, ExportedVeil, Extent, Fact, RuleId, SealOrder, StandingOrder};
 
 use super::{
+    doubts,
     output::count,
     seal::patiently,
     seal_file::{self, Entry, Totals},
@@ -39,6 +40,11 @@ pub async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Tota
 pub struct Report {
     #[serde(flatten)]
     totals: Totals,
+    /// The filings in doubt that the imported seals concern.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    withheld: Vec<DoubtedFiling>,
+    #[serde(skip)]
+    is_refilling: bool,
     /// This cluster has lifted them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rules_left_out: Vec<SearchFilter>,
@@ -50,6 +56,9 @@ pub struct Report {
     is_lift_in_doubt: bool,
     #[serde(skip)]
     other_rules: Vec<SealRule>,
+    /// The other cluster has lifted its own rules with these filters.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub rules_lifted_elsewhere: Vec<SealRule>,
 }
 
 /// Sends the entries in requests of a bounded size.
@@ -82,13 +91,15 @@ impl Batches<'_> {
     }
 }
 
-/// The standing orders go last. One whose end is among the entries then never sweeps, and the others' sweeps find only
-/// what the deletes and veils have left.
+/// The orders go last, so their sweeps find only what the deletes and veils have left. The ends precede those that stand,
+/// but the lift of a rule that was made again follows it, so that one always stands.
 pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<Report> {
     let mut batches = Batches { client, next: SealImport::default(), fact_bytes: 0 };
     let mut totals = Totals::default();
     let mut standing = Vec::new();
     let mut ended = BTreeSet::new();
+    let mut ends = Vec::new();
+    let mut keys = BTreeSet::new();
     for entry in entries {
         let entry = entry?;
         totals.add(&entry);
@@ -97,30 +108,60 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
                 batches.next.seals.push(seal);
                 batches.send_if_full().await?;
             }
-            Entry::Veil(word) => batches.add_fact(word).await?,
-            Entry::Order(word) | Entry::PastSeal(word) => match word.parse::<ExportedFact>()?.fact {
-                Fact::Standing(StandingOrder { order, .. }) => standing.push(order),
-                Fact::Ended(order) => {
-                    ended.insert(order.id);
-                    batches.add_fact(word).await?;
+            Entry::Settlement(word) => batches.add_fact(word).await?,
+            Entry::Order(word) | Entry::PastSeal(word) | Entry::Veil(word) | Entry::Doubt(word) => {
+                match word.parse::<ExportedFact>()?.fact {
+                    Fact::Standing(StandingOrder { order, .. }) => standing.push(order),
+                    Fact::Ended(order) => {
+                        ended.insert(order.id);
+                        ends.push((order, word));
+                    }
+                    Fact::Veil(Veil { key, .. })
+                    | Fact::ExportedVeil(ExportedVeil { veil: Veil { key, .. }, .. })
+                    | Fact::Doubt(Doubt { key, .. }) => {
+                        keys.insert(u128::from_be_bytes(key.0));
+                        batches.add_fact(word).await?;
+                    }
+                    Fact::FoundPublic(_) | Fact::Note(_) => batches.add_fact(word).await?,
                 }
-                Fact::Veil(_) => batches.add_fact(word).await?,
-            },
+            }
             Entry::Rule(filter) => standing.push(earlier_rule(filter, Timestamp(0))),
             Entry::DatedRule { filter, created } => standing.push(earlier_rule(filter, created)),
             Entry::TidemarkSeals(_) | Entry::End(_) => {}
         }
     }
-    batches.send().await?;
     standing.retain(|order| !ended.contains(&order.id));
+    let lifts =
+        ends.iter().filter(|(it, _)| it.through == Extent::Forever.through() && it.end != End::Recorded);
+    let lifted = BTreeSet::from_iter(lifts.map(|(lift, _)| lift.id.rule));
+    let filters = BTreeSet::from_iter(standing.iter().map(SealOrder::rule));
+    // An earlier release's lift names no order, and keeps a rule out only by coming before it.
+    let (last, first): (Vec<_>, Vec<_>) = ends
+        .into_iter()
+        .partition(|(lift, _)| filters.contains(&lift.id.rule) && !matches!(lift.end, End::Earlier(_)));
+    for (_, word) in first {
+        batches.add_fact(word).await?;
+    }
+    batches.send().await?;
     for order in &standing {
         let fact = Fact::Standing(StandingOrder::foreign(order.clone()));
         batches.add_fact(ExportedFact::new(fact, None).to_string()).await?;
     }
     batches.send().await?;
+    for (_, word) in last {
+        batches.add_fact(word).await?;
+    }
+    batches.send().await?;
 
     while patiently(async || client.finish_sweeps().await).await?.unswept > 0 {}
-    let closed = patiently(async || client.status().await).await?.closed;
+    let Status { closed, refilling_since, .. } = patiently(async || client.status().await).await?;
+    let orders = BTreeSet::from_iter(ended.iter().map(|id| id.rule).chain(filters));
+    let mut withheld = patiently(async || client.doubts().await).await?;
+    withheld.retain(|filing| {
+        let mut rules = filing.doubts.iter().filter_map(|doubt| doubt.rule.as_ref()?.parse().ok());
+        rules.any(|rule| orders.contains(&rule))
+            || u128::from_str_radix(&filing.key, 16).is_ok_and(|key| keys.contains(&key))
+    });
     standing.retain(SealOrder::is_rule);
     standing.sort_by_key(SealOrder::rule);
     standing.dedup_by_key(|order| order.rule());
@@ -133,11 +174,16 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
     totals.rules = in_force.len() as u64;
     Ok(Report {
         totals,
+        withheld,
+        is_refilling: refilling_since.is_some(),
         rules_left_out: standing.iter().map(|order| SearchFilter((*order.filter).clone())).collect(),
         closed: closed.map(|closed| closed.message),
         is_lift_in_doubt: standing
             .iter()
             .any(|it| *it == SealOrder::of_earlier_rule(it.filter.clone(), it.created)),
+        rules_lifted_elsewhere: rules
+            .extract_if(.., |it| it.id.parse().is_ok_and(|id| lifted.contains(&id)))
+            .collect(),
         other_rules: rules,
     })
 }
@@ -152,6 +198,17 @@ impl Report {
             !self.is_lift_in_doubt,
             "all else was imported, but a rule of an earlier release seems to have been lifted here, and was left out. If \
              the old cluster still has it, its filings are NOT sealed here: run `tidemark seal --filter FILTER --forever`"
+        );
+        ensure!(
+            self.rules_lifted_elsewhere.is_empty(),
+            "all was imported, but the other cluster has lifted rules that were also made separately, and those STILL seal \
+             here. Run `tidemark seals lift RULE` for each. If one should stand, make it on the other cluster too:\n{}",
+            describe(&self.rules_lifted_elsewhere)
+        );
+        ensure!(
+            self.withheld.is_empty(),
+            "all was imported, but the seals may or may not cover these filings, so they are withheld:\n{}",
+            doubts::describe(&self.withheld)
         );
         Ok(())
     }
@@ -183,6 +240,12 @@ impl fmt::Display for Report {
                 f,
                 "\nThe file lacks these rules, which go on sealing here:\n{}",
                 describe(&self.other_rules)
+            )?;
+        }
+        if self.is_refilling {
+            write!(
+                f,
+                "\nThe cluster is refilling. Run `tidemark seals caught-up` once the writers have caught up."
             )?;
         }
         self.closed.as_ref().map_or(Ok(()), |message| write!(f, "\nNote that {message}."))

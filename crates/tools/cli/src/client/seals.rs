@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{SealRule, SealRuleList},
+    api::{Refill, SealRule, SealRuleList},
 };
 
 use super::{
@@ -30,6 +30,14 @@ pub enum Command {
     },
     /// After a forced recovery, let the rules that stand act again. Lift the others first
     Confirm,
+    /// Before writers deliver history again: withhold, and don't delete or show, the puts that a seal may have covered
+    Refill,
+    /// End a refill, once the writers have delivered all their history. A restore, a forced recovery or an import begins one too
+    CaughtUp,
+    /// List the filings that are withheld because they may be sealed
+    Doubts,
+    /// Say whether such filings are public or sealed
+    Settle(super::doubts::Settle),
     /// Write every delete, veil, rule and lift to a file
     Export { file: PathBuf },
     /// Add the seals of such a file, or of audit logs, to this cluster. Running it again changes nothing
@@ -58,6 +66,19 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
                 format!("Confirmed {}.", count(list.rules.len() as u64, "rule"))
             })
         }
+        Command::Refill => format.print(&patiently(async || client.begin_refill().await).await?, |_| {
+            "The cluster is refilling. Run `tidemark seals caught-up` once the writers have finished.".into()
+        }),
+        Command::CaughtUp => {
+            // A gateway that can't reach the log may know of no refill. The call then fails, as it names none.
+            let since = patiently(async || client.status().await).await?.refilling_since.unwrap_or_default();
+            patiently(async || client.end_refill(&Refill { since }).await).await?;
+            format.print(&serde_json::json!({}), |_| {
+                "The cluster is not refilling. `tidemark seals doubts` lists the filings that it withholds.".into()
+            })
+        }
+        Command::Doubts => super::doubts::list(&client, &format).await,
+        Command::Settle(args) => super::doubts::settle(&client, &format, args).await,
         Command::Export { file } => {
             let totals = export(&client, seal_file::Writer::create(&file)?).await;
             format.print(&totals.context("nothing was exported")?, |totals| format!("Exported {totals}"))
@@ -72,10 +93,13 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
                     import(&client, entries).await
                 }
             };
-            let report = report.context("the import did not finish; run it again")?;
+            let mut report = report.context("the import did not finish; run it again")?;
+            report.rules_lifted_elsewhere.retain(|rule| !doubts.iter().any(|it| it.has_unknown_lift(rule)));
             format.print(&report, ToString::to_string)?;
             if let Some(doubts) = doubts {
-                doubts.check(&patiently(async || client.seal_rules().await).await?)?;
+                let whole_through =
+                    audit_log::whole_through(&patiently(async || client.status().await).await?);
+                doubts.check(&patiently(async || client.seal_rules().await).await?, whole_through)?;
             }
             report.check()
         }
@@ -86,7 +110,7 @@ fn note_imported(rules: &[SealRule]) -> &'static str {
     if !rules.iter().any(|rule| rule.imported) {
         return "";
     }
-    "\nAn imported rule only veils what matches. To let it delete for ever, run its `seal … --forever` here."
+    "\nAn imported rule only hides what matches. To let it delete for ever, run its `seal … --forever` here."
 }
 
 pub(super) fn json(value: &impl Serialize) -> String {

@@ -83,6 +83,13 @@ fn describe(status: &Status) -> String {
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
+    parts.extend(status.refilling_since.map(|since| {
+        format!(
+            "Refilling since {since}: puts that a seal may have covered are withheld. Run `tidemark seals caught-up` \
+             once the writers have delivered their history."
+        )
+    }));
+    parts.extend((status.doubts > 0).then(|| super::doubts::summary(status.doubts)));
     parts.extend(status.awaiting_adoption.iter().map(|node| {
         format!("{node} last followed other voters. If those are lost for good, run `tidemark admin adopt`.")
     }));

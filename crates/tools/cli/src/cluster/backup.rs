@@ -184,11 +184,6 @@ fn sealing_after_earlier_run(backup: &Backup) -> String {
 /// What a restore leaves to the operator.
 fn next_steps(backup: &Backup, sealing: &str, closure: Option<Closure>, may_lack_seals: bool) -> String {
     let opening = match closure {
-        Some(Closure::CatchingUp(_)) => {
-            " The cluster is closed to searches until its keyword writers' watermarks are current, because their history \
-             may have revisions that a past seal by filter covered. If they send none, run `tidemark open` once they \
-             have caught up."
-        }
         Some(_) => {
             " The cluster is closed to searches until you run `tidemark open`. Do so only once the seals are back and the \
              writers have caught up: the backup may have revisions that were replaced before a seal, which no delete names."
@@ -199,7 +194,8 @@ fn next_steps(backup: &Backup, sealing: &str, closure: Option<Closure>, may_lack
     format!(
         "{sealing}{opening}{repeating}\nHave the writers deliver again from {}, or from earlier if they send no \
          watermarks and were behind then. Searches count as no fresher than that until they have done so and sent \
-         watermarks, or you run `tidemark staleness accept-backup`.",
+         watermarks, or you run `tidemark staleness accept-backup`. Run it in any case once they have caught up: until \
+         then, a put that a seal may have covered is withheld.",
         puts_reach(backup)
     )
 }

@@ -3,6 +3,8 @@
 //! A full `gateway-1.log` is renamed to `gateway-1.20270108T100000.000Z.log`, and then compressed to that name with `.zst`. So
 //! `gateway-1.*log*` lists them in order. None is ever removed, since they have the only record of who sealed what.
 //! If someone else moves the live file away, the next line begins a new one.
+//!
+//! A gateway ends each file with an event that the next one's first repeats, so a reader can tell that a log goes on.
 
 use std::{
     fs::{self, File},
@@ -22,11 +24,36 @@ use rustix::{
     io::Errno,
 };
 
+use super::log_keeper;
+
 /// About two minutes of deletes, if one gateway takes all of a busy cluster's.
 pub const FULL_BYTES: u64 = 64 << 20;
 
 /// Room past the file's end, in which about 500,000 deletes go on after another program has filled the disk.
 const RESERVE_BYTES: u64 = 8 << 20;
+
+pub const LEAVE_FILE: &str = "go on in another file";
+pub const CONTINUE_FILE: &str = "go on from another file";
+
+#[derive(Clone, Copy)]
+pub enum Format {
+    Text,
+    Json,
+}
+
+impl Format {
+    /// An audit event, as the logger would write it. The logger can't choose the file.
+    fn event(self, time: &str, message: &str, subject: &str) -> String {
+        match self {
+            Self::Text => format!("{time}  INFO audit: {message} subject={subject}\n"),
+            Self::Json => {
+                let fields = format!(r#"{{"message":"{message}","subject":"{subject}"}}"#);
+                format!(r#"{{"timestamp":"{time}","level":"INFO","fields":{fields},"target":"audit"}}"#)
+                    + "\n"
+            }
+        }
+    }
+}
 
 pub struct LogFile {
     path: PathBuf,
@@ -38,6 +65,8 @@ pub struct LogFile {
     /// Is given each new file.
     on_open: fn(&File) -> io::Result<()>,
     compressing: Option<JoinHandle<()>>,
+    /// That of the events which join its files, if it has any.
+    joints: Option<Format>,
 }
 
 /// Sends panics and the program's last error to the file too.
@@ -106,10 +135,22 @@ impl LogFile {
         let (file, path) = open(&path)?;
         on_open(&file)?;
         let room = full_bytes.saturating_sub(file.metadata()?.len());
-        let mut log =
-            Self { path, file, room, full_bytes, is_within_a_line: false, on_open, compressing: None };
+        let mut log = Self {
+            path,
+            file,
+            room,
+            full_bytes,
+            is_within_a_line: false,
+            on_open,
+            compressing: None,
+            joints: None,
+        };
         log.start_compressing();
         Ok(log)
+    }
+
+    pub fn with_joints(self, joints: Option<Format>) -> Self {
+        Self { joints, ..self }
     }
 
     fn rotate(&mut self) -> io::Result<()> {
@@ -132,8 +173,19 @@ impl LogFile {
 
     /// Later syncs reach only the new file, so this syncs the old one.
     fn reopen(&mut self) -> io::Result<()> {
-        self.file.sync_data()?;
+        let is_file = self.file.metadata()?.is_file();
+        if is_file {
+            self.file.sync_data()?;
+        }
         let (file, _) = open(&self.path)?;
+        if let Some(format) = self.joints.filter(|_| is_file) {
+            let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+            let joint = format!("{time}/{:08x}", rand::random::<u32>());
+            (&file).write_all(format.event(&time, CONTINUE_FILE, &joint).as_bytes())?;
+            log_keeper::sync(&file)?;
+            self.file.write_all(format.event(&time, LEAVE_FILE, &joint).as_bytes())?;
+            self.file.sync_data()?;
+        }
         let room = self.full_bytes.saturating_sub(file.metadata()?.len());
         (self.on_open)(&file)?;
         (self.file, self.room) = (file, room);

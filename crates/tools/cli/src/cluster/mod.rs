@@ -5,7 +5,7 @@ pub mod backup;
 pub mod init;
 pub mod key;
 mod link;
-mod log_file;
+pub mod log_file;
 mod log_keeper;
 mod log_queue;
 pub mod node;

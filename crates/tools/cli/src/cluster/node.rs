@@ -129,10 +129,10 @@ pub async fn run(args: Args) -> Result<()> {
         None => LogQueue::start(io::stderr(), MAX_QUEUED_BYTES)?,
         Some(path) => {
             let file = LogFile::open(path.clone(), log_file::FULL_BYTES, log_file::replace_stderr);
-            LogQueue::start(
-                file.with_context(|| format!("cannot write {}", path.display()))?,
-                MAX_QUEUED_BYTES,
-            )?
+            let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+            let format = if args.log_json { log_file::Format::Json } else { log_file::Format::Text };
+            let joints = matches!(args.role, Role::Gateway).then_some(format);
+            LogQueue::start(file.with_joints(joints), MAX_QUEUED_BYTES)?
         }
     };
     start_logging(log.clone(), args.log_json);

@@ -94,7 +94,8 @@ async fn a_long_list_is_logged_once_and_its_deletes_are_made_again_from_rotated_
     .await;
     assert!(!audit_log(&old).contains("about to delete"));
 
-    Desk::new().run(&new, &format!("seals import --audit-log {}", rotated.display())).await.unwrap();
+    let live = old.node("gateway-1").log_file.display();
+    Desk::new().run(&new, &format!("seals import --audit-log {} {live}", rotated.display())).await.unwrap();
     let read = new.read("keyword", json!({"ids": names(0..1000), "session": new.load(&[]).await})).await;
     assert!((0..1000).all(|place| read["documents"][place]["deleted_revision"] == 7));
 }
@@ -145,10 +146,13 @@ async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_r
     assert_says(&failure, &["NOT in force", r#"{"docket":["sealed"]}"#]);
     new.load(&[in_docket(0, 2, "open"), in_docket(2, 1, "sealed")]).await;
     crate::closure::open(&new).await;
+    crate::refills::settle_as_public(&new, &[2]).await;
     assert_eq!(shown(&new).await, names(0..3));
     let opened = new.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([1]));
 
+    desk.run(&new, &format!("seals settle {} --sealed", name(0))).await.unwrap();
+    desk.run(&new, "seals caught-up").await.unwrap();
     desk.run(&new, "seal --where docket=sealed --forever").await.unwrap();
     desk.run(&new, "seals import --audit-log log").await.unwrap();
 }

@@ -76,6 +76,33 @@ async fn a_log_that_is_moved_away_goes_on_in_a_new_file_and_an_import_misses_no_
 }
 
 #[tokio::test]
+async fn an_import_that_lacks_a_gateways_last_file_fails() {
+    let (mut old, new) = tokio::join!(small_cluster(), small_cluster());
+    let (desk, live) = (Desk::new(), old.node("gateway-1").log_file.clone());
+    let first = live.with_file_name("moved");
+    old.write("keyword", deletes([0], 1)).await;
+    fs::rename(&live, &first).unwrap();
+    old.write("keyword", deletes([1], 1)).await;
+    let import = format!("seals import --audit-log {}", first.display());
+    assert_says(&desk.run(&new, &import).await.unwrap_err(), &["all else was imported", "after the file"]);
+    desk.run(&new, &format!("{import} {}", live.display())).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_import_repeats_no_delete_that_the_log_refused() {
+    let mut cluster = small_cluster().await;
+    let session = cluster.load(&ranked(0..1)).await;
+    for rank in 1..4 {
+        cluster.load(&[Filing::ranked(rank)]).await;
+    }
+    let late = json!({"ops": deletes([0], 1), "session": session, "land_within": 2});
+    assert_eq!(cluster.try_write("keyword", late).await.unwrap_err().status, 503);
+    let import = format!("seals import --audit-log {}", cluster.node("gateway-1").log_file.display());
+    Desk::new().run(&cluster, &import).await.unwrap();
+    assert_eq!(shown(&cluster).await, names(0..4));
+}
+
+#[tokio::test]
 async fn a_seal_by_filter_is_logged_when_it_is_placed() {
     let cluster = small_cluster().await;
     cluster.post("/v1/seal-orders", json!({"filter": {"party": "Informant"}, "through": 7})).await.unwrap();

@@ -28,10 +28,10 @@ impl Gateway for Lossy {
             0 => {}
             7 => _ = self.real.write(index, request).await,
             14 => {
-                let client = self.real.1.clone();
+                let real = self.real.clone();
                 tokio::spawn(async move {
                     sleep(Duration::from_millis(700)).await;
-                    client.write(index, &request).await
+                    real.write(index, request).await
                 });
             }
             _ => return self.real.write(index, request).await,

@@ -13,7 +13,7 @@ use tidemark_client::{Client, ClientOptions, Error, Method, Request};
 use tidemark_core::TokenBits;
 use tidemark_local::{Layout, LocalCluster, Node, Shape};
 use tidemark_wire::map::Settings;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidemark");
 pub const INDEXES: [&str; 3] = ["keyword", "dense", "token"];
@@ -192,24 +192,18 @@ impl Gateway {
 
     /// Returns once the ops are saved, which may be before they are readable.
     pub async fn write(&self, index: &str, ops: impl Into<Value>) -> Value {
-        self.try_write(index, json!({"ops": ops.into()})).await.unwrap()
+        self.save(index, json!({"ops": ops.into()})).await
     }
 
-    /// A busy gateway may refuse a batch that it can't order against another. A writer then sends it again.
-    async fn save(&self, index: &str, body: Value) -> Value {
-        let is_held_up = |refused: &Refused| {
-            refused.status == 503
-                && refused.error["message"].as_str().is_some_and(|it| it.contains("was held up"))
-        };
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            match self.try_write(index, body.clone()).await {
-                Err(refused) if is_held_up(&refused) && Instant::now() < deadline => {
-                    sleep(Duration::from_millis(100)).await;
-                }
-                answer => return answer.unwrap(),
-            }
+    /// A batch that turns out to be a correction is sent again with a stamp.
+    async fn save(&self, index: &str, mut body: Value) -> Value {
+        match self.try_write(index, body.clone()).await {
+            Err(refused) if refused.error["code"] == "needs_stamp" => {}
+            Ok(saved) if !saved["superseded"].is_null() => {}
+            answer => return answer.unwrap(),
         }
+        body["stamp"] = self.try_write(index, json!({"ops": []})).await.unwrap()["commit"].take();
+        self.try_write(index, body).await.unwrap()
     }
 
     /// Puts filings into the given indexes, and returns a session that covers them.

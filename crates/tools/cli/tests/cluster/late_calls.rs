@@ -99,9 +99,54 @@ async fn late_copies_neither_make_nor_lift_a_rule() {
     let lifting = first_copy(&cluster, async |client| client.lift_seal_rule(&id).await).await;
     assert_too_late(&cluster, &making).await;
     assert!(rules().await.is_empty());
-    cluster.post("/v1/seal-rules", rule).await.unwrap();
+    cluster.client.add_seal_rule(&parsed(&rule)).await.unwrap();
     assert_too_late(&cluster, &lifting).await;
     assert_eq!(rules().await.len(), 1);
+}
+
+async fn assert_needs_bound(gateway: &Gateway, path: &str, body: Value) {
+    gateway.post(path, body).await.unwrap_err().assert(400, "invalid_request", "`land_within`");
+}
+
+#[tokio::test]
+async fn a_copy_without_a_bound_makes_no_lifted_rule_again() {
+    let cluster = Cluster::start().await;
+    let filter = json!({"docket": "24-1138"});
+    for _ in 0..2 {
+        cluster.post("/v1/seal-rules", json!({"filter": filter})).await.unwrap();
+    }
+    cluster.client.lift_seal_rule(&cluster.client.seal_rules().await.unwrap()[0].id).await.unwrap();
+    assert_needs_bound(&cluster, "/v1/seal-rules", json!({"filter": filter})).await;
+    assert_needs_bound(&cluster, "/v1/seal-orders", json!({"filter": filter, "forever": true})).await;
+    assert!(cluster.client.seal_rules().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_copy_of_an_erasure_without_a_bound_ends_no_newer_hold() {
+    let cluster = Cluster::start().await;
+    for _ in 0..2 {
+        cluster.post("/v1/erasures", json!({})).await.unwrap();
+    }
+    let session = cluster.load(&ranked(0..2)).await;
+    let hold = json!({"ttl_seconds": 3600, "label": "brief", "session": session});
+    cluster.post("/v1/holds", hold).await.unwrap();
+    cluster.write("keyword", deletes([1], 1)).await;
+    assert_needs_bound(&cluster, "/v1/erasures", json!({})).await;
+    assert_eq!(cluster.get("/v1/erasures/latest").await.unwrap()["number"], 2);
+}
+
+#[tokio::test]
+async fn late_copies_undo_no_change_of_roles() {
+    let cluster = Cluster::start().await;
+    let first = json!({"title": "first"});
+    let copy = first_copy(&cluster, async |client| client.change_field_roles(&parsed(&first)).await).await;
+    for _ in 0..2 {
+        cluster.post("/v1/fields", json!({"title": "second"})).await.unwrap();
+    }
+    assert_too_late(&cluster, &copy).await;
+    assert_needs_bound(&cluster, "/v1/fields", first.clone()).await;
+    assert_eq!(cluster.client.field_roles().await.unwrap().title, "second");
+    assert_eq!(cluster.client.change_field_roles(&parsed(&first)).await.unwrap().title, "first");
 }
 
 #[tokio::test]
@@ -158,11 +203,11 @@ async fn a_stamped_copy_that_was_kept_whole_undoes_no_correction() {
     let cluster = Cluster::start().await;
     let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
     let take_stamp = async || cluster.write("keyword", json!([])).await["commit"].take();
-    for is_correction_stamped in [true, false] {
+    for _ in 0..2 {
         let draft = json!({"ops": put("draft"), "stamp": take_stamp().await, "wait": "searchable"});
         assert_eq!(cluster.try_write("keyword", draft.clone()).await.unwrap()["superseded"], json!([]));
         assert_eq!(cluster.try_write("keyword", draft.clone()).await.unwrap()["superseded"], json!([]));
-        let stamp = if is_correction_stamped { take_stamp().await } else { Value::Null };
+        let stamp = take_stamp().await;
         cluster.gateways[1]
             .try_write("keyword", json!({"ops": put("corrected"), "stamp": stamp}))
             .await
@@ -204,9 +249,12 @@ async fn a_correction_beats_a_draft_that_was_just_acknowledged_to_another_client
     let cluster = Cluster::start().await;
     let mut commits = Vec::new();
     for turn in 0..40 {
-        let batch = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": turn.to_string()}]});
+        let mut batch = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": turn.to_string()}]});
         let gateway = &cluster.gateways[turn % 2];
-        // Batches with a stamp and without one follow each other in all four ways.
+        // The stamp is that of an empty write, or the draft's own commit. The two follow each other in all four ways.
+        if turn % 4 >= 2 {
+            batch["stamp"] = json!(commits.last());
+        }
         let commit = match turn % 4 {
             0 | 1 => json!(gateway.client.write(Index::Keyword, &parsed(&batch)).await.unwrap().commit),
             _ => eventually("the batch is saved", async || {
@@ -241,8 +289,11 @@ async fn a_held_up_batch_is_saved_in_any_index_if_only_its_own_retry_came_first(
 async fn a_client_that_sends_its_batch_again_undoes_no_correction() {
     let cluster = Cluster::start().await;
     let draft = json!({"ops": [{"op": "put", "id": "a", "revision": 1, "text": "draft"}]});
-    let then_corrected = |copy| {
-        let correction = r#"{"ops": [{"op": "put", "id": "a", "revision": 1, "text": "corrected"}]}"#;
+    let then_corrected = |copy: Vec<u8>| {
+        let draft: Value =
+            serde_json::from_str(str::from_utf8(&copy).unwrap().lines().last().unwrap()).unwrap();
+        let ops = json!([{"op": "put", "id": "a", "revision": 1, "text": "corrected"}]);
+        let correction = json!({"ops": ops, "stamp": draft["stamp"].as_u64().unwrap() + 1}).to_string();
         vec![copy, on_the_wire(&Method::POST, "/v1/indexes/keyword/write", &correction.into())]
     };
     let load = async |client| Loader::new(client, PATIENCE).load(Index::Keyword, parsed(&draft)).await;
@@ -314,7 +365,7 @@ async fn a_held_up_batch_that_matches_a_rule_seals_no_correction() {
     cluster.post("/v1/seal-rules", json!({"filter": {"docket": "wrong"}})).await.unwrap();
     let put = |docket| json!([{"op": "put", "id": "a", "revision": 1, "text": docket, "fields": {"docket": docket}}]);
     let answer = held_up(&cluster, &put("wrong"), cluster.write("keyword", put("right"))).await;
-    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+    assert!(answer.starts_with("HTTP/1.1 409") && answer.contains("needs_stamp"), "{answer}");
     let session = cluster.write("keyword", json!([])).await["session"].take();
     let read = cluster.read("keyword", json!({"ids": ["a"], "session": session})).await;
     assert_eq!(read["documents"][0]["text"], "right");
@@ -344,7 +395,7 @@ async fn a_held_up_batch_is_refused_if_a_veil_made_meanwhile_would_hide_it() {
         cluster.client.write(Index::Keyword, &parsed(&json!({"ops": put("wrong")}))),
     )
     .await;
-    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+    assert!(answer.starts_with("HTTP/1.1 409") && answer.contains("needs_stamp"), "{answer}");
 }
 
 #[tokio::test]
@@ -376,11 +427,11 @@ async fn a_held_up_body_undoes_nothing_saved_since_its_head_whichever_head_came_
     tokio::time::sleep(Duration::from_millis(200)).await;
     let correct = async { assert!(finish_correction().await.starts_with("HTTP/1.1 200")) };
     let answer = held_up(&cluster, &put("draft"), correct).await;
-    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+    assert!(answer.starts_with("HTTP/1.1 409") && answer.contains("needs_stamp"), "{answer}");
 }
 
 #[tokio::test]
-async fn a_batch_whose_body_was_held_up_replaces_only_what_came_before_it() {
+async fn a_batch_whose_body_was_held_up_replaces_nothing() {
     let cluster = Cluster::start().await;
     let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
     let text = async || {
@@ -390,12 +441,12 @@ async fn a_batch_whose_body_was_held_up_replaces_only_what_came_before_it() {
     };
     let answer = held_up(&cluster, &put("a", "draft"), cluster.write("keyword", put("a", "corrected"))).await;
     assert_eq!(text().await, "corrected");
-    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+    assert!(answer.starts_with("HTTP/1.1 409") && answer.contains("needs_stamp"), "{answer}");
 
     let answer = held_up(&cluster, &put("a", "draft"), cluster.write("keyword", put("b", "other"))).await;
-    assert_eq!(text().await, "draft", "{answer}");
+    assert_eq!(text().await, "corrected", "{answer}");
 
-    let answer = held_up(&cluster, &put("a", "final"), cluster.write("keyword", put("a", "final"))).await;
+    let answer = held_up(&cluster, &put("c", "final"), cluster.write("keyword", put("c", "final"))).await;
     assert!(answer.starts_with("HTTP/1.1 200"), "only its own retry overtook it: {answer}");
 }
 
@@ -421,8 +472,8 @@ async fn a_lagging_index_neither_lets_a_held_up_draft_win_nor_refuses_another_ba
     let cluster = Cluster::start_with(SETTINGS, delay).await;
     let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
     let correct = async {
-        cluster.write("keyword", put("a", "draft")).await;
-        cluster.write("keyword", put("a", "corrected")).await;
+        let stamp = cluster.write("keyword", put("a", "draft")).await["commit"].take();
+        cluster.try_write("keyword", json!({"ops": put("a", "corrected"), "stamp": stamp})).await.unwrap();
     };
     body_after(&cluster, &put("a", "draft"), correct).await;
     cluster.try_write("keyword", json!({"ops": [], "wait": "searchable"})).await.unwrap();
@@ -437,9 +488,11 @@ async fn a_slow_body_may_correct_a_put_that_was_acknowledged_just_before_its_hea
     let cluster = Cluster::start().await;
     let put = |text| json!([{"op": "put", "id": "a", "revision": 1, "text": text}]);
     for _ in 0..10 {
-        cluster.write("keyword", put("draft")).await;
-        let pause = async { tokio::time::sleep(Duration::from_millis(40)).await };
-        let answer = body_after(&cluster, &put("corrected"), pause).await;
-        assert!(!answer.contains("same revision"), "{answer}");
+        let draft =
+            cluster.client.write(Index::Keyword, &parsed(&json!({"ops": put("draft")}))).await.unwrap();
+        let finish = send_head(&cluster, json!({"ops": put("corrected"), "stamp": draft.commit})).await;
+        tokio::time::sleep(Duration::from_millis(40)).await;
+        let answer = finish().await;
+        assert!(answer.starts_with("HTTP/1.1 200") && !answer.contains("superseded"), "{answer}");
     }
 }

@@ -72,8 +72,11 @@ async fn each_limit_takes_its_value_and_refuses_more() {
         ("/v1/indexes/dense/read", 1000, MIB, |n| json!({"ids": vec!["a"; n]})),
     ];
     for (path, limit, far_above, body) in limits {
-        let patience = if path == search { json!({"timeout_ms": 60_000}) } else { json!({}) };
-        cluster.post(path, with(body(limit), patience)).await.unwrap();
+        let mut options = if path == search { json!({"timeout_ms": 60_000}) } else { json!({}) };
+        if path.ends_with("/write") {
+            options["stamp"] = cluster.post(path, json!({"ops": []})).await.unwrap()["commit"].take();
+        }
+        cluster.post(path, with(body(limit), options)).await.unwrap();
         for size in [limit + 1, far_above] {
             cluster.post(path, body(size)).await.unwrap_err().assert(413, "too_large", &limit.to_string());
         }
@@ -169,11 +172,11 @@ async fn idle_clients_leave_a_gateway_files_for_its_own_calls() {
 async fn a_batch_that_waited_for_its_connection_replaces_only_what_came_before_it() {
     let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
     let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
-    cluster.write("keyword", put("b", "draft")).await;
+    let stamp = cluster.write("keyword", put("b", "draft")).await["commit"].take();
     let idle = fill_with_idle_clients(&mut cluster).await;
     let mut waiting = Vec::new();
-    for ops in [put("a", "draft"), put("b", "corrected")] {
-        let body = json!({"ops": ops}).to_string();
+    for (ops, stamp) in [(put("a", "draft"), Value::Null), (put("b", "corrected"), stamp)] {
+        let body = json!({"ops": ops, "stamp": stamp}).to_string();
         waiting.push(send(&cluster, "/v1/indexes/keyword/write", body.len(), &body).await);
     }
     // This goes over a connection that is open already.
@@ -185,7 +188,7 @@ async fn a_batch_that_waited_for_its_connection_replaces_only_what_came_before_i
     let session = cluster.write("keyword", json!([])).await["session"].take();
     let read = cluster.read("keyword", json!({"ids": ["a", "b"], "session": session})).await;
     assert_eq!([0, 1].map(|place| &read["documents"][place]["text"]), ["corrected"; 2]);
-    assert_eq!(statuses, [503, 200]);
+    assert_eq!(statuses, [409, 200]);
 }
 
 async fn connect(cluster: &Cluster) -> BufReader<TcpStream> {
@@ -193,7 +196,12 @@ async fn connect(cluster: &Cluster) -> BufReader<TcpStream> {
 }
 
 async fn send_put(socket: &mut BufReader<TcpStream>, id: &str, text: &str) {
-    let body = json!({"ops": [{"op": "put", "id": id, "revision": 1, "text": text}]}).to_string();
+    send_stamped(socket, id, text, Value::Null).await;
+}
+
+async fn send_stamped(socket: &mut BufReader<TcpStream>, id: &str, text: &str, stamp: Value) {
+    let body =
+        json!({"ops": [{"op": "put", "id": id, "revision": 1, "text": text}], "stamp": stamp}).to_string();
     let head = format!(
         "POST /v1/indexes/keyword/write HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n",
         body.len()
@@ -212,6 +220,11 @@ async fn answered(socket: &mut BufReader<TcpStream>) -> u16 {
     socket.read_exact(&mut body).await.unwrap();
     println!("{}", String::from_utf8_lossy(&body));
     head[9..12].parse().unwrap()
+}
+
+/// Only a correction has one.
+async fn stamp_for(cluster: &Cluster, text: &str) -> Value {
+    if text == "corrected" { cluster.write("keyword", json!([])).await["commit"].take() } else { Value::Null }
 }
 
 async fn text_of(cluster: &Cluster, id: &str) -> Value {
@@ -238,8 +251,8 @@ async fn of_two_batches_that_waited_for_their_connections_the_first_undoes_no_ac
     let statuses = join_all(waiting.iter_mut().map(answered)).await;
     for (id, pair) in ids.iter().zip(statuses.chunks(2)) {
         let expected = match pair {
-            [200 | 503, 200] => json!("corrected"),
-            [200, 503] => json!(draft),
+            [409, 200] => json!("corrected"),
+            [200, 409] => json!(draft),
             _ => panic!("{id}: {pair:?}"),
         };
         assert!(text_of(&cluster, id).await == expected, "{id}: {pair:?}");
@@ -255,7 +268,7 @@ async fn a_connection_that_waited_may_correct_its_own_acknowledged_draft() {
     sleep(Duration::from_millis(150)).await;
     drop(idle);
     for text in ["draft", "corrected"] {
-        send_put(&mut socket, "a", text).await;
+        send_stamped(&mut socket, "a", text, stamp_for(&cluster, text).await).await;
         assert_eq!(answered(&mut socket).await, 200, "{text}");
         sleep(Duration::from_millis(200)).await;
     }
@@ -277,7 +290,7 @@ async fn a_batch_that_lay_unread_through_a_short_pause_undoes_no_correction() {
     cluster.gateways[1].write("keyword", json!([put("new"), put("open")])).await;
     sleep(Duration::from_millis(100)).await;
     cluster.node("gateway-1").resume();
-    assert_eq!([answered(&mut new).await, answered(&mut open).await], [503; 2]);
+    assert_eq!([answered(&mut new).await, answered(&mut open).await], [409; 2]);
 }
 
 #[tokio::test]
@@ -290,7 +303,7 @@ async fn a_short_pause_that_is_over_refuses_no_correction() {
     cluster.node("gateway-1").resume();
     for (socket, text) in pool.iter_mut().zip(["draft", "corrected"]) {
         sleep(Duration::from_millis(300)).await;
-        send_put(socket, "a", text).await;
+        send_stamped(socket, "a", text, stamp_for(&cluster, text).await).await;
         assert_eq!(answered(socket).await, 200, "{text}");
     }
     assert_eq!(text_of(&cluster, "a").await, "corrected");

@@ -32,6 +32,7 @@ mod no_trace;
 mod promises;
 mod ranking;
 mod receipts;
+mod refills;
 mod replays;
 mod restart;
 mod retention;

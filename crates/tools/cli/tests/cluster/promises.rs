@@ -45,7 +45,9 @@ async fn revisions_decide_whatever_order_writes_arrive_in() {
         (delete(5), None, Some(5), None, false),
         (delete(1), None, Some(5), None, false),
     ] {
-        let ack = cluster.try_write("keyword", json!({"ops": [op], "wait": "searchable"})).await.unwrap();
+        let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+        let batch = json!({"ops": [op], "stamp": stamp, "wait": "searchable"});
+        let ack = cluster.try_write("keyword", batch).await.unwrap();
         assert_eq!(ack["superseded"], if superseded { json!(["a"]) } else { json!([]) }, "{op}");
         let read = cluster.read("keyword", json!({"ids": ["a"], "at": ack["commit"]})).await;
         let found = &read["documents"][0];

@@ -127,6 +127,7 @@ async fn an_import_sweeps_for_every_rule_and_waits_for_no_revision_to_expire() {
     target.load(&Vec::from_iter(two_in_each)).await;
     target.load(&Vec::from_iter((0..RULES).map(|rank| in_docket(rank, 2, "open")))).await;
 
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    let said = desk.run(&target, "seals import seals.jsonl").await.unwrap_err();
+    assert!(said.contains("all was imported") && said.contains(&format!("{RULES} filings")), "{said}");
     assert_eq!(shown(&target).await, names(0..RULES));
 }

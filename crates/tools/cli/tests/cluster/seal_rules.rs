@@ -12,6 +12,7 @@ use tokio::{io::AsyncWriteExt, process::Command};
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
+    refills::settle_as_public,
     seals::{FOREVER, deleted_revision, in_docket, shown},
 };
 
@@ -50,11 +51,12 @@ async fn an_imported_rule_leaves_the_revisions_that_have_yet_to_arrive() {
     let (target, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     export(&desk).await;
     target.load(&[in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]).await;
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    assert!(desk.run(&target, "seals import seals.jsonl").await.unwrap_err().contains("2 filings"));
     assert_eq!(shown(&target).await, names([]));
 
     target.load(&[in_docket(0, 1, "sealed")]).await;
     target.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "sealed")]).await;
+    settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
 }
 
@@ -127,6 +129,7 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
     seal_and_export("first").await;
     desk.run(&target, "seals import first").await.unwrap();
     tokio::join!(lift_the_first_rule(&source), lift_the_first_rule(&target));
+    desk.run(&target, "seals caught-up").await.unwrap();
     target.load(&[in_docket(0, 1, "sealed")]).await;
     let output = desk.command(&target, "seals import first --json").output().await.unwrap();
     assert_eq!(shown(&target).await, names([0]));
@@ -135,7 +138,7 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
     assert_eq!((&report["rules"], report["rules_left_out"].as_array().unwrap().len()), (&json!(0), 1));
 
     seal_and_export("second").await;
-    desk.run(&target, "seals import second").await.unwrap();
+    assert!(desk.run(&target, "seals import second").await.unwrap_err().contains(&name(0)));
     assert_eq!(shown(&target).await, names([]));
 }
 
@@ -150,10 +153,11 @@ async fn another_clusters_rule_is_imported_though_one_with_its_filter_was_lifted
     target.load(&[in_docket(0, 1, "sealed")]).await;
     desk.run(&source, "seals export file").await.unwrap();
 
-    desk.run(&target, "seals import file").await.unwrap();
+    assert!(desk.run(&target, "seals import file").await.unwrap_err().contains(&name(0)));
     target.load(&[in_docket(1, 1, "sealed")]).await;
     assert_eq!(shown(&target).await, names([]));
     target.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
+    settle_as_public(&target, &[0, 1]).await;
     assert_eq!(shown(&target).await, names(0..2));
 }
 
@@ -177,6 +181,7 @@ async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     let make = |imported| json!({"filter": {"docket": "sealed"}, "imported": imported});
     cluster.post("/v1/seal-rules", make(true)).await.unwrap();
+    Desk::new().run(&cluster, "seals caught-up").await.unwrap();
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     assert_eq!(shown(&cluster).await, names([]));
     cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();

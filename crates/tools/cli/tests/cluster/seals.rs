@@ -205,7 +205,7 @@ async fn seals_and_rules_move_to_a_cluster_of_another_shape() {
     assert_eq!(shown(&target).await, names(1..11));
 
     fs::write(&file, format!("\u{feff}{}", whole.replace('\n', "\r\n"))).unwrap();
-    desk.run(&target, &import).await.unwrap();
+    assert_says(&desk.run(&target, &import).await.unwrap_err(), &["all was imported", &name(10), "1 filing"]);
     assert_eq!(shown(&target).await, names(3..9));
     target.load(&[&filings[..], &[in_docket(1, 2, "open")]].concat()).await;
     assert_eq!(shown(&target).await, names([1].into_iter().chain(3..9)));

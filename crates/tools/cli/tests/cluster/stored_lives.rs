@@ -42,7 +42,7 @@ async fn run(program: &str, root: &Path, words: &[&str]) {
 
 /// Puts texts with a new stamp.
 async fn correct(cluster: &Cluster, filings: &[Filing]) {
-    let stamp = cluster.write("keyword", json!([])).await["stamp"].take();
+    let stamp = cluster.write("keyword", json!([])).await["commit"].take();
     let ops = Vec::from_iter(filings.iter().map(|filing| filing.put("keyword")));
     cluster.try_write("keyword", json!({"ops": ops, "stamp": stamp, "wait": "searchable"})).await.unwrap();
 }

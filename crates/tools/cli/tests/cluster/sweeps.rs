@@ -118,7 +118,7 @@ async fn a_read_of_vectors_waits_for_the_correction_that_its_session_has() {
     };
     assert_eq!(read(&session).await["veiled"], true);
 
-    let session = cluster.load_into(&["keyword"], &[in_docket(0, 1, "open")]).await;
+    let session = cluster.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
     let document = read(&session).await;
     assert!(document.get("tokens").is_some(), "{document}");
 }

@@ -97,7 +97,8 @@ async fn an_erasure_removes_what_veils_hide_and_spares_a_correction() {
 
     Desk::new().run(&cluster, "erase --wait --timeout 3min").await.unwrap();
     assert_eq!(deleted_revision(&cluster, 0).await, Value::Null);
-    let late = json!({"ops": [in_docket(0, 1, "open").put("keyword")], "wait": "searchable"});
+    let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+    let late = json!({"ops": [in_docket(0, 1, "open").put("keyword")], "stamp": stamp, "wait": "searchable"});
     assert_eq!(cluster.try_write("keyword", late).await.unwrap()["superseded"], json!([]));
     assert_eq!(shown(&cluster).await, names(1..3));
     let missing = cluster.get("/v1/indexes/dense/missing").await.unwrap();

@@ -69,7 +69,8 @@ fn check_last_frame(file: &File) -> io::Result<()> {
 
 /// The name that a file would have if it were not compressed.
 pub fn plain_name(name: &str) -> &str {
-    ALL.iter().find_map(|it| name.strip_suffix(it.ending)).unwrap_or(name)
+    let (stem, ending) = name.split_at(name.rfind('.').unwrap_or(name.len()));
+    if ALL.iter().any(|it| it.ending.eq_ignore_ascii_case(ending)) { stem } else { name }
 }
 
 /// The contents of the file that has this name.

@@ -3,12 +3,16 @@
 //! A text that begins with a tag is markup, and is converted. One that only has a tag or an entity further on may be
 //! prose that speaks of them, so it is refused until `--markup` says which it is.
 
+mod events;
 mod layout;
+mod outline;
+mod styles;
 mod tags;
+mod writer;
 
 use html5gum::{Token, Tokenizer};
 
-use self::tags::Tags;
+use self::{layout::Fault, tags::Tags};
 use crate::{Input, error::excerpt, options::Markup};
 
 /// The name of the longest entity has 31 letters.
@@ -30,9 +34,19 @@ pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<St
             excerpt(sign)
         ));
     }
-    let text = layout::plain_text(&tags.with_other_brackets_escaped());
-    text.map(Some)
-        .ok_or_else(|| format!("`{column}` has a tag that never ends; mend it, or give --markup none"))
+    let text = layout::plain_text(&tags.with_other_brackets_escaped(), input.keep_hidden);
+    text.map(Some).map_err(|fault| match fault {
+        Fault::EndlessTag => format!("`{column}` has a tag that never ends; mend it, or give --markup none"),
+        Fault::Hidden(text) => format!(
+            "`{column}` has {}, which a browser may hide; remove it, or give --keep-hidden to make it public",
+            excerpt(text.trim())
+        ),
+        Fault::StruckInPart(word) => format!(
+            "`{column}` has {}, of which a part is struck out; put in a space if it is two words, or remove the tags \
+             if it is one",
+            excerpt(&word)
+        ),
+    })
 }
 
 /// Such as `&sect;` or `&#8217;`, but not the `&T;` of `AT&T;`.

@@ -80,8 +80,9 @@ impl Input {
         groups
     }
 
-    /// Refuses an option that would have no effect on these files.
+    /// Refuses an option that would have no effect on these files, and files that must not be read together.
     pub(crate) fn check_options(&self) -> Result<(), BadInput> {
+        table_logs::check_together(&self.files)?;
         if let Some(field) = self.fields.iter().find(|field| self.has_role(&field.name)) {
             let cause = format!(
                 "--fields names `{}`, which import reads anyway; leave it out, or give the field another name",
@@ -106,6 +107,9 @@ impl Input {
                 0,
                 "--replace is for text files, and a row always replaces the filing with its id and revision; leave it out",
             ),
+            _ if self.time_zone.is_some() && !formats.contains(&Format::Parquet) => {
+                (0, "--time-zone is for Parquet, and no file is read as that; leave it out")
+            }
             _ if self.quotes.is_some() && !formats.contains(&Format::Csv) => {
                 (0, "--quotes is for CSV, and no file is read as that; leave it out, or give --format csv")
             }

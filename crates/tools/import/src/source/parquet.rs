@@ -5,24 +5,24 @@ mod counts;
 mod pages;
 mod pandas;
 mod times;
+mod values;
 
-use std::{fs::File, iter, sync::Arc};
+use std::{fs::File, iter};
 
-use jiff::{SignedDuration, Span, civil};
 use parquet::{
-    basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical},
+    basic::{ConvertedType, LogicalType, Type as Physical},
     file::{
         metadata::FileMetaData,
         reader::{FileReader, SerializedFileReader},
     },
-    record::{Field, reader::RowIter},
+    record::reader::RowIter,
     schema::types::Type,
 };
-use serde_json::{Map, Number, Value};
+use serde_json::Value;
 
-use self::{pages::WithoutEmptyPages, pandas::Frame, times::Times};
-use super::{Rows, decode, decoding::decoding, jsonl};
-use crate::{BadInput, Input, Place, error::excerpt, options::column_name, value};
+use self::{pages::WithoutEmptyPages, pandas::Frame, times::Times, values::value};
+use super::{Rows, decoding::decoding, table_logs};
+use crate::{BadInput, Input, Place, error::excerpt, options::column_name};
 
 /// Rows decoded ahead in each column. A row may be megabytes long.
 const ROWS_AHEAD: usize = 64;
@@ -38,6 +38,8 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     counts::check(&reader).map_err(|error| file.bad(format_args!("the file is damaged: {error}")))?;
     let about = reader.metadata().file_metadata();
     let schema = about.schema();
+    let notes = about.key_value_metadata().into_iter().flatten().map(|entry| entry.key.as_str());
+    table_logs::check_names(&file, notes.chain(schema.get_fields().iter().map(|column| column.name())))?;
     let is_wanted = |name: &str| !input.is_ignored(&column_name(name));
     let (columns, ignored): (Vec<_>, Vec<_>) = schema
         .get_fields()
@@ -82,7 +84,7 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
                     Ok((
                         name.clone(),
                         value(field, name, column, times.member(name), input)
-                            .ok_or_else(|| place.bad(unfit(name)))?,
+                            .map_err(|cause| place.bad(cause))?,
                     ))
                 });
                 let counted = ranges.iter().map(|it| (it.name.clone(), it.at(number as i64 - 1).into()));
@@ -153,116 +155,4 @@ fn is_readable(column: &Type) -> bool {
             (ConvertedType::MAP_KEY_VALUE, _) => is_repeated(column),
             (kind, _) => kind != ConvertedType::MAP,
         }
-}
-
-/// The type of the values in a list or a map, however deep it lies.
-fn innermost(column: &Type) -> &Type {
-    let last = column.is_group().then(|| column.get_fields().last()).flatten();
-    last.map_or(column, |member| innermost(member))
-}
-
-/// The type of a list's elements or a map's values.
-fn element_of(column: &Type) -> &Type {
-    let last = |it: &'_ Type| it.is_group().then(|| it.get_fields().len() - 1);
-    let Some(repeated) = last(column).map(|_| &*column.get_fields()[0]) else { return column };
-    // Old writers repeat the element itself, with no group around it.
-    let is_bare = repeated.name() == "array" || repeated.name().ends_with("_tuple");
-    match (column.get_basic_info().converted_type(), last(repeated)) {
-        (ConvertedType::LIST, Some(0)) if !is_bare => &repeated.get_fields()[0],
-        (ConvertedType::LIST, _) => repeated,
-        (ConvertedType::MAP | ConvertedType::MAP_KEY_VALUE, Some(value)) => &repeated.get_fields()[value],
-        _ => column,
-    }
-}
-
-fn value(field: &Field, name: &str, column: &Type, times: &Times, input: &Input) -> Option<Value> {
-    // Data frames write NaN where they have no value.
-    let float = |value: f64| {
-        if value.is_nan() { Some(Value::Null) } else { Number::from_f64(value).map(Value::Number) }
-    };
-    let time = |since_epoch| times.write(since_epoch).map(Value::String);
-    let time_of_day =
-        |since: SignedDuration| Some(civil::Time::midnight().checked_add(since).ok()?.to_string().into());
-    let logical = || innermost(column).get_basic_info().logical_type_ref();
-    // A value that is picked gets its field's type by its whole path.
-    let name_of = |key: &str| {
-        let path = column_name(&format!("{name}.{key}"));
-        if input.is_picked(&path) { path } else { key.into() }
-    };
-    match field {
-        Field::Null => Some(Value::Null),
-        Field::Bool(value) => Some((*value).into()),
-        Field::Byte(value) => Some((*value).into()),
-        Field::Short(value) => Some((*value).into()),
-        Field::Int(value) => (!times.are_declared).then(|| (*value).into()),
-        // The reader gives times in nanoseconds, which pandas writes, as plain numbers.
-        Field::Long(count) => match logical() {
-            Some(LogicalType::Timestamp(kind)) => time(match kind.unit {
-                TimeUnit::MILLIS => SignedDuration::from_millis(*count),
-                TimeUnit::MICROS => SignedDuration::from_micros(*count),
-                TimeUnit::NANOS => SignedDuration::from_nanos(*count),
-            }),
-            Some(LogicalType::Time(_)) => time_of_day(SignedDuration::from_nanos(*count)),
-            _ => (!times.are_declared).then(|| (*count).into()),
-        },
-        Field::UByte(value) => Some((*value).into()),
-        Field::UShort(value) => Some((*value).into()),
-        Field::UInt(value) => Some((*value).into()),
-        Field::ULong(value) => Some((*value).into()),
-        Field::Float16(value) => float(value.to_f64()),
-        // Widened as it is, 0.1 would be stored as 0.10000000149. A vector's numbers are narrowed again.
-        Field::Float(value) if column.is_primitive() => float(value.to_string().parse().ok()?),
-        Field::Float(value) => float((*value).into()),
-        Field::Double(value) => float(*value),
-        Field::Decimal(_) => {
-            let digits = field.to_string();
-            // Every value has as many decimals as its column, so those of 12345.0000 are no part of a docket's name.
-            let is_padding = |decimals: &str| {
-                decimals.is_empty()
-                    || (input.kind(name).is_none() && decimals.bytes().all(|digit| digit == b'0'))
-            };
-            let digits =
-                digits.split_once('.').filter(|(_, it)| is_padding(it)).map_or(&*digits, |(whole, _)| whole);
-            let is_name = value::is_name(name, digits, input);
-            Some(
-                value::exact_number(digits).filter(|_| !is_name).map_or_else(|| digits.into(), Value::Number),
-            )
-        }
-        Field::Str(json) if innermost(column).get_basic_info().converted_type() == ConvertedType::JSON => {
-            jsonl::parse_value(name, json, input).ok()
-        }
-        Field::Str(text) => Some(text.as_str().into()),
-        Field::Bytes(bytes) if logical() == Some(&LogicalType::Uuid) => {
-            let hex = format!("{:032x}", u128::from_be_bytes(bytes.data().try_into().ok()?));
-            Some([&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-").into())
-        }
-        Field::Bytes(bytes) => Some(decode(bytes.data()).ok()?.into()),
-        Field::Date(days) => Some(
-            civil::date(1970, 1, 1).checked_add(Span::new().try_days(*days).ok()?).ok()?.to_string().into(),
-        ),
-        Field::TimeMillis(count) => time_of_day(SignedDuration::from_millis((*count).into())),
-        Field::TimeMicros(count) => time_of_day(SignedDuration::from_micros(*count)),
-        Field::TimestampMillis(count) => time(SignedDuration::from_millis(*count)),
-        Field::TimestampMicros(count) => time(SignedDuration::from_micros(*count)),
-        Field::Group(row) => {
-            let members: &[Arc<Type>] = column.is_group().then(|| column.get_fields())?;
-            let member = |(key, field): (&String, _)| {
-                let member = members.iter().find(|member| member.name() == key)?;
-                Some((key.clone(), value(field, &name_of(key), member, times.member(key), input)?))
-            };
-            row.get_column_iter().map(member).collect::<Option<Map<_, _>>>().map(Value::Object)
-        }
-        Field::ListInternal(list) => {
-            let column = Some(element_of(column)).filter(|it| it.is_group()).unwrap_or(column);
-            list.elements().iter().map(|element| value(element, name, column, times, input)).collect()
-        }
-        Field::MapInternal(map) => (map.entries().iter())
-            .map(|(key, field)| {
-                let key = value(key, name, column, times, input)?.as_str()?.to_owned();
-                // A map's values are fields, and so are no vector's numbers.
-                let field = value(field, &name_of(&key), element_of(column), times, input)?;
-                Some((key, field))
-            })
-            .collect(),
-    }
 }

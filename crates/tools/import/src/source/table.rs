@@ -1,6 +1,6 @@
 //! CSV, with the delimiter under which the header has an id column.
 
-use std::iter;
+use std::{collections::HashSet, iter};
 
 use serde_json::Value;
 use tidemark_core::spelling::is_digits;
@@ -135,12 +135,11 @@ fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Re
             "the row has {found} cells and the header {wanted}; put quotes around cells that hold the delimiter"
         ));
     }
-    if names
-        .iter()
-        .zip(&cells)
-        .all(|(name, cell)| name.len() >= cell.trim().len() && *name == column_name(cell))
-    {
-        return Err("the row repeats the header; remove it".into());
+    if is_header(names, &cells, input) {
+        return Err(
+            "the row repeats the header; remove it, or import the rows below it as a file of their own"
+                .into(),
+        );
     }
     if is_sum(names, &cells, input) {
         return Err("the row is a spreadsheet's total, not a filing; remove it".into());
@@ -184,6 +183,17 @@ fn check_backslashes(
         }
     }
     Ok(())
+}
+
+/// Whether the row has the names of the id's column and of most others, in any order, as where files were joined.
+fn is_header(names: &[String], cells: &[String], input: &Input) -> bool {
+    let longest = names.iter().map(String::len).max().unwrap_or(0);
+    let written = || cells.iter().filter(|cell| cell.trim().len() <= longest).map(|cell| column_name(cell));
+    written().any(|cell| input.is_id(&cell)) && {
+        let (written, named) =
+            (HashSet::<_>::from_iter(written()), names.iter().filter(|name| !name.is_empty()));
+        2 * named.clone().filter(|name| written.contains(*name)).count() > named.count()
+    }
 }
 
 fn is_json(cell: &str) -> bool {

@@ -4,8 +4,9 @@
 //! undo redactions.
 
 use std::{
+    collections::HashMap,
     io,
-    path::{self, Path},
+    path::{self, Path, PathBuf},
 };
 
 use super::lower_case_name;
@@ -18,6 +19,15 @@ const LOGS: [(&str, &str); 4] = [
     ("a Paimon table", "schema/schema-0"),
     ("the output of a Spark stream", "_spark_metadata"),
 ];
+
+/// Each kind of table, with a column or a note that its Parquet files have wherever they are copied.
+const NAMES: [(&str, &str); 4] = [
+    ("a Delta table", "_change_type"),
+    ("a Hudi table", "_hoodie_commit_time"),
+    ("a Paimon table", "_VALUE_KIND"),
+    ("an Iceberg table", "iceberg.schema"),
+];
+const UUID_BYTES: usize = 36;
 
 /// Iceberg's own files are soon met in its `metadata` folder. Another folder of that name may be huge.
 const MAX_METADATA_FILES: usize = 200;
@@ -34,6 +44,41 @@ pub fn check(file: &Path) -> Result<(), BadInput> {
                  table's current rows to another folder, and import those",
                 folder.display()
             )));
+        }
+    }
+    Ok(())
+}
+
+/// `names` are those of a Parquet file's columns and notes.
+#[cfg_attr(not(feature = "parquet"), expect(dead_code))]
+pub fn check_names<'a>(file: &Place, mut names: impl Iterator<Item = &'a str>) -> Result<(), BadInput> {
+    match names.find_map(|name| NAMES.into_iter().find(|&(_, sign)| sign == name)) {
+        Some((kind, sign)) => Err(file.bad(format_args!(
+            "it has `{sign}`, as a file of {kind} does, and so may hold deleted or replaced rows; export the table's \
+             current rows without that, and import those"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// A Delta table's files have no sign within them. But Spark names all the files of an export by one UUID, and a file
+/// that replaces another has a new one.
+pub fn check_together(files: &[PathBuf]) -> Result<(), BadInput> {
+    let mut writes = HashMap::new();
+    for file in files {
+        let name = lower_case_name(file);
+        let rest = name
+            .strip_prefix("part-")
+            .filter(|it| it.ends_with(".parquet"))
+            .and_then(|it| it.split_once('-'));
+        let uuid = rest.and_then(|(_, rest)| rest.get(..UUID_BYTES));
+        let Some(uuid) = uuid.filter(|it| it.split('-').map(str::len).eq([8, 4, 4, 4, 12])) else { continue };
+        if writes.entry(file.parent()).or_insert_with(|| uuid.to_owned()) != uuid {
+            check(file)?;
+            return Err(Place::file(file).bad(
+                "it comes from another write than a file beside it, as in a Delta table that was copied without its log, \
+                 and so may hold deleted or replaced rows; export the table's current rows in one write, and import those",
+            ));
         }
     }
     Ok(())

@@ -258,8 +258,65 @@ fn a_field_that_is_picked_from_a_texts_columns_is_converted() {
 }
 
 #[test]
-#[should_panic(expected = "stored as a number")]
-fn a_count_of_days_that_is_picked_under_a_neutral_name_is_refused() {
-    let stored = read("a.csv", "id,text,date_filed\n1,x,43557\n", &["--fields", "day=date_filed"]);
-    assert!(!stored.is_ok_and(|it| it[0]["fields"]["day"] == 43557), "stored as a number");
+fn a_value_that_is_picked_under_a_neutral_name_is_checked_under_its_own() {
+    for (column, cell, cause) in [
+        ("date_filed", "43557", "count of days"),
+        ("filed", "the 2nd of April", "not YYYY-MM-DD"),
+        ("fee", "12 or so", "no plain number"),
+    ] {
+        let nested = json!({"id": 1, "text": "x", "about": {column: cell}}).to_string();
+        assert_refused("a.jsonl", nested, &format!("--fields it=about.{column}"), cause);
+        let (table, options) = (format!("id,text,{column}\n1,x,{cell}\n"), format!("--fields it={column}"));
+        assert_refused("a.csv", &table, &options, cause);
+        assert_eq!(each("/fields/it", "a.csv", table, &(options + " --type it=text")), json!([cell]));
+    }
+}
+
+#[test]
+fn values_beside_a_nested_text_are_picked_or_ignored_by_name() {
+    let source = json!({"text": "x", "docket": "25-7", "judges": [], "note": null});
+    for (row, path) in [
+        (json!({"id": 1, "_source": source}), "_source"),
+        (json!({"id": 1, "case": {"parts": [source]}}), "case.parts"),
+        (json!({"id": 1, "fields": {"body": source}}), "fields.body"),
+    ] {
+        let (row, text) = (row.to_string(), format!("--text-column {path}.text"));
+        assert_refused("a.jsonl", &row, &text, &format!("{path}.docket"));
+        let fields = |option| each("/fields", "a.jsonl", &row, &format!("{text} {option}{path}.docket"));
+        assert_eq!(fields("--fields docket="), json!([{"docket": "25-7"}]));
+        assert_eq!(fields("--ignore "), json!([{}]));
+    }
+}
+
+#[test]
+fn of_a_column_and_a_member_of_its_name_either_can_be_chosen() {
+    let row =
+        json!({"id": 1, "text": "x", "court": "ca1", "fields": {"court": "ca2", "term": 3}}).to_string();
+    assert_refused("a.jsonl", &row, "--fields court,term", "--ignore fields.court");
+    for (options, court) in [
+        ("--fields court,term --ignore fields.court", "ca1"),
+        ("--ignore fields.court", "ca1"),
+        ("--fields court=fields.court,term", "ca2"),
+    ] {
+        assert_eq!(each("/fields", "a.jsonl", &row, options), json!([{"court": court, "term": 3}]));
+    }
+}
+
+#[test]
+fn a_sign_for_no_value_is_no_part_of_a_text() {
+    let table = "id,title,body\n1,NULL,Valid.\n2,Roe,NULL\n";
+    let texts = |table: &str| each("/text", "a.csv", table, "--text-column title,body --null NULL");
+    assert_eq!(texts(table), texts(&table.replace("NULL", "")));
+}
+
+#[test]
+fn a_second_header_is_refused_in_any_order() {
+    for header in ["docket,ID,text", "text,court,id"] {
+        assert_refused("a.csv", format!("id,docket,text\n1,26-9,x\n{header}\n26-9,2,y\n"), "", "header");
+    }
+}
+
+#[test]
+fn the_ending_of_a_compressed_file_is_no_part_of_its_id() {
+    assert_eq!(each("/id", "A.TXT.GZ", gzip("x"), ""), json!(["A.TXT"]));
 }

@@ -99,3 +99,23 @@ fn a_list_inside_a_json_string_is_read_only_by_option() {
         assert_eq!(each("/fields/matter", "f.jsonl", line(text), ""), json!([text]));
     }
 }
+
+#[test]
+fn a_programs_own_syntax_is_no_item() {
+    let (table, options) =
+        (|cell| format!("id,text,judges\n1,x,\"{cell}\"\n"), "--type judges=bracketed-list");
+    for cell in
+        ["[np.str_('a')]", "[np.int64(3), np.int64(4)]", "[Row(name='a')]", "[datetime.date(2019, 4, 2)]"]
+    {
+        assert_refused("a.csv", table(cell), options, "JSON array");
+        assert_refused("a.jsonl", json!({"id": 1, "text": "x", "judges": cell}).to_string(), "", "list");
+    }
+    for (cell, items) in [
+        ("character(0)", json!([])),
+        ("integer(0)", json!([])),
+        ("c(0)", json!(["0"])),
+        ("[Fed.R.Civ.P.12(b), Defendant(s)]", json!(["Fed.R.Civ.P.12(b)", "Defendant(s)"])),
+    ] {
+        assert_eq!(each("/fields/judges", "a.csv", table(cell), options), json!([items]));
+    }
+}

@@ -102,7 +102,7 @@ fn words_begin_and_end_where_a_browser_shows() {
     assert_converted(&[
         ("<p>due<span class='star-pagination'> *12 </span>process</p>", "due *12 process"),
         ("<p>due<page-number>*12 </page-number>(process)</p>", "due *12 (process)"),
-        ("<p>lien<ins>s</ins> of the 5<sup>TH</sup> <strike>un</strike>paid</p>", "liens of the 5TH unpaid"),
+        ("<p>lien<ins>s</ins> of the 5<sup>TH</sup> <u>un</u>paid</p>", "liens of the 5TH unpaid"),
     ]);
 }
 
@@ -152,10 +152,84 @@ fn xml_keeps_the_style_of_a_case_and_an_opinions_blank_lines() {
 }
 
 #[test]
-#[should_panic(expected = "hidden text is stored")]
-fn text_that_a_style_sheet_hides_is_left_out_or_refused() {
-    let stored = read("f.html", "<style>.x{display:none}</style><p>A minor<span class='x'> Jane</span>", &[]);
-    assert!(!stored.is_ok_and(|it| it.to_string().contains("Jane")), "hidden text is stored");
+fn hidden_text_is_stored_only_by_option() {
+    for (sheet, attribute) in [
+        (".x{display:none}", "class='a x'"),
+        ("@media screen { b, p > #x:not(.y) { color: red; VISIBILITY : Hidden !important } }", "id=x"),
+        ("/* } */ span{font-size:0px}", ""),
+        ("[data-private]{opacity:0}", "data-private"),
+        ("p{}", "hidden"),
+        ("p{}", "style='mso-hide:all'"),
+        ("p{}", "style='background:#000;color:black'"),
+    ] {
+        let (sheet, body) =
+            (format!("<style>{sheet}</style>"), format!("<p>A minor<span {attribute}> <i>Jane</i></span>"));
+        for html in [format!("{sheet}{body}"), format!("{body}{sheet}")] {
+            assert_refused("f.html", &html, "--markup html", "--keep-hidden");
+            assert_eq!(each("/text", "f.html", html, "--keep-hidden"), json!(["A minor Jane"]));
+        }
+    }
+    assert_converted(&[
+        ("<style>.x,p::after{display:none} @media print{p{display:none}}</style><p>Shown", "Shown"),
+        ("<p><img hidden><span hidden> <span></span></span>Shown", "Shown"),
+        ("<p style='background:black;color:white;opacity:0.5'>Shown", "Shown"),
+    ]);
+}
+
+#[test]
+fn cells_stay_apart_whatever_they_begin_with() {
+    assert_converted(&[
+        ("<table><tr><th>15<td>.25</td><td>24</td> <td>-1138<td>(300)</table>", "15 .25 24 -1138 (300)"),
+        ("<row><cell>15</cell><cell>.25</cell></row>", "15 .25"),
+    ]);
+}
+
+#[test]
+fn a_linked_or_raised_number_does_not_join_the_word_before_it() {
+    assert_converted(&[
+        ("<p>§ 1983<a href='#fn2' role='doc-noteref'>2</a> fails", "§ 1983 [2] fails"),
+        ("<p>§ 1983<a href='notes.html#n2'><span>[2]</span></a> fails", "§ 1983 [2] fails"),
+        ("<style>.up{vertical-align:super}</style><p>in 1983.<span class=up>2</span> So", "in 1983.[2] So"),
+        ("<p>of<sup>1,000</sup>", "of 1,000"),
+        ("<p>a warrant<sup>3, 4</sup> issued", "a warrant[3][4] issued"),
+        ("<p>note <a href='#fn2'>2</a>, §<a href='#s5'>5</a><a href='#s53'>(3)</a>", "note 2, §5(3)"),
+    ]);
+}
+
+#[test]
+fn letters_that_are_struck_in_part_are_refused() {
+    let span = "<p>in <span style='text-decoration: line-through'>thirty</span>";
+    for html in [
+        "<p>in <del>thirty</del>sixty",
+        "<p>60<s>30</s>",
+        "<p><strike>un</strike>paid",
+        &format!("{span}sixty"),
+    ] {
+        assert_refused("f.html", html, "", "struck out");
+    }
+    assert_converted(&[
+        ("<p>(<del>thirty</del>) sixty", "(thirty) sixty"),
+        (&format!("{span}<u>sixty</u>"), "in thirty sixty"),
+    ]);
+}
+
+#[test]
+fn an_unknown_element_is_a_paragraph_unless_text_stands_beside_it() {
+    assert_converted(&[
+        (
+            "<case><block>We hold</block><block>Affirmed.</block><note>So ordered</note></case>",
+            "We hold\n\nAffirmed.\n\nSo ordered",
+        ),
+        (
+            "<block><name><short>Roe v. Wade</short></name> <ref>410 U.S. 113</ref> held so.</block>",
+            "Roe v. Wade 410 U.S. 113 held so.",
+        ),
+        ("<p><run>due process</run><run>of law</run></p>", "due process of law"),
+        (
+            "<w:p><w:r><w:t>due pro</w:t></w:r><w:r><w:t>cess of law</w:t></w:r></w:p><w:p>So</w:p>",
+            "due process of law\n\nSo",
+        ),
+    ]);
 }
 
 #[test]
@@ -173,8 +247,5 @@ fn an_element_on_lines_of_its_own_makes_no_paragraph() {
 
 #[test]
 fn indented_siblings_stay_paragraphs() {
-    assert_converted(&[(
-        "<opinion><item>\nOne.\n</item>\n<item>\nTwo.\n</item></opinion>",
-        "One.\n\n\nTwo.",
-    )]);
+    assert_converted(&[("<opinion><item>\nOne.\n</item>\n<item>\nTwo.\n</item></opinion>", "One.\n\nTwo.")]);
 }

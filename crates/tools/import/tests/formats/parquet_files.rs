@@ -17,7 +17,7 @@ fn parquet_is_exact_or_refused() {
     let id = "12345678-1234-5678-1234-567812345678";
     let fields = json!({
         "serial": 12_345_678_901_234_567_891_u64, "wide": "99999999999999999999", "fee": 1250.5, "weight": 0.1,
-        "heard": "10:15:00", "hearings": ["2019-12-31T10:15:00Z"], "court": "ca1",
+        "heard": "10:15:00", "hearings": ["2019-12-31T10:15:00"], "court": "ca1",
     });
     let filing = json!({"id": id, "revision": 1, "text": "Affirmed.", "fields": fields});
     assert_eq!(read("f.parquet", bytes, &[]), Ok(json!([filing])));
@@ -88,7 +88,7 @@ fn a_parquet_decimal_that_names_something_keeps_its_zero() {
         "/fields",
         "f.parquet",
         include_bytes!("../decimals.parquet"),
-        "--type rule=text --type parts=text",
+        "--type rule=text --type parts=text --type docket=text",
     );
     assert_eq!(fields[0], json!({"rule": "1.10", "parts": ["1.10"], "docket": "1.10", "fee": 1.1}));
 }
@@ -139,9 +139,46 @@ fn a_data_frames_index_is_never_dropped_in_silence() {
 /// Pyarrow wrote it. `ops` is a list of structs, `by` a map of them, and each `no` a decimal.
 #[test]
 fn keys_are_picked_from_the_structs_of_a_list_or_a_map() {
-    let options = "--text-column ops.text --fields docket=ops.no,filed=ops.at,lead_docket=by.lead.no";
+    let options = "--text-column ops.text --fields docket=ops.no,filed=ops.at,lead_docket=by.lead.no \
+                   --type docket=text --type lead_docket=text";
     let filing = &each("", "f.parquet", include_bytes!("../nested.parquet"), options)[0];
     let fields =
         json!({"docket": ["1.10", "2.20"], "filed": "2019-12-31T21:30:00-05:00", "lead_docket": "3.30"});
     assert_eq!([&filing["text"], &filing["fields"]], [&json!("We hold.\n\nI dissent."), &fields]);
+}
+
+/// Pyarrow wrote it. `padded` is 24.1138 in a DECIMAL(38,10), and the rest are 202401136, 2024.1138 and 24.1138 in 32 bits.
+#[test]
+fn a_docket_whose_spelling_the_column_has_lost_is_refused() {
+    let bytes = include_bytes!("../narrow.parquet");
+    assert_refused("f.parquet", bytes, "--fields docket=padded", "padding");
+    for column in ["large", "long"] {
+        assert_refused("f.parquet", bytes, &format!("--fields docket={column}"), "more digits than");
+    }
+    for options in ["--fields docket=padded --type docket=number", "--fields docket=short"] {
+        assert_eq!(each("/fields/docket", "f.parquet", bytes, options), json!([24.1138]));
+    }
+    assert_eq!(each("/fields/large", "f.parquet", bytes, ""), json!([202_401_136.0]));
+}
+
+/// Pyarrow wrote it with no Arrow schema. Both are 02:30 on 2020-01-01: `filed` in UTC, and `heard` on a local clock.
+#[test]
+fn no_zone_is_assumed_for_a_parquet_time() {
+    let bytes = include_bytes!("../instants.parquet");
+    assert_refused("f.parquet", bytes, "", "--time-zone");
+    let fields = json!({"filed": "2019-12-31T21:30:00-05:00", "heard": "2020-01-01T02:30:00"});
+    assert_eq!(each("/fields", "f.parquet", bytes, "--time-zone -05:00"), json!([fields]));
+}
+
+#[test]
+fn a_tables_files_are_known_without_its_log() {
+    assert_refused("f.parquet", include_bytes!("../hudi.parquet"), "", "a Hudi table");
+    let folder = tempfile::tempdir().unwrap();
+    let [first, same_job, other_job] = [(0, 'a'), (1, 'a'), (0, 'b')].map(|(part, job)| {
+        let name = format!("part-0000{part}-{job}2345678-1234-5678-1234-567812345678-c000.snappy.parquet");
+        fs::write(folder.path().join(&name), include_bytes!("../filings.parquet")).unwrap();
+        folder.path().join(name)
+    });
+    assert!(read_path(&first, &[same_job.to_str().unwrap()]).is_ok());
+    assert!(read_path(&first, &[other_job.to_str().unwrap()]).unwrap_err().contains("without its log"));
 }

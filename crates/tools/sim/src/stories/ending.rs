@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidemark_api::{ErasurePhase, ErrorCode, ReadRequest, SealImport, SealQuery, SearchRequest, Session};
+use tidemark_api::{
+    DoubtQuery, ErasurePhase, ErrorCode, Finding, ReadRequest, SealImport, SealQuery, SearchRequest, Session,
+    SettleRequest, WriteRequest,
+};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commits, Index, limits::MAX_BATCH_OPS};
 use tokio::time::sleep;
@@ -64,7 +67,7 @@ impl Stories {
         self.cluster.all().iter().for_each(|address| self.cluster.kill(address));
         let newest = answers.last().expect("the newest view is among them");
         for sealed_texts in [SealedTexts::PublicOnly, SealedTexts::All] {
-            let refilled = self.refill(seed, file.clone(), sealed_texts).await?;
+            let refilled = self.refill(seed, file.clone(), sealed_texts, newest).await?;
             self.compare(
                 &format!("a cluster that imported the seals differs ({sealed_texts:?})"),
                 newest,
@@ -105,19 +108,20 @@ impl Stories {
             .call(|gateway| async move { gateway.erasure().await })
             .await
         {
-            Ok(erasure) if erasure.phase == ErasurePhase::Finished => Ok(()),
+            Ok(erasure) if erasure.phase == ErasurePhase::Finished => Ok(erasure.spared),
             erasure => Err(anyhow::anyhow!("the erasure did not finish: {erasure:?}")),
         };
-        within(ERASURE_PATIENCE, has_finished).await?;
+        let spared = within(ERASURE_PATIENCE, has_finished).await?;
         self.cluster.until_healthy(RECOVERY_PATIENCE).await?;
         let history = self.history.borrow();
         let cases = history.cases();
         let mut erased = Vec::new();
-        for case in cases.values() {
+        for (id, case) in &cases {
+            let is_spared = |put| spared.iter().any(|it| it == id) && case.may_follow_a_veil(put);
             let settled = case.filing.puts.iter().filter(|put| put.saved.max(put.settled) < begun);
             let sealed = settled.filter(|put| match put.index {
                 Index::Keyword => case.is_sealed(put, begun),
-                _ => put.revision <= case.vectors_sealed_through(begun),
+                _ => put.revision <= case.vectors_sealed_through(begun) && !is_spared(put),
             });
             erased.extend(sealed.map(|put| (put, case)));
         }
@@ -207,12 +211,14 @@ impl Stories {
         }
     }
 
-    /// Delivers every history to a new cluster, which imports the seals in their midst or after them. Returns what that shows.
+    /// Delivers every history to a new cluster, which imports the seals in their midst or after them. Returns what that shows
+    /// once an admin has settled the doubts of the `public` filings. Until then it may show no other put.
     async fn refill(
         &self,
         seed: u64,
         mut file: Vec<SealImport>,
         sealed_texts: SealedTexts,
+        public: &Hits,
     ) -> Result<Hits, Failure> {
         let shape = Shape { voters: 1, replicas: 1, gateways: 1, ..Shape::default() };
         // The same seed would give it the old cluster's id.
@@ -234,7 +240,9 @@ impl Stories {
                     (!is_kept_back).then(|| put.op(id))
                 };
                 let ops = Vec::from_iter(self.history.borrow().cases().iter().filter_map(next_put));
-                session = session.merge(client.write(index, ops.into()).await?.session);
+                let stamp = Some(client.write(index, WriteRequest::default()).await?.commit);
+                session =
+                    session.merge(client.write(index, WriteRequest { stamp, ..ops.into() }).await?.session);
             }
             if round == import_after {
                 // The rules go last, as the command sends them.
@@ -244,6 +252,21 @@ impl Stories {
                 client.call(|gateway| async move { gateway.finish_sweeps().await }).await?;
                 trace::add("story imports of seals".into(), 1);
             }
+        }
+        let answer = client.search(SearchRequest { session: Some(session), ..everything() }).await?;
+        let unsettled = shown(&answer.hits, self.tick());
+        let mut expected = public.clone();
+        expected.retain(|id, _| unsettled.contains_key(id));
+        self.compare("a cluster that imported the seals shows too much", &expected, &unsettled);
+        for id in public.keys().filter(|id| !unsettled.contains_key(*id)) {
+            let query = DoubtQuery { id: Some(id.clone()), cursor: None };
+            let settle = client.call(|gateway| async move {
+                let looks =
+                    Vec::from_iter(gateway.doubts(query).await?.filings.into_iter().map(|it| it.look));
+                gateway.settle(SettleRequest { finding: Finding::Public, looks }).await
+            });
+            session = session.merge(settle.await?.session);
+            trace::add("story doubts settled after an import".into(), 1);
         }
         let answer = client.search(SearchRequest { session: Some(session), ..everything() }).await;
         cluster.all().iter().for_each(|address| cluster.kill(address));

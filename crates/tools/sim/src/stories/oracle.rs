@@ -180,6 +180,23 @@ impl Case<'_> {
         veiled.map(|put| put.revision).max().unwrap_or(0)
     }
 
+    /// Whether the vector at a commit may be a veiled draft's, which has given way to that of a text up to `revision`.
+    pub fn may_be_a_drafts_vector(&self, index: Index, at: Commit, revision: u64, by: Tick) -> bool {
+        self.saved_at(index, at).is_some_and(|held| {
+            let replaces =
+                |put: &Put| put.version() > held.version() && put.revision <= revision && put.sent < by;
+            self.puts(index).any(replaces)
+                && self
+                    .possible_matches(by)
+                    .any(|(put, order)| held.revision <= put.revision.min(order.through))
+        })
+    }
+
+    /// One erasure leaves such a vector, and names its filing.
+    pub fn may_follow_a_veil(&self, put: &Put) -> bool {
+        self.possible_matches(put.saved).next().is_some()
+    }
+
     pub fn may_be_hidden(&self, put: &Put, by: Tick) -> bool {
         put.revision <= self.may_be_deleted_through(by) || self.may_be_veiled(put, by)
     }

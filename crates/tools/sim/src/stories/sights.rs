@@ -97,7 +97,16 @@ impl Sight {
                 let revisions = pinned.map(|(index, at)| case.saved_at(index, at).map(|put| put.revision));
                 // An attempt that got no answer may have landed at any commit after its stamp.
                 let texts = case.texts().filter(|put| put.version() >= saved.version() && put.stamp < commit);
-                (texts.collect(), revisions.min()??)
+                let texts = Vec::from_iter(texts);
+                let revision = texts.iter().map(|put| put.revision).fold(saved.revision, u64::max);
+                for index in [Index::Dense, Index::Token] {
+                    if at[index]
+                        .is_some_and(|at| case.may_be_a_drafts_vector(index, at, revision, self.ended))
+                    {
+                        return Some(false);
+                    }
+                }
+                (texts, revisions.min()??)
             }
         };
         let is_public = texts.iter().all(|put| !case.may_be_hidden(put, self.ended));

@@ -3,7 +3,9 @@
 use std::cell::{Cell, RefCell, RefMut};
 
 use serde_json::json;
-use tidemark_api::{Fields, HoldRequest, Op, SealOrderRequest, SealOrderResponse, WriteRequest};
+use tidemark_api::{
+    ErrorCode, Fields, HoldRequest, Landing, Op, SealOrderRequest, SealOrderResponse, WriteRequest,
+};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commit, Index, Revision};
 
@@ -65,7 +67,16 @@ fn count(event: &str) {
 }
 
 async fn send_order(client: &Client, request: SealOrderRequest) -> Result<SealOrderResponse, Failure> {
-    client.call(|gateway| async move { gateway.seal(request).await }).await
+    let unbounded = request.clone();
+    match client.call(|gateway| async move { gateway.seal(unbounded).await }).await {
+        // A rule that has been lifted is made again only with a bound.
+        Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) => {}
+        outcome => return outcome,
+    }
+    let session = Some(client.write(Index::Keyword, WriteRequest::default()).await?.session);
+    let landing = Landing { session, land_within: Some(1000) };
+    let seal = |gateway: tidemark_gateway::Gateway| async move { gateway.seal(request).await };
+    client.call(move |gateway| async move { gateway.within(Index::Keyword, landing, seal).await }).await
 }
 
 impl Stories {

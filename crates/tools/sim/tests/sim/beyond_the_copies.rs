@@ -24,7 +24,26 @@ fn swap_disks(cluster: &Arc<Cluster>, nodes: &[Address], images: &[DiskImage]) {
 pub async fn force_recovery(cluster: &Arc<Cluster>, survivors: &[Address]) {
     let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
     tidemark_map::force_recovery(&env, &cluster.operator, survivors, deadline).await.unwrap();
-    open(&cluster.clients().remove(0)).await;
+    open_past_down_shards(cluster, &cluster.clients().remove(0)).await;
+}
+
+/// A gateway refuses while a shard is down. Tests of a late witness go past that, as if the surviving map did not list it.
+pub async fn open_past_down_shards(cluster: &Cluster, client: &Client) {
+    within(seconds(20), async || try_opening_past_down_shards(cluster, client).await).await.unwrap();
+}
+
+pub async fn try_opening_past_down_shards(cluster: &Cluster, client: &Client) -> Result<(), ()> {
+    let status = client.call(|gateway| async move { gateway.status().await }).await.map_err(drop)?;
+    let since = status.closed.and_then(|closed| closed.since).ok_or(())?;
+    match client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await {
+        Err(refusal) if refusal.to_string().contains("these shards are down") => {
+            let (_sender, map) = tokio::sync::watch::channel(Arc::new(cluster.map().await.map_err(drop)?));
+            let log =
+                tidemark_log::LogClient::new(cluster.bed.env("recovery:1"), cluster.operator.clone(), map);
+            log.open(since, Instant::now() + seconds(10)).await.map_err(drop)
+        }
+        outcome => outcome.map_err(drop),
+    }
 }
 
 pub async fn open(client: &Client) {

@@ -1,14 +1,18 @@
-//! Closing a cluster for imported seals, while other gateways place holds and save puts.
+//! Closing a cluster or importing seals, while other gateways place holds and save puts.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde_json::{from_value, json};
-use tidemark_api::{ErrorCode, HoldRequest, SealImport, SealQuery};
+use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SealImport, SealQuery};
 use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_gateway::keys::Key;
+use tidemark_log::LogClient;
 use tidemark_sim::{Cluster, Shape, filings};
-use tokio::time::sleep;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::support::*;
 
@@ -16,7 +20,6 @@ fn shape() -> Shape {
     Shape { partitions: 1, replicas: 1, gateways: 2, ..Shape::default() }
 }
 
-/// Importing it closes an empty cluster.
 async fn a_lifted_rule() -> SealImport {
     let cluster = Cluster::start(1, shape()).await.unwrap();
     let rule = from_value(json!({"filter": {"docket": "sealed"}})).unwrap();
@@ -24,8 +27,11 @@ async fn a_lifted_rule() -> SealImport {
     let export = client.call(|gateway| async move {
         let added = gateway.add_seal_rule(rule).await?;
         gateway.lift_seal_rule(&added.rule.id).await?;
-        let standing = gateway.export_seals(SealQuery { cursor: None }).await?;
-        gateway.export_seals(SealQuery { cursor: standing.cursor }).await
+        let mut page = gateway.export_seals(SealQuery { cursor: None }).await?;
+        while page.past_seals.is_empty() && page.cursor.is_some() {
+            page = gateway.export_seals(SealQuery { cursor: page.cursor }).await?;
+        }
+        Ok(page)
     });
     let past_seals = export.await.unwrap().past_seals;
     assert_eq!(past_seals.len(), 1);
@@ -36,8 +42,9 @@ async fn a_lifted_rule() -> SealImport {
 /// A hold outlasts a closure, so none may be placed on a commit from one, even for a moment: its gateway could die then.
 #[tokio::test(start_paused = true)]
 async fn a_hold_that_waits_while_the_cluster_closes_is_never_placed() {
-    let seals = a_lifted_rule().await;
     let cluster = Cluster::start(2, shape()).await.unwrap();
+    let map = watch::channel(Arc::new(cluster.map().await.unwrap()));
+    let log = LogClient::new(cluster.bed.env("restore:1"), cluster.operator.clone(), map.1);
     let [analyst, admin] = &cluster.clients()[..] else { unreachable!() };
     let shard = &replicas(&cluster, 0).await[0];
     cluster.bed.network.cut(&analyst.address, shard);
@@ -46,7 +53,7 @@ async fn a_hold_that_waits_while_the_cluster_closes_is_never_placed() {
     let place = analyst.place_hold(HoldRequest { ttl_seconds: 600, ..HoldRequest::default() });
     let close_and_watch = async {
         sleep(Duration::from_millis(100)).await;
-        admin.call(|gateway| async move { gateway.import_seals(seals).await }).await.unwrap();
+        log.close(Instant::now() + seconds(5)).await.unwrap();
         let closed = admin.search(filings::query(0)).await.unwrap_err();
         assert_eq!(closed.code(), Some(ErrorCode::Unavailable));
         sleep(Duration::from_millis(500)).await;
@@ -68,9 +75,9 @@ async fn a_hold_that_waits_while_the_cluster_closes_is_never_placed() {
 
 /// A late writer's first batch falls before, among and after the steps of another gateway's first import.
 #[tokio::test(start_paused = true)]
-async fn a_replay_closes_the_cluster_however_it_falls_among_an_imports_steps() {
+async fn a_replayed_put_is_withheld_however_it_falls_among_an_imports_steps() {
     let seals = a_lifted_rule().await;
-    let mut left_open = Vec::new();
+    let mut shown = Vec::new();
     for step in 0..32 {
         let (cluster, writer) = loaded(Shape { voters: 1, ..shape() }).await;
         let admin = cluster.clients().remove(1);
@@ -90,12 +97,18 @@ async fn a_replay_closes_the_cluster_however_it_falls_among_an_imports_steps() {
             sleep(Duration::from_millis(30)).await;
             let seals = seals.clone();
             admin.call(|gateway| async move { gateway.import_seals(seals).await }).await.unwrap();
+            while admin.call(|gateway| async move { gateway.finish_sweeps().await }).await.unwrap().unswept
+                > 0
+            {}
         };
         tokio::join!(replay, import);
-        if !admin.search(filings::query(0)).await.is_err_and(|it| it.to_string().contains("caught up")) {
-            left_open.push(step);
-        }
+        admin.search(filings::query(0)).await.unwrap();
+        let session = Some(admin.write(Index::Keyword, Vec::new().into()).await.unwrap().session);
+        let read = ReadRequest { ids: vec![filings::id(0)], session, ..ReadRequest::default() };
+        let held = admin.read(Index::Keyword, read).await.unwrap().documents.remove(0);
+        assert_eq!(held.revision.map(|it| it.0), Some(2));
+        shown.extend(held.text.map(|_| step));
         cluster.all().iter().for_each(|node| cluster.kill(node));
     }
-    assert_eq!(left_open, [0; 0]);
+    assert_eq!(shown, [0; 0]);
 }

@@ -10,7 +10,7 @@ use tidemark_log::LogClient;
 use tidemark_map::receipt_keys;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{
-    log::{Awaited, RestoreTerms},
+    log::{Awaited, RESTORED_BACKUP, RestoreTerms},
     map::Role,
 };
 use tokio::{
@@ -139,6 +139,7 @@ async fn a_seal_binds_every_inherited_receipt_and_no_later_one_though_the_old_cl
     receipt_keys(&env, &new.operator, &logs, keys, deadline).await.unwrap();
     assert!(is_withheld(&client, &inherited[0]).await && !is_withheld(&client, &inherited[1]).await);
 
+    log.remove_writer(Index::Keyword, RESTORED_BACKUP, deadline).await.unwrap();
     set_log_clocks(&new, -SKEW_MS);
     withhold(&client, "b").await;
     assert!(is_withheld(&client, &inherited[1]).await);

@@ -1,13 +1,14 @@
 //! A correction that keeps its revision wins over its draft, whatever holds the draft up.
 
+mod precedence;
+
 use std::time::Duration;
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_api::{Op, ReadRequest, Wait, WriteRequest};
+use tidemark_api::{ErrorCode, Op, ReadRequest, Wait, WriteRequest};
 use tidemark_check::Gateway;
-use tidemark_core::{Index, Revision, Timestamp};
-use tidemark_gateway::{Head, Moment};
+use tidemark_core::{Index, Revision};
 use tidemark_sim::{Client, Cluster, Shape, within};
 use tidemark_wire::map::Role;
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,25 @@ async fn text_of(client: &Client, id: &str) -> Option<String> {
     client.read(INDEX, read).await.unwrap().documents.remove(0).text
 }
 
+/// Sends a correction until it is confirmed, and returns how many stamps that took. A draft without a stamp that lands after
+/// the first was taken beats it, and the answer says so.
+async fn correct(client: &Client, id: &str) -> usize {
+    for attempt in 1..=2 {
+        let correction = stamped(client, put(id, "corrected")).await;
+        let saved =
+            within(seconds(30), async || client.write(INDEX, correction.clone()).await).await.unwrap();
+        let waiting = WriteRequest { wait: Some(Wait::Searchable), ..correction };
+        let saved = match saved.unchecked.is_empty() {
+            true => saved,
+            false => within(seconds(60), async || client.write(INDEX, waiting.clone()).await).await.unwrap(),
+        };
+        if saved.superseded.is_none_or(|ids| ids.is_empty()) {
+            return attempt;
+        }
+    }
+    panic!("one draft has beaten two corrections of {id}")
+}
+
 /// Begins a fault at each step of a draft's way through the first gateway. Its writer gives up after 100 ms, and sends a
 /// correction through the second. `fault` also gets the round's number. The network heals `lasts` later.
 async fn correct_during(lasts: Duration, fault: impl Fn(&Cluster, &Client, usize)) {
@@ -46,19 +66,19 @@ async fn correct_during(lasts: Duration, fault: impl Fn(&Cluster, &Client, usize
         let late = tokio::spawn(async move { sender.write(INDEX, draft).await });
         sleep(Duration::from_millis(round as u64 / 4)).await;
         fault(&cluster, &first, round);
-        let correct = async {
+        let correction = async {
             sleep(Duration::from_millis(100)).await;
-            let mut correction = put(&id, "corrected");
-            if round & 2 != 0 {
-                correction = stamped(&second, correction).await;
-            }
-            within(seconds(30), async || second.write(INDEX, correction.clone()).await).await.unwrap();
+            let attempts = correct(&second, &id).await;
+            assert!(
+                attempts == 1 || round & 1 == 0,
+                "it lost to a draft with an older stamp in round {round}"
+            );
         };
         let heal = async {
             sleep(lasts).await;
             cluster.bed.network.heal();
         };
-        tokio::join!(correct, heal);
+        tokio::join!(correction, heal);
         let outcome = late.await.unwrap();
         if outcome.is_err() {
             // It may land yet.
@@ -94,36 +114,21 @@ async fn a_draft_that_waits_for_all_the_voters_undoes_no_correction() {
     }
 }
 
-/// Sends a batch without a stamp. Its head lies `unread` in a socket, and its body then takes `upload` to come.
-async fn send_slowly(client: &Client, write: WriteRequest, unread: Duration, upload: Duration) -> bool {
-    send_since(client, Instant::now(), write, unread, upload).await
-}
-
-/// As [`send_slowly`], to a gateway that has not looked at its socket since `earliest`.
-async fn send_since(
-    client: &Client,
-    earliest: Instant,
-    write: WriteRequest,
-    unread: Duration,
-    upload: Duration,
-) -> bool {
-    // A wall clock that is ahead shows no suspension, so only the instants count.
-    let at = |instant| Moment { instant, time: Timestamp(i64::MAX) };
-    sleep(unread).await;
-    let head = Head { earliest: at(earliest), read: at(Instant::now()) };
-    sleep(upload).await;
-    let body = serde_json::to_vec(&write).unwrap().into();
-    client.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await.is_ok()
+/// Says whether a batch that is held up on its way to the gateway is saved.
+async fn send_after(client: &Client, write: WriteRequest, held_up: Duration) -> bool {
+    sleep(held_up).await;
+    client.write(INDEX, write).await.is_ok()
 }
 
 /// The rounds begin at every phase of the commits and of the gateways' barriers, on an idle index and then on a busy one.
 #[tokio::test(start_paused = true)]
-async fn a_correction_that_comes_20_ms_after_its_unanswered_draft_wins() {
+async fn a_draft_that_comes_at_any_time_around_its_correction_does_not_undo_it() {
     let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let clients = cluster.clients();
-    // With this lag no look-up sees the correction, so the stamps alone decide.
+    // With this lag the shard knows of neither when the other comes.
     cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(2));
     sleep(seconds(5)).await;
+    let mut outcomes = std::collections::BTreeSet::new();
     for round in 0..100 {
         if round == 50 {
             let busy = first.clone();
@@ -131,13 +136,10 @@ async fn a_correction_that_comes_20_ms_after_its_unanswered_draft_wins() {
         }
         let (id, second) = (format!("corrected-{round}"), &clients[round as usize % 2]);
         sleep(Duration::from_millis(round % 50 * 3)).await;
-        let draft = send_slowly(&first, put(&id, "draft"), Duration::ZERO, Duration::from_millis(200));
-        let correction = async {
-            sleep(Duration::from_millis(20)).await;
-            second.write(INDEX, put(&id, "corrected")).await.unwrap();
-        };
-        assert!(tokio::join!(draft, correction).0, "the draft was refused in round {round}");
+        let draft = send_after(&first, put(&id, "draft"), Duration::from_millis(round % 50));
+        outcomes.insert(tokio::join!(draft, correct(second, &id)));
     }
+    assert_eq!(Vec::from_iter(outcomes), [(false, 1), (true, 1), (true, 2)]);
     sleep(seconds(3)).await;
     let ids = (0..100).map(|round| format!("corrected-{round}")).collect();
     for held in first.read(INDEX, ReadRequest { ids, ..ReadRequest::default() }).await.unwrap().documents {
@@ -145,40 +147,23 @@ async fn a_correction_that_comes_20_ms_after_its_unanswered_draft_wins() {
     }
 }
 
-/// The two heads are simultaneous. A slow link to the voters makes the draft's seem later than it was.
 #[tokio::test(start_paused = true)]
-async fn a_draft_undoes_no_correction_that_was_acknowledged_between_its_head_and_its_body() {
+async fn a_draft_is_refused_however_soon_it_follows_an_acknowledged_correction() {
     let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let clients = cluster.clients();
     for round in 0..96 {
         let id = format!("corrected-{round}");
         sleep(Duration::from_millis(round % 23)).await;
-        let head = Moment { instant: Instant::now(), time: Timestamp(i64::MAX) }.into();
-        sleep(Duration::from_millis(round % 3)).await;
         clients[round as usize % 2].write(INDEX, put(&id, "corrected")).await.unwrap();
         sleep(Duration::from_millis([0, 10, 100, 500][round as usize / 2 % 4])).await;
         cluster.bed.network.set_extra_delay(&first.address, Duration::from_millis(round / 8));
-        let body = serde_json::to_vec(&put(&id, "draft")).unwrap().into();
-        let _ = first.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await;
+        let refusal = first.write(INDEX, put(&id, "draft")).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::NeedsStamp), "round {round}");
         cluster.bed.network.heal();
         assert_eq!(text_of(&first, &id).await.as_deref(), Some("corrected"), "round {round}");
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_draft_whose_body_stalls_undoes_no_correction_that_lay_unread() {
-    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
-    let second = cluster.clients().remove(1);
-    let draft = async {
-        sleep(Duration::from_millis(200)).await;
-        send_slowly(&first, put("a", "draft"), Duration::ZERO, Duration::from_millis(800)).await
-    };
-    let correction = send_slowly(&second, put("a", "corrected"), Duration::from_millis(500), Duration::ZERO);
-    assert!(tokio::join!(draft, correction).1);
-    assert_eq!(text_of(&second, "a").await.as_deref(), Some("corrected"));
-}
-
-/// The second gateway has not heard of the commit that stamps the draft, which lands after the correction is answered.
 #[tokio::test(start_paused = true)]
 async fn a_correction_whose_gateway_was_cut_off_before_the_draft_came_wins() {
     let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
@@ -195,7 +180,7 @@ async fn a_correction_whose_gateway_was_cut_off_before_the_draft_came_wins() {
         };
         let correction = async {
             sleep(Duration::from_millis(100)).await;
-            within(seconds(5), async || second.write(INDEX, put(&id, "corrected")).await).await.unwrap();
+            correct(&second, &id).await;
             network.heal();
         };
         let _ = tokio::join!(first.write(INDEX, put(&id, "draft")), faults, correction);
@@ -204,82 +189,15 @@ async fn a_correction_whose_gateway_was_cut_off_before_the_draft_came_wins() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_correction_that_lay_unread_when_the_draft_came_wins() {
-    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
-    let (second, network) = (cluster.clients().remove(1), &cluster.bed.network);
-    for round in 0..12 {
-        let id = format!("corrected-{round}");
-        let draft = async {
-            sleep(Duration::from_millis(200)).await;
-            first.write(INDEX, put(&id, "draft")).await
-        };
-        let cut = async {
-            sleep(Duration::from_millis(200 + round)).await;
-            network.isolate(&first.address);
-        };
-        // It is sent near the end of its gateway's pause, but may have come at any time in it.
-        let correction = async {
-            if !send_slowly(&second, put(&id, "corrected"), Duration::from_millis(500), Duration::ZERO).await
-            {
-                second.write(INDEX, put(&id, "corrected")).await.unwrap();
-            }
-            network.heal();
-        };
-        let _ = tokio::join!(draft, cut, correction);
-        assert_eq!(
-            text_of(&second, &id).await.as_deref(),
-            Some("corrected"),
-            "the draft won in round {round}"
-        );
-    }
-}
-
-/// The correction's stamp is below that of the text which it goes back to. The draft must find it all the same.
-#[tokio::test(start_paused = true)]
-async fn a_correction_that_lay_unread_and_restores_the_text_before_its_draft_wins() {
-    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
-    let second = cluster.clients().remove(1);
-    let paused = Instant::now();
-    sleep(Duration::from_millis(100)).await;
-    first.write(INDEX, put("a", "original")).await.unwrap();
-    sleep(Duration::from_millis(100)).await;
-    let correction = async {
-        sleep(Duration::from_millis(100)).await;
-        send_since(&second, paused, put("a", "original"), Duration::from_millis(100), Duration::ZERO).await
-    };
-    let draft = send_slowly(&first, put("a", "draft"), Duration::ZERO, Duration::from_millis(700));
-    assert!(tokio::join!(draft, correction).1);
-    assert_eq!(text_of(&first, "a").await.as_deref(), Some("original"));
-}
-
-/// The stamped batch may be an abandoned draft, or a correction, whose writer sends it again after a 503.
-#[tokio::test(start_paused = true)]
-async fn a_stamped_batch_that_came_while_another_lay_unread_wins_only_if_it_is_sent_again() {
-    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
-    let second = cluster.clients().remove(1);
-    let slow = async {
-        sleep(Duration::from_millis(100)).await;
-        let write = stamped(&first, put("a", "stamped")).await;
-        assert!(!send_slowly(&first, write.clone(), Duration::ZERO, seconds(1)).await);
-        write
-    };
-    let unread = send_slowly(&second, put("a", "unread"), Duration::from_millis(500), Duration::ZERO);
-    let (write, is_saved) = tokio::join!(slow, unread);
-    assert!(is_saved);
-    assert_eq!(text_of(&first, "a").await.as_deref(), Some("unread"));
-    first.write(INDEX, write).await.unwrap();
-    assert_eq!(text_of(&first, "a").await.as_deref(), Some("stamped"));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_stamped_copy_from_before_a_correction_lay_unread_loses_and_is_not_refused() {
+async fn a_stamped_draft_loses_to_a_put_without_a_stamp_that_was_sent_later_and_came_first() {
     let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let second = cluster.clients().remove(1);
     let draft = stamped(&first, put("a", "draft")).await;
-    first.write(INDEX, draft.clone()).await.unwrap();
-    assert!(send_slowly(&second, put("a", "corrected"), Duration::from_millis(60), Duration::ZERO).await);
-    first.write(INDEX, draft).await.unwrap();
-    assert_eq!(text_of(&first, "a").await.as_deref(), Some("corrected"));
+    second.write(INDEX, put("a", "corrected")).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(first.write(INDEX, draft.clone()).await.unwrap().superseded.unwrap(), ["a"]);
+        assert_eq!(text_of(&first, "a").await.as_deref(), Some("corrected"));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -294,11 +212,12 @@ async fn a_new_filing_that_comes_during_an_outage_is_saved_when_that_ends() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn batches_without_a_stamp_keep_their_order_through_a_restart_of_the_voters() {
+async fn batches_keep_their_order_through_a_restart_of_the_voters() {
     for voters in [1, 3] {
         let (cluster, first) = loaded(Shape { voters, partitions: 1, replicas: 1, ..Shape::default() }).await;
         let second = cluster.clients().remove(1);
         first.write(INDEX, put("acknowledged", "draft")).await.unwrap();
+        let sound = stamped(&first, put("acknowledged", "corrected")).await;
         let logs = cluster.with_role(Role::Log);
         logs.iter().for_each(|log| cluster.kill(log));
         let boot = async {
@@ -307,27 +226,24 @@ async fn batches_without_a_stamp_keep_their_order_through_a_restart_of_the_voter
         };
         let correction = async {
             sleep(Duration::from_millis(100)).await;
-            within(seconds(30), async || second.write(INDEX, put("abandoned", "corrected")).await).await
+            correct(&second, "abandoned").await
         };
-        let (new, sound, _, correction, ()) = tokio::join!(
+        let (new, sound, ..) = tokio::join!(
             second.write(INDEX, put("new", "filed")),
-            first.write(INDEX, put("acknowledged", "corrected")),
+            first.write(INDEX, sound),
             first.write(INDEX, put("abandoned", "draft")),
             correction,
             boot
         );
-        for (outcome, id, text) in [
-            (new, "new", "filed"),
-            (sound, "acknowledged", "corrected"),
-            (correction, "abandoned", "corrected"),
-        ] {
-            outcome.unwrap();
+        new.unwrap();
+        assert_eq!(sound.unwrap().superseded, None);
+        for (id, text) in [("new", "filed"), ("acknowledged", "corrected"), ("abandoned", "corrected")] {
             assert_eq!(text_of(&second, id).await.as_deref(), Some(text), "{id} with {voters} voters");
         }
     }
 }
 
-/// Each request may lie unread from before it is sent until after, and the network cuts off gateways and voters at random.
+/// Each request may be held up, and the network cuts off gateways and voters at random.
 #[tokio::test(start_paused = true)]
 async fn no_acknowledged_correction_loses_whatever_holds_it_or_its_draft_up() {
     let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
@@ -345,22 +261,21 @@ async fn no_acknowledged_correction_loses_whatever_holds_it_or_its_draft_up() {
             cluster.bed.network.heal();
         }
     };
-    let send = |random: &mut StdRng, write| {
-        let client = clients.choose(random).unwrap().clone();
+    let way = |random: &mut StdRng| {
         let waits = [0, 0, 10, 40, 80, 300];
-        let earliest = Instant::now() - one_of(random, &waits);
-        let unread = one_of(random, &waits);
-        let upload = one_of(random, &waits);
-        async move { send_since(&client, earliest, write, unread, upload).await }
+        (clients.choose(random).unwrap().clone(), one_of(random, &waits) + one_of(random, &waits))
     };
     let writer = async |seed| {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut drafts = Vec::new();
         while Instant::now() < end {
             let id = format!("corrected-{seed}-{}", drafts.len());
-            drafts.push((id.clone(), tokio::spawn(send(random, put(&id, "draft")))));
+            let ((client, held_up), draft) = (way(random), put(&id, "draft"));
+            drafts.push((id.clone(), tokio::spawn(async move { send_after(&client, draft, held_up).await })));
             sleep(one_of(random, &[21, 30, 60, 200])).await;
-            while !send(random, put(&id, "corrected")).await {}
+            let (client, held_up) = way(random);
+            sleep(held_up).await;
+            correct(&client, &id).await;
         }
         drafts
     };
@@ -379,9 +294,9 @@ async fn no_acknowledged_correction_loses_whatever_holds_it_or_its_draft_up() {
 
 /// The two are joined into one submission with a third batch, which has nothing to do with them.
 #[tokio::test(start_paused = true)]
-async fn of_two_batches_that_lay_unread_together_one_is_refused_unless_they_agree() {
+async fn of_two_batches_that_come_together_one_is_refused_unless_they_agree() {
     let (_cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
-    let send = |id, text| send_slowly(&client, put(id, text), Duration::from_millis(60), Duration::ZERO);
+    let send = |id, text| send_after(&client, put(id, text), Duration::from_millis(60));
     let saved = join_all([
         send("a", "one"),
         send("a", "other"),
@@ -399,7 +314,7 @@ async fn a_held_up_batch_without_a_rival_does_not_wait_for_a_lagging_shard() {
     let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(3));
     let began = Instant::now();
-    assert!(send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO).await);
+    assert!(send_after(&client, put("a", "new"), Duration::from_millis(300)).await);
     assert!(began.elapsed() < seconds(1), "{:?}", began.elapsed());
 }
 
@@ -409,8 +324,7 @@ async fn a_held_up_batch_waits_out_any_lag_that_is_within_the_bound() {
     let (cluster, client) = loaded(shape).await;
     cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(18));
     sleep(seconds(25)).await;
-    // Only the shard can tell that the second is a copy of the first.
-    let send = || send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO);
+    let send = || send_after(&client, put("a", "new"), Duration::from_millis(300));
     assert_eq!(tokio::join!(send(), send()), (true, true));
 }
 
@@ -419,9 +333,9 @@ async fn a_correction_just_after_its_acknowledged_draft_is_taken_though_a_voter_
     for voter in 0..3 {
         let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
         let second = cluster.clients().remove(1);
-        first.write(INDEX, put("a", "draft")).await.unwrap();
+        let stamp = Some(first.write(INDEX, put("a", "draft")).await.unwrap().commit);
         cluster.kill(&cluster.with_role(Role::Log)[voter]);
-        second.write(INDEX, put("a", "corrected")).await.unwrap();
+        second.write(INDEX, WriteRequest { stamp, ..put("a", "corrected") }).await.unwrap();
         assert_eq!(text_of(&second, "a").await.as_deref(), Some("corrected"));
     }
 }
@@ -435,11 +349,12 @@ async fn a_correction_just_after_its_draft_is_taken_though_the_leader_dies_while
     let (leader, followers): (Vec<_>, Vec<_>) = (cluster.with_role(Role::Log).into_iter())
         .partition(|voter| status.indexes[INDEX].leader.as_deref() == Some(&**voter));
     cluster.bed.network.cut(&leader[0], &followers[0]);
+    let mut stamp = None;
     for _ in 0..3 {
-        first.write(INDEX, put("a", "draft")).await.unwrap();
+        stamp = Some(first.write(INDEX, put("a", "draft")).await.unwrap().commit);
     }
     cluster.kill(&leader[0]);
-    second.write(INDEX, put("a", "corrected")).await.unwrap();
+    second.write(INDEX, WriteRequest { stamp, ..put("a", "corrected") }).await.unwrap();
     assert_eq!(text_of(&second, "a").await.as_deref(), Some("corrected"));
 }
 
@@ -464,19 +379,6 @@ async fn stamps_keep_their_order_when_a_restart_skips_commit_numbers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_draft_that_waited_through_a_suspension_undoes_no_correction() {
-    let (_cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
-    let came = client.write(INDEX, WriteRequest::default()).await.unwrap().commit_time;
-    client.write(INDEX, put("a", "corrected")).await.unwrap();
-    sleep(seconds(9)).await;
-    // Only the wall clock has run since the draft came.
-    let head = Moment { instant: Instant::now(), time: came }.into();
-    let body = serde_json::to_vec(&put("a", "draft")).unwrap().into();
-    client.call(|gateway| async move { gateway.write_upload(INDEX, body, head).await }).await.unwrap_err();
-    assert_eq!(text_of(&client, "a").await.as_deref(), Some("corrected"));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_write_that_must_ask_an_overloaded_shard_waits_for_it() {
     let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
     let shard = cluster.bed.speed(&cluster.with_role(Role::Shard)[0]);
@@ -485,8 +387,7 @@ async fn a_write_that_must_ask_an_overloaded_shard_waits_for_it() {
         sleep(seconds(3)).await;
         shard.set_overloaded(false);
     };
-    // Only the shard can tell that the second is a copy of the first.
-    let send = || send_slowly(&client, put("a", "new"), Duration::from_millis(300), Duration::ZERO);
+    let send = || send_after(&client, put("a", "new"), Duration::from_millis(300));
     let searchable = WriteRequest { wait: Some(Wait::Searchable), ..put("b", "new") };
     let (first, second, searchable, ()) =
         tokio::join!(send(), send(), client.write(INDEX, searchable), relief);

@@ -22,7 +22,7 @@ async fn veil_all(client: &Client) {
     let rule = from_value(json!({"filter": {"docket": "sealed"}, "imported": true})).unwrap();
     client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
     let drafts = Vec::from_iter(FILINGS.map(|number| in_docket(number, "sealed")));
-    client.write(Index::Keyword, drafts.into()).await.unwrap();
+    client.write(Index::Keyword, crate::corrections::stamped(client, drafts.into()).await).await.unwrap();
 }
 
 #[test]
@@ -32,8 +32,8 @@ fn a_correction_that_races_an_erasure_is_kept_and_has_its_vectors_or_is_listed_a
         let writers = cluster.clients();
         veil_all(&client).await;
         let correct = async |number: u64| {
-            sleep(Duration::from_millis(10 * number)).await;
-            let correction = vec![in_docket(number, "open")].into();
+            let correction = crate::corrections::stamped(&client, vec![in_docket(number, "open")].into());
+            let (correction, ()) = tokio::join!(correction, sleep(Duration::from_millis(10 * number)));
             writers[number as usize % 2].write(Index::Keyword, correction).await.unwrap()
         };
         let erase = async {

@@ -25,7 +25,11 @@ fn small() -> Shape {
 }
 
 async fn write(client: &Client, index: Index, op: Op) {
-    client.write(index, WriteRequest { wait: Some(Wait::Searchable), ..vec![op].into() }).await.unwrap();
+    let stamp = Some(client.write(index, WriteRequest::default()).await.unwrap().commit);
+    client
+        .write(index, WriteRequest { stamp, wait: Some(Wait::Searchable), ..vec![op].into() })
+        .await
+        .unwrap();
 }
 
 /// Puts a filing, and waits until the shards have it in their files.

@@ -1,5 +1,7 @@
 //! A forced recovery ends in a working cluster whose replicas agree, whatever the shards have that the survivors lack.
 
+mod cursors;
+
 use std::{ops::Range, sync::Arc};
 
 use serde_json::json;
@@ -10,7 +12,7 @@ use tidemark_api::{
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, WholeThrough};
 use tidemark_env::Clock;
-use tidemark_map::AdminError;
+use tidemark_map::{AdminError, NodeAction};
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
@@ -218,6 +220,10 @@ async fn a_rule_whose_lifting_was_lost_seals_nothing_and_one_that_is_confirmed_s
         assert!(refusal.contains("`tidemark seals confirm`"), "{refusal}");
     }
     lift(lifted).await;
+    // During the refill, a match of the lifted rule might be history that it had covered.
+    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    let refill = tidemark_api::Refill { since: status.refilling_since.unwrap() };
+    client.call(|gateway| async move { gateway.end_refill(refill).await }).await.unwrap();
     file(101, "lifted").await.unwrap();
     let request = closure(&client).await;
     client.call(|gateway| async move { gateway.confirm_rules(request).await }).await.unwrap();
@@ -296,4 +302,31 @@ async fn a_second_recovery_on_working_voters_goes_on_from_a_replica_that_missed_
     assert_eq!(count_held(&client, 110..120, Session::default()).await, 10);
     let refusal = client.search(SearchRequest { at: Some(between.at()), ..query() }).await.unwrap_err();
     assert!(refusal.to_string().contains("forced recovery"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cluster_stays_closed_until_a_shard_that_is_down_has_returned_or_is_forgotten() {
+    for returns in [true, false] {
+        let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+        let (logs, mut peers) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+        let witness = peers.remove(0);
+        let behind = || peers.iter().chain(&logs[..1]);
+        behind().for_each(|node| cluster.kill(node));
+        within(seconds(20), async || delete(&client, 0).await).await.unwrap();
+        sleep(seconds(15)).await;
+        cluster.kill(&witness);
+        logs[1..].iter().for_each(|lost| cluster.retire(lost));
+        behind().for_each(|node| cluster.boot(node));
+        try_recovery(&cluster, &logs[..1]).await.unwrap();
+        sleep(seconds(30)).await;
+
+        let refusal = open(&client).await.unwrap_err().to_string();
+        assert!(refusal.contains(&*witness) && refusal.contains("`tidemark admin forget`"), "{refusal}");
+        match returns {
+            true => cluster.boot(&witness),
+            false => cluster.administer(&witness, NodeAction::Forget).await.unwrap(),
+        }
+        within(seconds(30), async || open(&client).await).await.unwrap();
+        assert_eq!(count_held(&client, 0..1, Session::default()).await, usize::from(!returns));
+    }
 }

@@ -148,6 +148,28 @@ async fn a_full_disk_has_room_to_erase_from_a_file_that_was_made_for_a_larger_on
     erase_one(&client).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn deletes_free_a_disk_that_short_filings_have_filled() {
+    const BATCH: u64 = 100;
+    let (cluster, client) = loaded(small(1)).await;
+    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.disk(shard).set_capacity(CAPACITY));
+    let short = |number| Op::put_text(filings::id(number), Revision(1), "denied".to_owned(), None);
+    let put = async |from| {
+        client.write(Index::Keyword, Vec::from_iter((from..from + BATCH).map(short)).into()).await
+    };
+    let mut next = FIRST_BIG;
+    while within(seconds(15), async || put(next).await).await.is_ok() {
+        next += BATCH;
+    }
+    let deletes = (FIRST_BIG..next).map(|number| Op::delete(filings::id(number), Revision(1)));
+    let deletes = Vec::from_iter(deletes);
+    let batches = deletes.chunks(10_000).map(|batch| client.write(Index::Keyword, batch.to_vec().into()));
+    futures::future::try_join_all(batches).await.unwrap();
+    sleep(seconds(60)).await;
+    put(next).await.unwrap();
+    erase_one(&client).await;
+}
+
 fn small(replicas: u16) -> Shape {
     Shape { voters: 1, partitions: 1, replicas, gateways: 1, retention: seconds(5), ..Shape::default() }
 }

@@ -5,9 +5,10 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use serde_json::json;
 use tidemark_api::{Op, OpenRequest, ReadRequest, SealRuleRequest, Session};
 use tidemark_check::Gateway;
-use tidemark_core::{Commits, Index, Revision, Timestamp};
+use tidemark_core::{Commits, Condition, Filter, Index, Revision, Scalar, Timestamp};
 use tidemark_env::{Clock, Disk, state_file};
 use tidemark_map::NodeAction;
+use tidemark_seals::{ExportedFact, Extent, Fact, SealOrder, StandingOrder};
 use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
 use tidemark_wire::{
     Address,
@@ -16,7 +17,11 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{beyond_the_copies::force_recovery, old_disks::until_closed, support::*};
+use crate::{
+    beyond_the_copies::{force_recovery, open_past_down_shards},
+    old_disks::until_closed,
+    support::*,
+};
 
 /// Longer than the log keeps a commit that two replicas have saved.
 const LOG_MOVES_ON: u64 = 60;
@@ -97,7 +102,7 @@ impl Story {
             gateway.confirm_rules(OpenRequest { since }).await
         };
         self.client.call(confirm).await.unwrap();
-        self.client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await.unwrap();
+        open_past_down_shards(&self.cluster, &self.client).await;
         closed.message
     }
 
@@ -221,6 +226,59 @@ async fn a_replica_that_was_ahead_and_down_throughout_a_recovery_loses_nothing()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_handover_brings_back_doubts_with_their_texts_and_settlements() {
+    let list = async |client: &Client| {
+        client.call(|gateway| async move { gateway.doubts(Default::default()).await }).await.unwrap().filings
+    };
+    let story = Story::of_kept_and_lost(
+        async |client| {
+            let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Text("sealed".into())]))]);
+let rule = StandingOrder::foreign(SealOrder::new(filter.into(), Extent::Forever, Timestamp(0), 7));
+let import = json!({"seals": [], "past_seals": [ExportedFact::new(Fact::Standing(rule), Some(1)).to_string()]});
+let import = serde_json::from_value(import).unwrap();
+client.call(|gateway| async move { gateway.import_seals(import).await }).await.unwrap();
+while client.call(async |gateway| gateway.finish_sweeps().await).await.unwrap().unswept > 0 {}
+        },
+        async |client| {
+            put_text(client, 1001, "found public", "sealed").await;
+            let looks = vec![list(client).await.remove(0).look];
+            let request = tidemark_api::SettleRequest { finding: tidemark_api::Finding::Public, looks };
+            client.call(|gateway| async move { gateway.settle(request).await }).await.unwrap();
+            put_text(client, 1002, "in doubt", "sealed").await;
+        },
+    )
+    .await;
+    story.cluster.boot(&story.witness);
+    until_closed(&story.client).await;
+    story.cluster.kill(&story.witness);
+    story.force_recovery().await;
+    let since = story
+        .client
+        .call(async |gateway| gateway.status().await)
+        .await
+        .unwrap()
+        .closed
+        .unwrap()
+        .since
+        .unwrap();
+    story
+        .client
+        .call(move |gateway| async move { gateway.confirm_rules(OpenRequest { since }).await })
+        .await
+        .unwrap();
+    story.open().await;
+    story.cluster.boot(&story.witness);
+    story.until_healthy().await;
+    let listed = Vec::from_iter(
+        list(&story.client).await.into_iter().map(|it| (it.id.unwrap(), it.revision.is_some())),
+    );
+    assert_eq!(listed, [(filings::id(1002), true)]);
+    let request = ReadRequest { ids: [1001, 1002].map(filings::id).into(), ..ReadRequest::default() };
+    let documents = story.client.read(Index::Keyword, request).await.unwrap().documents;
+    assert_eq!(Vec::from_iter(documents.iter().map(|it| it.text.as_deref())), [Some("found public"), None]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_index_gets_back_its_own_delete_though_another_index_has_the_same() {
     let delete = || Op::delete(filings::id(100), Revision(1));
     let story = Story::of_kept_and_lost(
@@ -250,6 +308,7 @@ async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_me
     for secret in [kept, lost] {
         put_text(client, secret.0, "a draft", "sealed").await;
     }
+    client.call(|it| async move { it.remove_writer(Index::Keyword, "forced-recovery").await }).await.unwrap();
     client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
     let has_finished = async || {
         client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().finished.ok_or("not yet")
@@ -492,7 +551,9 @@ async fn a_lost_correction_of_a_moved_vector_is_kept_through_a_second_recovery()
 
 async fn correct(client: &Client, number: u64, of: u64) {
     for index in Index::ALL {
-        write(client, index, put_as(index, number, of)).await.unwrap();
+        let stamp = Some(client.write(index, Vec::new().into()).await.unwrap().commit);
+        let put = vec![put_as(index, number, of)].into();
+        client.write(index, tidemark_api::WriteRequest { stamp, ..put }).await.unwrap();
     }
 }
 

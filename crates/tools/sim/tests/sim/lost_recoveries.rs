@@ -4,7 +4,9 @@
 use std::{sync::Arc, time::Duration};
 
 use serde_json::{from_value, json};
-use tidemark_api::{Op, ReadRequest, SealImport, SealQuery, Wait, WriteRequest};
+use tidemark_api::{
+    DoubtQuery, Finding, Op, ReadRequest, SealImport, SealQuery, SettleRequest, Wait, WriteRequest,
+};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index, Revision, WholeThrough};
 use tidemark_sim::{Client, Cluster, Shape, within};
@@ -12,7 +14,7 @@ use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    beyond_the_copies::{force_recovery, open},
+    beyond_the_copies::{force_recovery, open_past_down_shards},
     corrections::stamped,
     support::*,
 };
@@ -86,7 +88,7 @@ impl Story {
         let whole =
             tidemark_log::force_recovery(&env, &self.cluster.operator, &self.logs[1..2], deadline).await;
         let whole = whole.unwrap().unwrap();
-        open(&self.client).await;
+        open_past_down_shards(&self.cluster, &self.client).await;
         sleep(seconds(15)).await;
         whole
     }
@@ -127,6 +129,17 @@ impl Story {
 
     async fn import_seals(&self, seals: SealImport) {
         self.client.call(|gateway| async move { gateway.import_seals(seals).await }).await.unwrap();
+    }
+
+    /// A lost veil can't be ordered against a text that it does not list, so an import withholds that.
+    async fn settle_as_public(&self, id: &str) {
+        assert_eq!(self.text_of(id).await, None);
+        let query = DoubtQuery { id: Some(id.into()), cursor: None };
+        let settle = self.client.call(|gateway| async move {
+            let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
+            gateway.settle(SettleRequest { finding: Finding::Public, looks }).await
+        });
+        settle.await.unwrap();
     }
 
     async fn boot(&self, shards: &[Address]) {
@@ -309,6 +322,7 @@ async fn a_veil_that_was_exported_from_a_lost_history_spares_the_correction() {
     story.boot(peer).await;
     story.save("a", "corrected").await;
     story.import_seals(seals).await;
+    story.settle_as_public("a").await;
     story.assert_text("a", "corrected").await;
 }
 
@@ -334,6 +348,7 @@ async fn a_lost_historys_exported_veil_hides_earlier_puts_and_no_correction_when
         story.restart(1, restarts).await;
         assert_eq!(story.newest().await > lost_commit, restarts > 0);
         story.import_seals(seals).await;
+        story.settle_as_public("a").await;
         let texts = [story.text_of("a").await, story.text_of("hidden").await];
         assert_eq!(texts, [Some("corrected".into()), None], "after {restarts} restarts");
     }
@@ -356,24 +371,15 @@ async fn a_lost_historys_exported_veil_hides_the_put_that_a_shard_kept_from_that
     story.boot(kept).await;
     story.assert_text("hidden", "earlier").await;
     story.import_seals(seals).await;
+    story.settle_as_public("a").await;
     assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
-}
-
-/// The same seals as a seals file of version 4 has them.
-fn without_recoveries(mut seals: SealImport) -> SealImport {
-    for word in &mut seals.past_seals {
-        if let Some((tilde, dot)) = word.rfind('~').zip(word.rfind('.')) {
-            word.replace_range(tilde + 1..=dot, "");
-        }
-    }
-    seals
 }
 
 /// All disks go back to a time long after a recovery. The lost veil's stamp is then above the log's numbers, or among those
 /// that restarts have stepped over, just as if that recovery had lost it.
 #[tokio::test(start_paused = true)]
 async fn an_exported_veil_that_old_disks_lost_hides_the_puts_since_an_earlier_recovery() {
-    for (restarts, lists_recoveries) in [(0, false), (24, false), (0, true), (24, true)] {
+    for restarts in [0, 24] {
         let story = Story::begin(1, 1).await;
         story.recover_on(0).await;
         story.save("a", "earlier").await;
@@ -393,8 +399,8 @@ async fn an_exported_veil_that_old_disks_lost_hides_the_puts_since_an_earlier_re
         story.restart(0, restarts).await;
         assert_eq!(story.newest().await > lost_commit, restarts > 0);
 
-        story.import_seals(if lists_recoveries { seals } else { without_recoveries(seals) }).await;
-        assert_eq!(story.text_of("a").await, None, "{restarts} restarts, with a list: {lists_recoveries}");
+        story.import_seals(seals).await;
+        assert_eq!(story.text_of("a").await, None, "{restarts} restarts");
         story.save("a", "corrected").await;
         story.assert_text("a", "corrected").await;
     }
@@ -402,20 +408,20 @@ async fn an_exported_veil_that_old_disks_lost_hides_the_puts_since_an_earlier_re
 
 /// Nothing tells this from a history in which the third recovery lost the veil, and "corrected" was the text before it.
 #[tokio::test(start_paused = true)]
-async fn an_exported_veil_with_no_recoveries_hides_a_put_in_doubt_until_that_is_delivered_again() {
+async fn an_exported_veil_that_is_imported_again_leaves_a_put_that_was_found_public() {
     let story = Story::begin(1, 2).await;
     let (lost, peer) = story.shards.split_at(1);
     story.cluster.kill(&peer[0]);
     story.first_recovery().await;
     story.add_rule().await;
     story.save("a", "sealed").await;
-    let seals = without_recoveries(story.export_seals().await);
+    let seals = story.export_seals().await;
     story.second_recovery(lost).await;
     story.boot(peer).await;
     story.save("a", "corrected").await;
     story.recover_again().await;
     story.import_seals(seals.clone()).await;
-    assert_eq!(story.text_of("a").await, None);
+    story.settle_as_public("a").await;
 
     story.save("a", "corrected").await;
     story.import_seals(seals).await;
@@ -441,5 +447,6 @@ async fn a_lost_historys_exported_veil_spares_the_correction_after_a_further_rec
     story.save("a", "corrected").await;
     story.recover_again().await;
     story.import_seals(seals).await;
+    story.settle_as_public("a").await;
     assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
 }

@@ -200,9 +200,7 @@ async fn nodes_that_miss_the_voters_for_a_while_do_not_go_over_to_a_rival_log() 
     cluster.until_healthy(seconds(30)).await.unwrap();
 }
 
-/// A known issue. A node with an empty folder is no stranger to any log.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rival log took a seal")]
 async fn a_new_gateway_does_not_follow_a_rival_log_while_the_voters_are_out_of_its_sight() {
     let (cluster, client, former, voters) = with_a_rival_log().await;
     sleep(seconds(20)).await;
@@ -212,6 +210,40 @@ async fn a_new_gateway_does_not_follow_a_rival_log_while_the_voters_are_out_of_i
     return_with(&cluster, &client.address, &DiskImage::default());
     sleep(seconds(30)).await;
     assert!(delete(&client, 0).await.is_err(), "the rival log took a seal");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_missed_a_recovery_waits_for_adoption_until_the_lost_log_nodes_are_accounted_for() {
+    for (is_new, remedy) in [(true, "adopt"), (false, "adopt"), (true, "forget"), (false, "replace")] {
+        let (cluster, client) = loaded(shape(3, 0)).await;
+        let logs = cluster.with_role(Role::Log);
+        let (survivor, lost) = (&logs[0], &logs[1..]);
+        lost.iter().chain([&client.address]).for_each(|node| cluster.kill(node));
+        sleep(seconds(3)).await;
+        force_recovery(&cluster, survivor).await.unwrap();
+        cluster.kill(survivor);
+        cluster.boot(survivor);
+        match is_new {
+            true => return_with(&cluster, &client.address, &DiskImage::default()),
+            false => cluster.boot(&client.address),
+        }
+        sleep(seconds(30)).await;
+        assert!(delete(&client, 0).await.is_err(), "it followed by itself");
+
+        for log in lost {
+            match remedy {
+                "forget" => cluster.administer(log, NodeAction::Forget).await.unwrap(),
+                "replace" => return_with(&cluster, log, &DiskImage::default()),
+                _ => drop(tidemark_map::adopt(&cluster.operator, &logs, Instant::now() + seconds(20)).await),
+            }
+        }
+        for number in 0..2 {
+            within(seconds(30), async || delete(&client, number).await).await.unwrap();
+            sleep(seconds(30)).await;
+            cluster.kill(&client.address);
+            cluster.boot(&client.address);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,12 +8,11 @@ use futures::future::join_all;
 use tidemark_api::{Op, ReadRequest, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
-use tidemark_gateway::{Head, Moment};
 use tidemark_sim::{Shape, block_on};
 use tidemark_wire::map::Role;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use crate::support::*;
+use crate::{corrections::stamped, support::*};
 
 #[test]
 fn a_batch_that_waited_through_a_pause_undoes_no_correction() {
@@ -45,7 +44,7 @@ fn correct_during_pauses(land_within: Option<u64>) {
             }
             speed.pause();
             sleep(seconds(1)).await;
-            write(&other, Index::Keyword, put("corrected")).await.unwrap();
+            other.write(Index::Keyword, stamped(&other, vec![put("corrected")].into()).await).await.unwrap();
             speed.resume();
             let _ = late.await.unwrap();
             delete(&paused, 0).await.expect("a seal is taken at once");
@@ -68,9 +67,11 @@ fn of_batches_that_waited_while_the_log_was_trimmed_only_the_overtaken_are_refus
         let put = |id: &str, text| Op::put_text(id, Revision(1), text, None);
         let ids = Vec::from_iter((0..600).map(|number| format!("waiting-{number}")));
         let saved = client.write(Index::Keyword, vec![put(&ids[0], "draft")].into()).await.unwrap();
-        let first = Instant::now();
         let corrections = Vec::from_iter(ids.iter().step_by(2).map(|id| put(id, "corrected")));
-        client.write(Index::Keyword, corrections.into()).await.unwrap();
+        client
+            .write(Index::Keyword, WriteRequest { stamp: Some(saved.commit), ..corrections.into() })
+            .await
+            .unwrap();
         sleep(seconds(70)).await;
         for log in cluster.with_role(Role::Log) {
             cluster.kill(&log);
@@ -79,14 +80,7 @@ fn of_batches_that_waited_while_the_log_was_trimmed_only_the_overtaken_are_refus
         cluster.until_healthy(seconds(60)).await.unwrap();
         write(&client, Index::Keyword, put("back", "draft")).await.unwrap();
 
-        let earliest = Moment { instant: first, time: saved.commit_time };
-        let head = Head { earliest, read: Moment { instant: Instant::now(), ..earliest } };
-        let waited = ids.iter().map(|id| {
-            let body = serde_json::to_vec(&WriteRequest::from(vec![put(id, "draft")])).unwrap();
-            client.call(move |gateway| async move {
-                gateway.write_upload(Index::Keyword, body.into(), head).await
-            })
-        });
+        let waited = ids.iter().map(|id| client.write(Index::Keyword, vec![put(id, "draft")].into()));
         let fresh = async {
             for number in 0..40 {
                 let write = write(&client, Index::Keyword, put(&format!("fresh-{number}"), "draft"));

@@ -15,6 +15,7 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    beyond_the_copies::try_opening_past_down_shards,
     forced_recovery::open,
     support::{FILINGS, assert_repeats, count_held, delete, loaded, seconds, write},
 };
@@ -128,7 +129,9 @@ impl Story {
     /// Goes on with one log node, and opens the cluster again.
     async fn force_recovery(&self, survivor: &Address) {
         self.force(survivor).await;
-        within(seconds(60), async || open(&self.client).await).await.unwrap();
+        within(seconds(60), async || try_opening_past_down_shards(&self.cluster, &self.client).await)
+            .await
+            .unwrap();
     }
 
     async fn force(&self, survivor: &Address) {

@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{beyond_the_copies::open, support::*};
+use crate::{beyond_the_copies::open_past_down_shards, support::*};
 
 /// Filings: one that only the lost history has, one that only the log's has, and one that only the log's has deleted.
 const LOST_PUT: u64 = 200;
@@ -29,7 +29,7 @@ pub async fn recover_while_working(cluster: &Cluster, client: &Client) {
         log.give_up_batches(index, Default::default(), Instant::now() + seconds(10)).await.unwrap();
     }
     sleep(seconds(30)).await;
-    open(client).await;
+    open_past_down_shards(cluster, client).await;
 }
 
 struct Story {
@@ -59,7 +59,7 @@ impl Story {
     /// Runs the command, and opens the cluster.
     async fn force(&self, voter: usize) -> WholeThrough {
         let whole = self.run_command(voter).await;
-        open(&self.client).await;
+        open_past_down_shards(&self.cluster, &self.client).await;
         whole
     }
 

@@ -78,7 +78,8 @@ impl Attempt<'_> {
         let Self { plan, pin, metrics, .. } = self;
         let mut end_step = metrics.search_steps(plan.wanted.arrived);
         end_step("pin");
-        let ((prepared, gather), view) = try_join(self.prepare(), pin.view()).await?;
+        let ((prepared, gather), view) =
+            try_join(self.prepare(), pin.view_of_vectors(0..pin.partitions())).await?;
         end_step("prepare");
         let mut evidence = Evidence::new(prepared[0].stamps, view.seals, plan.wanted.tolerate_missing);
         evidence.set_gaps(prepared.iter().map(|reply| &reply.gaps));

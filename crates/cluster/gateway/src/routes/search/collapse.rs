@@ -89,15 +89,20 @@ impl Attempt<'_> {
             page.after = next.last().map(|(place, _)| place.clone());
 
             // Another partition may have one of the same group on an earlier page.
-            let groups = BTreeSet::from_iter(next.iter().filter_map(|&(_, group)| group));
+            let groups =
+                BTreeSet::from_iter(next.iter().filter_map(|&(_, member)| member).map(|(group, _)| group));
             let mut firsts = BTreeMap::new();
             if !groups.is_empty() {
                 let rivals = PageWanted { after: None, collapse: collapse(Some(groups)), ..page.clone() };
-                for ((_, key), group) in self.firsts_of_partitions(selection, rivals).await? {
-                    firsts.entry(group).or_insert(key);
+                let mut rivals = self.firsts_of_partitions(selection, rivals).await?;
+                rivals.sort_by_key(|(_, member)| member.map(|(_, is_renewed)| is_renewed));
+                for ((_, key), member) in rivals {
+                    firsts.entry(member.map(|(group, _)| group)).or_insert(key);
                 }
             }
-            next.retain(|((_, key), group)| firsts.get(group).is_none_or(|first| first == key));
+            next.retain(|((_, key), member)| {
+                firsts.get(&member.map(|(group, _)| group)).is_none_or(|first| first == key)
+            });
             if view != selection.view {
                 let keys = Vec::from_iter(next.iter().map(|&((_, key), _)| key));
                 let mut unsealed =
@@ -134,7 +139,7 @@ impl Attempt<'_> {
         &self,
         selection: &Selection,
         page: PageWanted,
-    ) -> Result<Vec<(SortPlace, Option<Group>)>, Failure> {
+    ) -> Result<Vec<(SortPlace, Option<(Group, bool)>)>, Failure> {
         let count = Count {
             selection: selection.clone(),
             facets: Vec::new(),

@@ -7,7 +7,7 @@
 use tidemark_api::{ApiError, SearchRequest, Session, Warning, WarningCode};
 use tidemark_core::{Commit, Index, ReadTerms};
 
-use crate::{ranking::check_timeout, view::Views};
+use crate::{error::lost_view, numbering::seen_by_cursor, ranking::check_timeout, view::Views};
 
 /// Sets a `since` of another history back to the beginning, and returns the warning that says so.
 pub async fn check(views: &Views, request: &mut SearchRequest) -> Result<Option<Warning>, ApiError> {
@@ -28,6 +28,12 @@ pub async fn check(views: &Views, request: &mut SearchRequest) -> Result<Option<
     }
     if since.iter().all(|(index, &commit)| is_own(&seen.terms, index, commit)) {
         return Ok(None);
+    }
+    // The cursor of a list that began before the loss is bound to the old `since`.
+    for (index, &commit) in seen_by_cursor(request).iter() {
+        if seen.terms.is_lost(index, seen.terms.numbering.inner(index, commit)) {
+            return Err(lost_view(index, commit));
+        }
     }
     request.since = Some(Session::default());
     let message = "The cluster has been restored or recovered since the earlier search, and cannot tell what that one \

@@ -86,7 +86,8 @@ impl Case {
         self.is_surely_undeleted(place) && self.orders.judge(&cited, Source::Receipt(citation)).admits
     }
 
-    /// False if any of a hit's three revisions is deleted, or might be by a delete that a restore or a forced recovery lost.
+    /// False if any of a hit's three revisions is deleted or under a doubt, or might be deleted by a delete that a restore
+    /// or a forced recovery lost.
     fn is_surely_undeleted(&self, place: usize) -> bool {
         let standing = &self.standings[place];
         self.hits[place].revisions.iter().all(|(index, &revision)| {
@@ -97,14 +98,14 @@ impl Case {
                 // A later revision proves nothing here: it may be the redaction of one that was lost.
                 Some(_) => held == Some(revision),
             };
-            revision > standing.sealed && is_known
+            revision > standing.sealed && standing.doubt_over(revision).is_none() && is_known
         })
     }
 }
 
 impl Gateway {
     pub async fn open_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
-        self.reading(Reading::Receipt, self.sort_out_receipt(request)).await
+        self.reading(Reading::Filings, self.sort_out_receipt(request)).await
     }
 
     async fn sort_out_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
@@ -149,25 +150,15 @@ impl Gateway {
                 let view = pin.view().await?;
                 pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None }).await
             });
-            let was_open = views.check_open();
             let current = current.await?;
             let judged = case.clone();
             let judge_again = move || {
-                let mut needs_writers = false;
                 for (place, current) in in_doubt.into_iter().zip(current) {
                     is_shown[place] = judged.shows(place, current.as_ref());
-                    let cited = judged.hits[place].revisions.keyword;
-                    needs_writers |=
-                        is_shown[place] || current.is_none_or(|it| it.revisions.keyword <= cited);
                 }
-                (is_shown, needs_writers)
+                is_shown
             };
-            let needs_writers;
-            (is_shown, needs_writers) = off_thread(self.env(), wanted.deadline, judge_again).await?;
-            // A row from a replay may clear a sealed hit, and the row that clears a public one may have yet to come.
-            if needs_writers {
-                was_open.and(views.check_open())?;
-            }
+            is_shown = off_thread(self.env(), wanted.deadline, judge_again).await?;
         }
 
         let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };

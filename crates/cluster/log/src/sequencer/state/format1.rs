@@ -216,7 +216,16 @@ impl From<History> for history::History {
 impl From<Record> for record::Record {
     fn from(Record { stamp, previous_hash, batches, deletes, floor, held }: Record) -> Self {
         let held = held.map_or(record::HeldChange::Same, record::HeldChange::All);
-        Self { stamp, previous_hash, batches, deletes, veils: Vec::new(), floor, held }
+        Self {
+            stamp,
+            previous_hash,
+            batches,
+            deletes,
+            floor,
+            held,
+            is_of_earlier_release: true,
+            ..Self::default()
+        }
     }
 }
 

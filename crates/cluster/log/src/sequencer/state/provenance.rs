@@ -55,13 +55,14 @@ impl Provenance {
             self.loss.replay_watermark(writer, watermark);
         }
         // Up to 0.3.0 a restore sent a watermark of 0, which is no sign of the writers' return.
-        if watermark > Timestamp(0) {
+        // Up to 0.4.0 any writer ended the wait of an index that had known none.
+        if watermark > Timestamp(0) && (rules < Rules::Format6 || self.restored.awaits(writer)) {
             self.restored.note_watermark(writer);
         }
     }
 
     /// Returns whether the index had that stand-in.
-    pub fn end(&mut self, stand_in: &StandIn, index: Index, now: &CommitStamp) -> bool {
+    pub fn end(&mut self, rules: Rules, stand_in: &StandIn, index: Index, now: &CommitStamp) -> bool {
         let had_it = match stand_in {
             StandIn::Restore(id) => {
                 let had_it = self.restoring.remove(id);
@@ -80,8 +81,10 @@ impl Provenance {
             StandIn::Loss => self.loss.writes_through.take().is_some(),
         };
         // This is the admin's word that all writers are back, even if watermarks had ended the stand-in before.
-        if self.restored.complete_through.is_none() && self.loss.writes_through.is_none() {
-            self.restored.awaited = None;
+        // A late copy of it finds nothing awaited, and so leaves a refill that an import has begun since.
+        let are_all_back = self.restored.complete_through.is_none() && self.loss.writes_through.is_none();
+        if are_all_back && self.restored.awaited.take().is_some() && rules >= Rules::Format6 {
+            self.door.refilled_since = None;
         }
         had_it
     }

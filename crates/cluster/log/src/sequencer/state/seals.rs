@@ -1,20 +1,25 @@
 //! The sequencer's side of seals by filter. Only the keyword index has any orders.
 
 use tidemark_core::{Index, PutStamp, record::Record};
-use tidemark_seals::{Moment, OrderBook, Refused};
+use tidemark_seals::{Moment, OrderBook, Refused, Screen};
 use tidemark_wire::log::{Rejection, Write};
 
-use super::State;
+use super::{Rules, State};
 
 impl State {
     pub fn seal_orders(&self) -> &OrderBook {
         &self.seal_orders
     }
 
+    pub fn screen(&self) -> Screen<'_> {
+        Screen { book: &self.seal_orders, refilling_since: self.provenance.door.refilled_since }
+    }
+
     /// A write lands only under the orders that it was tested against. Deletes by id need no test.
-    pub(super) fn check_screening(&self, write: &Write) -> Result<(), Rejection> {
+    pub(super) fn check_screening(&self, rules: Rules, write: &Write) -> Result<(), Rejection> {
         let is_current = match write.screening.version {
-            Some(version) => version == self.seal_orders.version(),
+            Some(version) if rules < Rules::Format6 => version == self.seal_orders.version(),
+            Some(version) => version == self.screen().version(),
             None => write.batch.is_none() || self.seal_orders.standing().len() == 0,
         };
         if is_current { Ok(()) } else { Err(Rejection::RulesChanged) }

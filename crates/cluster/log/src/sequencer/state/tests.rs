@@ -498,7 +498,8 @@ fn an_old_logs_rule_is_the_clusters_own_only_if_it_was_made_here() {
 #[test]
 fn puts_land_only_under_the_orders_that_they_were_tested_against() {
     let Action::Write(unscreened) = write(1) else { unreachable!() };
-    let puts = |version| Write { screening: Screening { version, veils: Vec::new() }, ..unscreened.clone() };
+    let puts =
+        |version| Write { screening: Screening { version, ..Screening::default() }, ..unscreened.clone() };
     let place = |nonce| {
         Action::ChangeOrders(OrderChange::Place { filter: Arc::default(), extent: Extent::Forever, nonce })
     };
@@ -569,3 +570,4 @@ fn one_step_serves_every_lift_that_it_is_long_enough_for() {
 }
 
 mod recoveries;
+mod refills;

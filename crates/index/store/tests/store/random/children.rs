@@ -41,6 +41,17 @@ impl World {
 }
 
 #[test]
+fn a_child_keeps_the_doubts_of_its_slots() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, Extras::Doubts);
+        for child in 0..6 {
+            (0..150).for_each(|_| world.step());
+            world.check_child(SlotRange::of_partition(child % 3, 3));
+        }
+    }
+}
+
+#[test]
 fn a_child_answers_as_a_store_that_always_had_its_slots() {
     for seed in 0..20 {
         println!("seed {seed}");

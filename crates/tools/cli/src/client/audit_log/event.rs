@@ -1,6 +1,7 @@
 //! One line of a node's log, as text or as JSON.
 
 use serde::Deserialize;
+use tidemark_core::Timestamp;
 use tidemark_gateway::audit::ABOUT_TO;
 
 const JSON_START: &str = r#"{"timestamp":"#;
@@ -20,6 +21,16 @@ pub struct Event {
 pub fn own_part(line: &str) -> Option<&str> {
     let starts = [JSON_START, " TRACE ", " DEBUG ", " INFO ", " WARN ", " ERROR "];
     starts.iter().filter_map(|start| line.find(start)).min().map(|start| line[start..].trim_end())
+}
+
+/// When the node wrote a line, by its own clock.
+pub fn time_of(line: &str) -> Option<Timestamp> {
+    let own = own_part(line)?;
+    let time = match own.strip_prefix(JSON_START) {
+        Some(rest) => rest.split('"').nth(1),
+        None => line.trim_end().strip_suffix(own)?.split_whitespace().next_back(),
+    };
+    time?.parse().ok()
 }
 
 /// Whether a node's line has the subject of an event in JSON, even if the rest is cut off.

@@ -72,6 +72,10 @@ impl LoggedRules {
         history.has_unknown_lift
     }
 
+    pub(super) fn has_unknown_lift(&self, rule: RuleId) -> bool {
+        self.0.get(&rule).is_some_and(|it| it.has_unknown_lift)
+    }
+
     /// The rules of earlier releases that nobody tried to lift.
     pub(super) fn of_earlier_releases(&self) -> Vec<SearchFilter> {
         let standing = self.0.values().filter(|it| it.may_stand_without_order() && !it.was_lift_tried);

@@ -20,6 +20,13 @@ pub async fn send_watermark(gateway: &Gateway, index: &str, writer: &str) {
     gateway.try_write(index, json!({"ops": [], "writer": writer, "complete_through": now})).await.unwrap();
 }
 
+/// A cluster that is restored from it waits for a watermark of the keyword writer "fleet", and not for an admin.
+pub async fn back_up_with_a_fleet(place: &Place, source: &Cluster) {
+    send_watermark(source, "keyword", "fleet").await;
+    place.run("backup create", Some(source)).await.unwrap();
+    source.delete("/v1/indexes/keyword/writers/fleet").await.unwrap();
+}
+
 #[tokio::test]
 async fn a_backups_age_counts_until_its_writers_are_back_or_an_admin_accepts_it() {
     let (source, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
@@ -42,9 +49,9 @@ async fn a_backups_age_counts_until_its_writers_are_back_or_an_admin_accepts_it(
     assert_eq!(as_old_as_the_backup().await, [true; 3]);
     send_watermark(&target, "keyword", "new").await;
     send_watermark(&target, "dense", "one").await;
-    assert_eq!(as_old_as_the_backup().await, [false, true, true]);
+    assert_eq!(as_old_as_the_backup().await, [true; 3]);
     send_watermark(&target, "dense", "two").await;
-    assert_eq!(as_old_as_the_backup().await, [false, false, true]);
+    assert_eq!(as_old_as_the_backup().await, [true, false, true]);
     staleness_command(&target, "accept-backup").await.unwrap();
     assert_eq!(as_old_as_the_backup().await, [false; 3]);
 }

@@ -156,7 +156,7 @@ async fn an_import_just_after_the_replay_seals_no_correction() {
     target.load(&in_old_docket()).await;
     target.load(&[in_docket(3, 1, "old")]).await;
     correct(&target).await;
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    assert!(desk.run(&target, "seals import seals.jsonl").await.unwrap_err().contains(&name(3)));
     assert_eq!(shown(&target).await, names(0..3));
 }
 
@@ -176,7 +176,7 @@ async fn a_late_copy_under_a_rule_seals_nothing_that_a_corrected_filing_uses() {
 
 /// Without the old cluster, the return looks like a late copy of the put that the backup has.
 #[tokio::test]
-async fn a_return_to_a_sealed_docket_needs_a_higher_revision_unless_the_restore_could_ask_the_old_cluster() {
+async fn a_return_to_a_sealed_docket_is_shown_after_a_restore_once_it_is_found_public() {
     let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
     let place = Place::folder(folder.path());
     source.load(&in_old_docket()).await;
@@ -190,10 +190,12 @@ async fn a_return_to_a_sealed_docket_needs_a_higher_revision_unless_the_restore_
 
     let (moved, rescued) = tokio::join!(restore(&place, &source), Cluster::start_with(BRIEF, |_| {}));
     place.run(RESTORE, Some(&rescued)).await.unwrap();
-    for (target, expected) in [(moved, 0..3), (rescued, 1..3)] {
+    for target in [moved, rescued] {
         correct(&target).await;
         target.load(&returned).await;
-        assert_eq!(shown(&target).await, names(expected));
+        crate::refills::settle_as_public(&target, &[0]).await;
+        assert_eq!(shown(&target).await, names(0..3));
+        Desk::new().run(&target, "seals caught-up").await.unwrap();
         target.load(&[in_docket(0, 2, "old")]).await;
         assert_eq!(shown(&target).await, names(0..3));
     }

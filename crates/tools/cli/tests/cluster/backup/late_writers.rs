@@ -1,5 +1,5 @@
 //! A cluster has another's ended seal or veil, and its writers have yet to deliver a filing's move out of the sealed docket,
-//! or into it.
+//! or into it. The cluster stays open, and withholds that filing alone.
 
 use serde_json::{Value, json};
 use tidemark_core::Commits;
@@ -13,6 +13,7 @@ use super::{
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
+    refills::settle_as_public,
     seals::{in_docket, shown},
 };
 
@@ -39,13 +40,18 @@ async fn seal_after_a_move(desk: &Desk, source: &Cluster) -> Value {
 /// Puts filings into the keyword index, from a writer that has come as far as `time`.
 async fn deliver(target: &Cluster, writer: &str, time: impl Into<Value>, filings: &[Filing]) {
     let ops = Vec::from_iter(filings.iter().map(|filing| filing.put("keyword")));
-    let batch = json!({"ops": ops, "writer": writer, "complete_through": time.into()});
+    let stamp = target.write("keyword", json!([])).await["commit"].take();
+    let batch = json!({"ops": ops, "stamp": stamp, "writer": writer, "complete_through": time.into()});
     target.try_write("keyword", batch).await.unwrap();
 }
 
 async fn assert_hidden(target: &Cluster) {
-    let answer = target.try_search(json!({"session": target.load(&[]).await})).await;
-    assert!(!answer.is_ok_and(|it| ids(&it).contains(&name(0))), "the replay shows the sealed revision");
+    assert!(!shown(target).await.contains(&name(0)), "the replay shows the sealed revision");
+}
+
+/// The import must fail, and name the filing that it has withheld.
+async fn import_with_doubt(desk: &Desk, target: &Cluster) {
+    assert_says(&desk.run(target, "seals import seals.jsonl").await.unwrap_err(), &[&name(0)]);
 }
 
 async fn catch_up(target: &Cluster) {
@@ -72,7 +78,7 @@ async fn import_in_mid_replay(source: &Cluster, target: &Cluster, edited: &[usiz
 }
 
 #[tokio::test]
-async fn a_cluster_that_waits_for_its_writers_waits_until_they_have_passed_its_latest_import() {
+async fn a_second_import_binds_the_rest_of_a_refill() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
     source.load(&[in_docket(3, 1, "earlier")]).await;
     desk.run(&source, "seal --where docket=earlier --through 1").await.unwrap();
@@ -82,7 +88,7 @@ async fn a_cluster_that_waits_for_its_writers_waits_until_they_have_passed_its_l
 }
 
 #[tokio::test]
-async fn an_import_closes_a_new_cluster_whose_writers_have_begun_to_deliver_history() {
+async fn an_import_binds_a_new_cluster_whose_writers_have_begun_to_deliver_history() {
     let (source, target) = old_and_new().await;
     import_in_mid_replay(&source, &target, &[]).await;
 }
@@ -94,9 +100,9 @@ async fn a_seal_that_a_cluster_with_holds_imports_binds_the_history_that_its_wri
     let held = json!({"at": target.post("/v1/holds", hold).await.unwrap()["at"]});
     let cited = target.search(held.clone()).await["hits"].take();
     let in_replay = import_in_mid_replay(&source, &target, &[5]).await;
-    assert_eq!(target.try_search(json!({"at": in_replay})).await.unwrap_err().status, 410);
+    assert_eq!(ids(&target.search(json!({"at": in_replay})).await), names([2, 5]));
 
-    // The hold outlasts the closure. It can be renewed, and a later seal finds the revision that only it keeps.
+    // The hold outlasts the import. It can be renewed, and a later seal finds the revision that only it keeps.
     assert_eq!(target.search(held.clone()).await["hits"], cited);
     target.post("/v1/holds", with(held.clone(), json!({"ttl_seconds": 600}))).await.unwrap();
     Desk::new().run(&target, "seal --where docket=cited --through 1").await.unwrap();
@@ -104,26 +110,26 @@ async fn a_seal_that_a_cluster_with_holds_imports_binds_the_history_that_its_wri
 }
 
 #[tokio::test]
-async fn an_import_closes_a_cluster_whose_writers_are_only_a_little_behind() {
+async fn an_import_binds_a_cluster_whose_writers_are_only_a_little_behind() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
     let then = seal_after_a_move(&desk, &source).await;
     target.load(&first_revisions()).await;
     deliver(&target, "fleet", then, &[]).await;
-    assert_says(&desk.run(&target, "seals import seals.jsonl").await.unwrap(), &["`tidemark open`"]);
+    import_with_doubt(&desk, &target).await;
     assert_hidden(&target).await;
     catch_up(&target).await;
     assert_eq!(shown(&target).await, names([0]));
 }
 
 #[tokio::test]
-async fn an_import_closes_a_restored_cluster_whose_writers_have_not_begun() {
+async fn an_import_binds_a_restored_cluster_whose_writers_have_not_begun() {
     let (source, desk) = (Cluster::start_with(BRIEF, |_| {}).await, Desk::new());
     let place = Place::folder(&desk.path().join("backup"));
     source.load(&first_revisions()).await;
     place.run("backup create", Some(&source)).await.unwrap();
     let target = restore(&place, &source).await;
     seal_after_a_move(&desk, &source).await;
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    import_with_doubt(&desk, &target).await;
     assert_hidden(&target).await;
     catch_up(&target).await;
     assert_eq!(shown(&target).await, names([0]));
@@ -148,8 +154,7 @@ async fn an_import_leaves_a_cluster_open_whose_writers_keep_up() {
 }
 
 #[tokio::test]
-async fn a_writer_that_begins_after_the_import_closes_the_cluster_only_with_a_revision_that_the_seal_covered()
-{
+async fn of_a_writer_that_begins_after_the_import_only_what_the_seal_covered_is_withheld() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
     let then = seal_after_a_move(&desk, &source).await;
     target.load(&[in_docket(2, 1, "open")]).await;
@@ -171,7 +176,7 @@ async fn a_writer_that_begins_after_the_import_closes_the_cluster_only_with_a_re
 }
 
 #[tokio::test]
-async fn a_backfill_closes_the_cluster_for_no_filing_from_a_writer_that_had_caught_up() {
+async fn no_watermark_gets_a_match_past_an_ended_seal_during_a_refill() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
     seal_after_a_move(&desk, &source).await;
     target.load(&[in_docket(2, 1, "open")]).await;
@@ -183,6 +188,7 @@ async fn a_backfill_closes_the_cluster_for_no_filing_from_a_writer_that_had_caug
 
     let now = target.write("keyword", json!([])).await["commit_time"].take();
     deliver(&target, "live", now.clone(), &[in_docket(3, 1, "sealed")]).await;
+    settle_as_public(&target, &[3]).await;
     assert_eq!(shown(&target).await, names([2, 3]));
 
     // This batch ends its writer's history. The filing's move may be the archive's to deliver.
@@ -191,7 +197,7 @@ async fn a_backfill_closes_the_cluster_for_no_filing_from_a_writer_that_had_caug
 }
 
 #[tokio::test]
-async fn a_writer_that_begins_after_a_restored_cluster_opened_closes_it_only_with_a_veiled_draft() {
+async fn of_a_writer_that_begins_after_a_restore_only_a_veiled_draft_is_withheld() {
     let source = Cluster::start_with(SMALL, |_| {}).await;
     let desk = Desk::new();
     let place = Place::folder(&desk.path().join("backup"));
@@ -227,7 +233,7 @@ async fn load_stamped(cluster: &Cluster, filings: &[Filing]) {
 }
 
 #[tokio::test]
-async fn a_corrected_veil_that_is_imported_closes_a_cluster_that_is_empty_or_in_mid_replay() {
+async fn a_corrected_veil_that_is_imported_hides_the_draft_in_a_cluster_that_is_empty_or_in_mid_replay() {
     for is_in_mid_replay in [false, true] {
         let (source, target) = old_and_new().await;
         let desk = Desk::new();
@@ -243,15 +249,18 @@ async fn a_corrected_veil_that_is_imported_closes_a_cluster_that_is_empty_or_in_
             deliver(&target, "fleet", LONG_AGO, &[]).await;
             load_stamped(&target, &draft).await;
         }
-        let said = desk.run(&target, "seals import seals.jsonl").await.unwrap();
+        desk.run(&target, "seals import seals.jsonl").await.unwrap();
         if !is_in_mid_replay {
             load_stamped(&target, &draft).await;
         }
         assert_hidden(&target).await;
-        assert_says(&said, &["`tidemark open`"]);
 
         load_stamped(&target, &sealed).await;
         load_stamped(&target, &corrected).await;
+        if !is_in_mid_replay {
+            // The draft came after the veil, so its revision is in doubt.
+            settle_as_public(&target, &[0]).await;
+        }
         send_watermark(&target, "keyword", "fleet").await;
         assert_eq!(shown(&target).await, names([0]));
 
@@ -263,7 +272,7 @@ async fn a_corrected_veil_that_is_imported_closes_a_cluster_that_is_empty_or_in_
 
 /// Only a call's last batch has its watermark. A gateway that is idle passes a barrier every 40 ms, so this takes some tries.
 #[tokio::test]
-async fn a_batch_without_a_watermark_closes_the_cluster_however_soon_it_follows_an_old_one() {
+async fn a_batch_without_a_watermark_is_withheld_however_soon_it_follows_an_old_one() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
     seal_after_a_move(&desk, &source).await;
     target.load(&[in_docket(2, 1, "open")]).await;
@@ -275,8 +284,7 @@ async fn a_batch_without_a_watermark_closes_the_cluster_however_soon_it_follows_
         deliver(&target, "fleet", LONG_AGO, &[]).await;
         let batch = json!({"ops": [filing[0].put("keyword")], "stamp": stamp});
         target.try_write("keyword", batch).await.unwrap();
-        let answer = target.try_search(json!({"filter": {"docket": "sealed"}})).await;
-        answer.expect_err("the cluster is open during the replay").assert(503, "unavailable", "caught up");
+        assert!(!shown(&target).await.contains(&name(rank)));
 
         target.load_into(&["keyword"], &[in_docket(rank, 2, "open")]).await;
         send_watermark(&target, "keyword", "fleet").await;
@@ -298,7 +306,7 @@ async fn a_rule_that_is_lifted_during_a_replay_binds_the_rest_of_it() {
 }
 
 #[tokio::test]
-async fn a_cluster_whose_writers_have_stopped_opens_the_receipts_that_an_imported_seal_leaves_in_no_doubt() {
+async fn receipts_withhold_only_what_an_imported_seal_covers_or_leaves_in_doubt() {
     let ((source, target), desk) = (old_and_new().await, Desk::new());
     let cite = async |filings: &[Filing]| {
         let cited = target.search(json!({"receipt": true, "session": target.load(filings).await})).await;
@@ -308,7 +316,7 @@ async fn a_cluster_whose_writers_have_stopped_opens_the_receipts_that_an_importe
     let in_doubt = cite(&first_revisions()).await;
     send_watermark(&target, "keyword", "fleet").await;
     seal_after_a_move(&desk, &source).await;
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    import_with_doubt(&desk, &target).await;
     assert_eq!(ids(&target.post("/v1/receipts/open", certain).await.unwrap()), names([2]));
-    target.post("/v1/receipts/open", in_doubt).await.unwrap_err().assert(503, "unavailable", "caught up");
+    assert_eq!(ids(&target.post("/v1/receipts/open", in_doubt).await.unwrap()), names([2]));
 }

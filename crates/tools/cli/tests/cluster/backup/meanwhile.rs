@@ -207,6 +207,7 @@ async fn a_correction_meets_no_rule_that_was_lifted_meanwhile() {
     job.finish(restore).await;
     assert_eq!(shown(&job.target).await, names(1..3));
     job.target.load_into(&["keyword"], &[in_docket(0, 2, "later")]).await;
+    crate::refills::settle_as_public(&job.target, &[0]).await;
     assert_eq!(shown(&job.target).await, names(0..3));
 }
 
@@ -229,6 +230,7 @@ async fn a_writers_correction_that_a_past_seal_matches_is_not_replaced() {
             restore = job.restore();
         }
         job.finish(restore).await;
+        crate::refills::settle_as_public(&job.target, &[0]).await;
         assert_eq!(job.first_filing().await, ["immunity reworded", "old"]);
     };
     tokio::join!(case((2, false)), case((2, true)), case((1, true)));

@@ -86,7 +86,8 @@ async fn an_imported_seal_binds_the_backups_revisions_that_have_been_replaced_si
     desk.run(&first, "seal --where docket=through --through 1").await.unwrap();
     seal_and_lift(&desk, &first, "lifted").await;
     desk.run(&first, "seals export seals.jsonl").await.unwrap();
-    desk.run(&source, "seals import seals.jsonl").await.unwrap();
+    assert!(desk.run(&source, "seals import seals.jsonl").await.unwrap_err().contains(&name(4)));
+    crate::refills::settle_as_public(&source, &[4]).await;
 
     let target = restore(&place, &source).await;
     assert_eq!(shown(&target).await, names([4]));
@@ -121,7 +122,8 @@ async fn an_imported_seal_binds_a_backup_that_followed_an_earlier_seal_of_its_fi
     move_out(&source, &[0]).await;
     seal_and_lift(&desk, &first, "twice").await;
     desk.run(&first, "seals export seals.jsonl").await.unwrap();
-    desk.run(&source, "seals import seals.jsonl").await.unwrap();
+    assert!(desk.run(&source, "seals import seals.jsonl").await.unwrap_err().contains(&name(1)));
+    crate::refills::settle_as_public(&source, &[1]).await;
 
     let target = restore(&place, &source).await;
     assert_eq!(shown(&target).await, names([1]));

@@ -107,7 +107,8 @@ async fn an_audited_seal_has_the_commit_that_clients_see_and_binds_no_later_rece
     assert!(matches!(&fact, Fact::Ended(order) if order.binds_before.0 > before), "{fact:?}");
 
     source.post("/v1/seals", json!({"seals": [], "past_seals": [text]})).await.unwrap();
-    crate::closure::open(&source).await;
+    crate::analyst::Desk::new().run(&source, "seals caught-up").await.unwrap();
+    while source.post("/v1/seal-orders/sweep", json!({})).await.unwrap()["unswept"] != 0 {}
     let later = cite_and_move_out(&source, 0, "a").await;
     assert_eq!(ids(&open(&source, &later).await), names([0]));
 }

@@ -1,4 +1,4 @@
-//! While writers deliver again, a rule seals only what matches. It seals for ever only if it was made in this cluster,
+//! While writers deliver again, a rule withholds a filing until an admin settles it. It seals for ever only if it was made in this cluster,
 //! and they have caught up.
 
 use serde_json::json;
@@ -9,7 +9,8 @@ use super::{Place, age::send_watermark, refusals::RESTORE};
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
-    seals::{in_docket, shown},
+    refills::settle_as_public,
+    seals::{FOREVER, deleted_revision, in_docket, shown},
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
@@ -48,6 +49,7 @@ async fn an_imported_rule_seals_for_ever_only_once_it_is_made_here() {
     let (desk, folder) = (Desk::new(), tempfile::tempdir().unwrap());
     let (first, place) = (cluster_with_imported_rule(&desk).await, Place::folder(folder.path()));
     deliver_history(&first, 0).await;
+    settle_as_public(&first, &[0]).await;
     assert_eq!(shown(&first).await, names([0]));
 
     place.run("backup create", Some(&first)).await.unwrap();
@@ -58,6 +60,7 @@ async fn an_imported_rule_seals_for_ever_only_once_it_is_made_here() {
     deliver_history(&restored, 1).await;
     desk.run(&restored, SEAL).await.unwrap();
     deliver_history(&restored, 2).await;
+    settle_as_public(&restored, &[1]).await;
     assert_eq!(shown(&restored).await, names([0, 1]));
 }
 
@@ -71,8 +74,9 @@ async fn one_writers_watermarks_do_not_end_the_replay_under_an_imported_rule() {
     send_watermark(&cluster, "keyword", "fleet").await;
     deliver_history(&cluster, 1).await;
     desk.run(&cluster, SEAL).await.unwrap();
-    send_watermark(&cluster, "keyword", "fleet").await;
+    desk.run(&cluster, "seals caught-up").await.unwrap();
     deliver_history(&cluster, 2).await;
+    settle_as_public(&cluster, &[0, 1]).await;
     assert_eq!(shown(&cluster).await, names([0, 1]));
 }
 
@@ -91,6 +95,7 @@ async fn a_rule_that_is_imported_after_a_restore_seals_for_ever_once_it_is_made_
     deliver_history(&target, 1).await;
     desk.run(&target, SEAL).await.unwrap();
     deliver_history(&target, 2).await;
+    settle_as_public(&target, &[0, 1]).await;
     assert_eq!(shown(&target).await, names([0, 1]));
 }
 
@@ -104,6 +109,7 @@ async fn after_a_forced_recovery_a_sweep_is_for_ever_only_once_the_loss_is_made_
     desk.run(&cluster, SEAL).await.unwrap();
     crate::closure::open(&cluster).await;
     cluster.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]));
     assert_says(&said, &["1 filing only through the present revision"]);
 }
@@ -117,8 +123,10 @@ async fn a_rule_from_before_a_forced_recovery_leaves_the_revisions_that_have_yet
     force_recovery(&mut cluster).await;
     desk.run(&cluster, "seals confirm").await.unwrap();
     deliver_history(&cluster, 1).await;
+    desk.run(&cluster, "staleness accept-loss").await.unwrap();
     crate::closure::open(&cluster).await;
     deliver_history(&cluster, 2).await;
+    settle_as_public(&cluster, &[1]).await;
     assert_eq!(shown(&cluster).await, names([1]));
 }
 
@@ -128,8 +136,10 @@ async fn a_rule_that_is_made_again_after_a_forced_recovery_leaves_the_revisions_
     force_recovery(&mut cluster).await;
     desk.run(&cluster, SEAL).await.unwrap();
     deliver_history(&cluster, 1).await;
+    desk.run(&cluster, "staleness accept-loss").await.unwrap();
     crate::closure::open(&cluster).await;
     deliver_history(&cluster, 2).await;
+    settle_as_public(&cluster, &[1]).await;
     assert_eq!(shown(&cluster).await, names([1]));
 }
 
@@ -158,9 +168,11 @@ async fn after_two_restores_a_seal_is_for_ever_once_the_writers_have_caught_up()
         place.run(RESTORE, Some(&cluster)).await.unwrap();
         send_watermark(&cluster, "keyword", "fleet").await;
     }
+    Desk::new().run(&cluster, "seals caught-up").await.unwrap();
+    crate::closure::open(&cluster).await;
     Desk::new().run(&cluster, SEAL).await.unwrap();
     cluster.load(&[in_docket(0, 2, "open")]).await;
-    assert_eq!(shown(&cluster).await, names([]));
+    assert_eq!((shown(&cluster).await, deleted_revision(&cluster, 0).await), (names([]), json!(FOREVER)));
 }
 
 #[tokio::test]
@@ -178,6 +190,7 @@ async fn a_history_that_is_replayed_under_an_imported_rule_ends_as_it_did_in_the
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
     target.load(&history[..1]).await;
     target.load(&history[1..]).await;
+    settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]), "the imported rule has sealed the later revision");
 }
 
@@ -198,6 +211,7 @@ async fn while_writers_catch_up_a_seal_goes_through_the_named_revision_or_says_t
     desk.run(&target, SEAL).await.unwrap();
     crate::closure::open(&target).await;
     target.load(&[in_docket(0, 2, "through"), in_docket(1, 2, "open"), in_docket(2, 2, "open")]).await;
+    settle_as_public(&target, &[1]).await;
     assert_eq!(shown(&target).await, names([1]));
 }
 
@@ -241,6 +255,7 @@ async fn a_batchs_own_watermark_shows_that_it_is_a_replay() {
     let replay = json!({"ops": ops, "writer": "unknown", "complete_through": "2020-01-01T00:00:00Z"});
     target.try_write("keyword", replay).await.unwrap();
     target.load(&[in_docket(0, 2, "open")]).await;
+    settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
 }
 
@@ -260,6 +275,7 @@ async fn a_watermark_from_a_fast_clock_does_not_end_a_replay() {
     Desk::new().run(&target, "seal --where docket=early --forever").await.unwrap();
     deliver_history(&target, 1).await;
     target.load(&[in_docket(0, 2, "open")]).await;
+    settle_as_public(&target, &[0, 1]).await;
     assert_eq!(shown(&target).await, names(0..2));
 }
 
@@ -272,8 +288,10 @@ async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that
     let target = super::two_clusters::restore(&place, &source).await;
     send_watermark(&target, "keyword", "live").await;
     deliver_history(&target, 0).await;
+    desk.run(&target, "seals caught-up").await.unwrap();
     desk.run(&target, SEAL).await.unwrap();
     deliver_history(&target, 1).await;
+    settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
 }
 
@@ -291,6 +309,7 @@ async fn after_a_recovery_a_writers_watermark_does_not_end_the_replay_of_one_tha
     deliver_history(&cluster, 0).await;
     desk.run(&cluster, "staleness accept-loss").await.unwrap();
     deliver_history(&cluster, 1).await;
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]));
 }
 

@@ -60,6 +60,7 @@ async fn backups_and_followers_carry_the_rules() {
     assert_eq!(desk.json(&target, "seals rules").await, rules);
     let later = [(1, "open"), (3, "before"), (4, "after"), (5, "lifted")];
     target.load(&later.map(|(rank, docket)| in_docket(rank, 2, docket))).await;
+    crate::refills::settle_as_public(&target, &[5]).await;
     assert_eq!(shown(&target).await, names([1, 2, 5]));
 }
 
@@ -146,6 +147,7 @@ async fn writers_that_deliver_again_do_not_make_a_rule_seal_a_filing_which_had_l
     target.load(&history[..1]).await;
     assert_eq!(shown(&target).await, names([]));
     target.load(&history[1..]).await;
+    crate::refills::settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
 
     desk.run(&target, "staleness accept-backup").await.unwrap();
@@ -203,6 +205,7 @@ async fn a_rule_that_is_made_again_after_a_restore_leaves_the_revisions_that_hav
     desk.run(&target, "seal --where docket=sealed --forever").await.unwrap();
     assert_eq!(shown(&target).await, names([]));
     target.load(&[in_docket(0, 2, "open")]).await;
+    crate::refills::settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
 }
 

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
+    refills::settle_as_public,
     seals::{in_docket, shown},
 };
 
@@ -37,16 +38,15 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
     target.load(&[in_docket(0, 1, "reopened")]).await;
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    crate::closure::open(&target).await;
-    assert_eq!(shown(&target).await, names([]));
-    // The first filing came before the lift did, so it needs a higher revision.
-    target.load(&[in_docket(0, 2, "reopened"), in_docket(1, 1, "reopened")]).await;
+    assert_says(&desk.run(&target, "seals import seals.jsonl").await.unwrap_err(), &[&name(0)]);
+    settle_as_public(&target, &[0]).await;
+    desk.run(&target, "seals caught-up").await.unwrap();
+    target.load(&[in_docket(1, 1, "reopened")]).await;
     assert_eq!(shown(&target).await, names([0, 1]), "the lifted rule has sealed a filing in the new cluster");
 }
 
 #[tokio::test]
-async fn a_hold_from_before_an_import_is_bound_once_the_seal_is_repeated() {
+async fn a_hold_from_before_an_import_is_bound_by_it() {
     let (source, target) =
         tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
     let (desk, first) = (Desk::new(), [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]);
@@ -58,9 +58,6 @@ async fn a_hold_from_before_an_import_is_bound_once_the_seal_is_repeated() {
     desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
     desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    // The import would be the same if the first filing had come after the seal, and been public.
-    assert_eq!(ids(&target.search(held.clone()).await), names([0]));
-    desk.run(&target, "seal --where docket=sealed --through 1").await.unwrap();
     assert_eq!(ids(&target.search(held).await), names([]));
 }
 
@@ -76,26 +73,23 @@ async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_se
     move_out(&source, &[0]).await;
     desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    assert_says(&desk.run(&refilled, "seals import seals.jsonl").await.unwrap(), &["`tidemark open`"]);
+    assert_says(&desk.run(&refilled, "seals import seals.jsonl").await.unwrap(), &["caught-up"]);
     let words = format!("restore --seals-from={}", source.local.layout.seeds());
-    assert_says(&outcome(&mut place.command(&words, Some(&restored))).await.unwrap(), &["`tidemark open`"]);
+    outcome(&mut place.command(&words, Some(&restored))).await.unwrap();
 
     for target in [refilled, restored] {
         let behind = json!({"ops": [], "writer": "fleet", "complete_through": "2020-01-01T00:00:00Z"});
         target.try_write("keyword", behind).await.unwrap();
         let in_replay: Commits = target.load(&first).await.as_str().unwrap().parse().unwrap();
-        target.try_search(json!({})).await.unwrap_err().assert(503, "unavailable", "caught up");
-        let hold = target.post("/v1/holds", json!({"ttl_seconds": 600})).await;
-        hold.unwrap_err().assert(503, "unavailable", "caught up");
+        assert_eq!(shown(&target).await, names([]));
+        target.post("/v1/holds", json!({"ttl_seconds": 600, "at": in_replay})).await.unwrap();
         target.get("/v1/seals").await.unwrap();
 
         target.load(&[in_docket(0, 2, "open")]).await;
         send_watermark(&target, "keyword", "fleet").await;
-        desk.run(&target, "seals import seals.jsonl").await.unwrap();
+        assert_says(&desk.run(&target, "seals doubts").await.unwrap(), &[&name(0)]);
         assert_eq!(shown(&target).await, names([0]));
-        assert_eq!(target.try_search(json!({"at": in_replay})).await.unwrap_err().status, 410);
-        let hold = target.post("/v1/holds", json!({"ttl_seconds": 600, "at": in_replay})).await;
-        assert_eq!(hold.unwrap_err().status, 410);
+        assert_eq!(ids(&target.search(json!({"at": in_replay})).await), names([]));
     }
 }
 
@@ -155,6 +149,7 @@ async fn a_replay_under_a_rule_seals_no_correction_under_the_same_revision() {
     let cluster = cluster_with_imported_rule(&Desk::new()).await;
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     cluster.load_into(&["keyword"], &[in_docket(0, 1, "open")]).await;
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the correction");
 }
 
@@ -163,18 +158,23 @@ async fn a_replay_under_a_rule_seals_no_vectors_that_a_corrected_filing_uses() {
     let cluster = cluster_with_imported_rule(&Desk::new()).await;
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     cluster.load_into(&["keyword"], &[in_docket(0, 2, "open")]).await;
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the vectors");
 }
 
 #[tokio::test]
-async fn a_filing_that_passes_through_a_sealed_docket_is_shown_again_but_its_earlier_revisions_are_not() {
+async fn a_filing_that_passes_through_a_sealed_docket_is_withheld_with_its_receipts_until_it_is_settled() {
     let cluster = cluster_with_imported_rule(&Desk::new()).await;
     let session = cluster.load(&[in_docket(0, 1, "open")]).await;
     let cited = cluster.search(json!({"receipt": true, "session": session})).await;
     cluster.load(&[in_docket(0, 2, "sealed")]).await;
     cluster.load(&[in_docket(0, 3, "open")]).await;
     let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
-    assert_eq!((ids(&opened), shown(&cluster).await), (names([]), names([0])));
+    assert_eq!(ids(&opened), names([]));
+    settle_as_public(&cluster, &[0]).await;
+    assert_eq!(shown(&cluster).await, names([0]));
+    let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
+    assert_eq!(ids(&opened), names([0]));
 }
 
 #[tokio::test]
@@ -190,6 +190,7 @@ async fn a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_re
     let session = source.load(&[in_docket(0, 1, "reopened")]).await;
     let cited = source.search(json!({"receipt": true, "session": session})).await;
     assert_eq!(ids(&cited), names([0]));
+    desk.run(&target, "seals caught-up").await.unwrap();
     target.load(&[in_docket(0, 1, "reopened")]).await;
     target.search(json!({"session": target.load(&[in_docket(0, 2, "reopened")]).await})).await;
     let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
@@ -203,8 +204,11 @@ async fn a_writer_that_repeats_a_draft_seals_no_correction() {
     correct_and_expire(&cluster).await;
     Desk::new().run(&cluster, "seal --where docket=old --forever").await.unwrap();
     for docket in ["old", "open"] {
-        cluster.load_into(&["keyword"], &[in_docket(0, 1, docket)]).await;
+        let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+        let ops = [in_docket(0, 1, docket).put("keyword")];
+        cluster.try_write("keyword", json!({"ops": ops, "stamp": stamp})).await.unwrap();
     }
+    settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names(0..3), "the repeated draft has sealed its correction");
 }
 

@@ -6,7 +6,7 @@ use tidemark_wire::map::Settings;
 
 use super::{
     Place,
-    age::send_watermark,
+    age::{back_up_with_a_fleet, send_watermark},
     refusals::RESTORE,
     two_clusters::{SMALL, restore},
 };
@@ -73,7 +73,7 @@ async fn an_unrelated_clusters_veil_spares_a_correction_whatever_the_two_cluster
     target.load(&filings).await;
     let last_stamp = target.write("keyword", json!([])).await["commit"].as_u64();
     while source.write("keyword", json!([])).await["commit"].as_u64() <= last_stamp {}
-    source.load(&filings).await;
+    source.load(&[0, 1].map(|rank| in_docket(rank, 1, "open"))).await;
     veil(&source, 0..2).await;
     source.load(&filings[..1]).await;
 
@@ -91,7 +91,7 @@ async fn erase_after_a_restore(extent: &str) -> (Cluster, Value) {
     let session = source.load(&[in_docket(0, 1, "open")]).await;
     let cited = source.search(json!({"receipt": true, "session": session})).await;
     source.load(&[in_docket(0, 2, "old"), in_docket(1, 1, "old")]).await;
-    place.run("backup create", Some(&source)).await.unwrap();
+    back_up_with_a_fleet(&place, &source).await;
     let session = source.load_into(&["keyword"], &[in_docket(0, 3, "open")]).await;
     source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
     desk.run(&source, &format!("seal --where docket=old {extent}")).await.unwrap();
@@ -127,7 +127,7 @@ async fn an_erasure_waits_for_the_correction_of_a_filing_that_was_veiled_before_
     let place = Place::folder(folder.path());
     source.load(&[in_docket(0, 1, "open")]).await;
     veil(&source, 0..1).await;
-    place.run("backup create", Some(&source)).await.unwrap();
+    back_up_with_a_fleet(&place, &source).await;
     source.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
     assert_eq!(shown(&source).await, names([0]));
 
@@ -195,7 +195,7 @@ async fn a_correction_after_a_restore_is_shown_and_the_old_clusters_seals_file_l
 async fn a_veiled_draft_that_writers_deliver_again_after_a_restore_is_never_shown() {
     let (_source, target) = restore_an_uncorrected_veil(&Desk::new()).await;
     let session = target.load_into(&["keyword"], &[in_docket(0, 1, "draft")]).await;
-    target.try_search(json!({"session": session})).await.unwrap_err().assert(503, "unavailable", "caught up");
+    assert_eq!(ids(&target.search(json!({"session": session})).await), names([]));
 
     target.load_into(&["keyword"], &[in_docket(0, 1, "sealed")]).await;
     send_watermark(&target, "keyword", "fleet").await;
@@ -217,14 +217,8 @@ async fn restore_veiled_drafts(count: usize, first: impl AsyncFnOnce(&Cluster)) 
     target
 }
 
-/// A gateway looks once a second. On a slow machine this proves less, but it does not fail.
-async fn assert_stays_closed(cluster: &Cluster) {
-    tokio::time::sleep(std::time::Duration::from_millis(2500)).await;
-    cluster.try_search(json!({})).await.unwrap_err().assert(503, "unavailable", "caught up");
-}
-
 #[tokio::test]
-async fn a_restored_cluster_opens_once_higher_revisions_or_deletes_have_passed_all_its_veils() {
+async fn a_restored_cluster_shows_the_edits_that_pass_its_veils_and_no_draft_at_any_commit() {
     let target = restore_veiled_drafts(6, async |_| {}).await;
     let mut by_key = [0, 1, 2, 3, 4, 5];
     by_key.sort_by_key(|&rank| DocKey::of(&name(rank)));
@@ -232,24 +226,23 @@ async fn a_restored_cluster_opens_once_higher_revisions_or_deletes_have_passed_a
     target.write("keyword", json!([{"op": "delete", "id": name(deleted), "revision": 1}])).await;
     target.load(&edited.map(|rank| in_docket(rank, 2, "open"))).await;
     let in_replay = target.load(&[in_docket(last, 1, "draft")]).await;
-    assert_stays_closed(&target).await;
+    assert_eq!(shown(&target).await, names((0..6).filter(|rank| edited.contains(rank))));
 
     target.load(&[in_docket(last, 2, "open")]).await;
-    eventually("the opening", async || target.try_search(json!({})).await.ok()).await;
     assert_eq!(shown(&target).await, names((0..6).filter(|&rank| rank != deleted)));
     let in_replay: Commits = in_replay.as_str().unwrap().parse().unwrap();
-    assert_eq!(target.try_search(json!({"at": in_replay})).await.unwrap_err().status, 410);
+    assert!(!ids(&target.search(json!({"at": in_replay})).await).contains(&name(last)));
 }
 
 #[tokio::test]
-async fn a_restored_cluster_with_an_ended_seal_stays_closed_though_edits_have_passed_its_veils() {
+async fn a_restored_cluster_withholds_an_ended_seals_match_though_edits_have_passed_its_veils() {
     let target = restore_veiled_drafts(1, async |source| {
         source.load(&[in_docket(9, 1, "ended")]).await;
         Desk::new().run(source, "seal --where docket=ended --through 1").await.unwrap();
     });
     let target = target.await;
-    target.load(&[in_docket(0, 2, "open")]).await;
-    assert_stays_closed(&target).await;
+    target.load(&[in_docket(0, 2, "open"), in_docket(8, 1, "ended")]).await;
+    assert_eq!(shown(&target).await, names([0]));
 }
 
 /// The revision that each index shows of the first filing.

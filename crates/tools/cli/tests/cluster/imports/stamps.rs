@@ -96,3 +96,36 @@ async fn a_redaction_is_no_repeat_once_another_writer_has_put_its_revision() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_import_that_cannot_keep_its_stamps_writes_nothing() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    desk.write("a.jsonl", [json!({"id": "a", "text": "draft"})]);
+    desk.write("import-history", []);
+    assert_says(&desk.run(&cluster, "import a.jsonl").await.unwrap_err(), &["TIDEMARK_CACHE"]);
+    assert_eq!(text_of(&cluster, "a").await, Value::Null);
+}
+
+#[tokio::test]
+async fn a_rule_never_meets_an_old_revision_that_the_input_replaces() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    desk.run(&cluster, "seal --where docket=24-1138 --forever --yes").await.unwrap();
+    let filing =
+        |revision, docket| json!({"id": "a", "revision": revision, "text": "order", "docket": docket});
+    let others = (0..5000).map(|id| json!({"id": id, "text": "other"}));
+    desk.write("a.jsonl", [filing(1, "24-1138")].into_iter().chain(others).chain([filing(2, "24-1183")]));
+    assert_says(&desk.run(&cluster, "import a.jsonl").await.unwrap(), &["1 filing replaced"]);
+    assert_eq!(text_of(&cluster, "a").await, "order");
+}
+
+#[tokio::test]
+async fn an_import_saves_all_and_then_fails_for_a_withheld_filing() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    desk.run(&cluster, "seal --where docket=24-cv-7 --forever --yes").await.unwrap();
+    desk.write("a.jsonl", ["24-CV-7", "24-cv-8"].map(|id| json!({"id": id, "text": "order", "docket": id})));
+    for _ in 0..2 {
+        let said = desk.run(&cluster, "import a.jsonl").await.unwrap_err();
+        assert_says(&said, &["1 filing may be sealed", "24-CV-7"]);
+    }
+    assert_eq!(text_of(&cluster, "24-cv-8").await, "order");
+}

@@ -13,7 +13,7 @@ use crate::{
 };
 
 #[tokio::test]
-async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_refuses_such_puts() {
+async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_withholds_such_puts() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     cluster.load(&[in_docket(0, 1, "24-cv-7"), in_docket(1, 1, "24-CV-7")]).await;
     let filter = json!({"filter": {"docket": "24-cv-7"}});
@@ -33,14 +33,12 @@ async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_refuses_such_pu
 
     let arrivals = [in_docket(2, 1, "24–cv–7"), in_docket(3, 1, "24-cv-70")];
     let ops = Vec::from_iter(arrivals.iter().map(|it| it.put("keyword")));
-    cluster.try_write("keyword", json!({"ops": ops})).await.unwrap_err().assert(
-        409,
-        "values_in_doubt",
-        &name(2),
-    );
+    let answer = cluster.try_write("keyword", json!({"ops": ops})).await.unwrap();
+    let rule = cluster.client.seal_rules().await.unwrap().remove(0).id;
+    assert_eq!(answer["withheld"], json!([{"id": name(2), "revision": 1, "cause": "value", "rule": rule}]));
     cluster.load_into(&["dense", "token"], &arrivals).await;
-    assert_eq!(shown(&cluster).await, names([1]));
-    cluster.client.lift_seal_rule(&cluster.client.seal_rules().await.unwrap()[0].id).await.unwrap();
+    assert_eq!(shown(&cluster).await, names([1, 3]));
+    crate::refills::settle_as_public(&cluster, &[2]).await;
     cluster.load(&arrivals).await;
     assert_eq!(shown(&cluster).await, names([1, 2, 3]));
 }
@@ -50,7 +48,9 @@ async fn a_late_lift_without_a_bound_leaves_the_rule_that_was_made_again() {
     let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let mut lifted = Vec::new();
     for _ in 0..3 {
-        let made = cluster.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}})).await.unwrap();
+        let session = cluster.write("keyword", json!([])).await["session"].take();
+        let rule = json!({"filter": {"docket": "sealed"}, "session": session, "land_within": 1000});
+        let made = cluster.post("/v1/seal-rules", rule).await.unwrap();
         for id in &lifted {
             cluster.delete(&format!("/v1/seal-rules/{id}")).await.unwrap_err().assert(
                 404,
@@ -83,13 +83,17 @@ async fn no_call_of_a_write_key_weakens_a_rule_or_closes_the_cluster() {
     cluster.load(&[in_docket(0, 1, "ended")]).await;
     desk.run(&cluster, "seal --where docket=ended --through 1").await.unwrap();
     desk.run(&cluster, "seal --where docket=sealed --forever").await.unwrap();
+    let behind = json!({"ops": [], "writer": "slow", "complete_through": "2020-01-01T00:00:00Z"});
+    let now = writer.try_write("keyword", behind).await.unwrap()["commit_time"].take();
     let deliver = async |filings: &[Filing]| {
         let ops = Vec::from_iter(filings.iter().map(|it| it.put("keyword")));
-        let behind =
-            json!({"writer": "slow", "complete_through": "2020-01-01T00:00:00Z", "wait": "searchable"});
-        writer.try_write("keyword", with(behind, json!({"ops": ops}))).await.unwrap();
+        let current =
+            json!({"writer": "live", "complete_through": now, "clock_lead_ms": 0, "wait": "searchable"});
+        let answer = writer.try_write("keyword", with(current, json!({"ops": ops}))).await.unwrap();
+        assert_eq!(answer.get("withheld"), None);
     };
-    deliver(&[]).await;
+    assert_eq!(writer.post("/v1/refill", json!({})).await.unwrap_err().status, 403);
+    assert_eq!(writer.post("/v1/refill/end", json!({"since": now})).await.unwrap_err().status, 403);
     for (rank, path, call) in [
         (1, "/v1/receipts/withhold", json!({"through": 1})),
         (3, "/v1/receipts/withhold", json!({"through": 1, "ended": "2021-01-01T00:00:00Z"})),

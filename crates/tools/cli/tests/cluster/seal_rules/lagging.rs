@@ -29,13 +29,23 @@ async fn the_command_reports_the_filings_that_were_sealed_before_the_index_caugh
 
 #[tokio::test]
 async fn a_call_to_withhold_binds_the_backups_that_the_index_can_vouch_for() {
-    let cluster = lagging(7).await;
+    let mut cluster = lagging(7).await;
     cluster
         .post("/v1/receipts/withhold", json!({"filter": {"docket": "sealed"}, "through": 1}))
         .await
         .unwrap();
-    let cursor = cluster.client.export_seals(None).await.unwrap().cursor;
-    let ends = cluster.client.export_seals(cursor.as_deref()).await.unwrap().past_seals;
+    // An export waits for the index, which must therefore stop lagging.
+    let shard = cluster.node("shard-1");
+    shard.stop().await;
+    shard.arguments.retain(|it| !it.starts_with("--apply-delay"));
+    cluster.start_stopped().await;
+    let mut page = cluster.client.export_seals(None).await.unwrap();
+    let mut ends = Vec::new();
+    while let Some(cursor) = page.cursor {
+        page =
+            eventually("the next page", async || cluster.client.export_seals(Some(&cursor)).await.ok()).await;
+        ends.append(&mut page.past_seals);
+    }
     let mut ends = ends.iter().map(|word| word.parse::<ExportedFact>().unwrap().fact);
     assert!(ends.any(|fact| matches!(fact, Fact::Ended(EndedOrder { end: End::Swept(_), .. }))));
 }

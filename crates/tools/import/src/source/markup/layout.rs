@@ -1,71 +1,118 @@
-//! Writes what html5gum reads from HTML as the plain text that the keyword index understands.
+//! Writes markup as the plain text that the keyword index understands.
 //!
 //! Paragraphs are parted by blank lines, a page's beginning is `*209`, and a footnote's number is `[3]`. Phrases pass
 //! over both marks.
 
 use std::mem;
 
-use html5gum::{Error, StartTag, State, Token, Tokenizer};
+use html5gum::StartTag;
+use tidemark_core::spelling::is_digits;
 
-use super::tags::Role;
+use super::{
+    events::{Event, events},
+    outline::Outline,
+    styles::Effects,
+    tags::Role,
+    writer::{Gap, Writer},
+};
 
 /// A longer text is no page's or footnote's label.
 const MAX_LABEL_BYTES: usize = 12;
 
-/// Nothing if a tag never ends, since it would hide the rest of the text.
-pub fn plain_text(html: &str) -> Option<String> {
-    let mut layout = Layout::default();
-    let mut tokens = Tokenizer::new(html);
-    while let Some(Ok(token)) = tokens.next() {
-        match token {
-            Token::StartTag(tag) => {
-                let name = String::from_utf8_lossy(&tag.name);
-                let role = role(&name, &tag);
-                layout.open(&name, role, is_of_parallel_reporter(&tag));
-                if (tag.self_closing && name != "br") || name == "hr" {
-                    layout.close(&name);
-                } else if role == Role::Hidden {
-                    tokens.set_state(State::RawText);
-                    let content = raw_text(tokens.by_ref().flatten())?;
-                    // In a court's XML, the style is the name of the case.
-                    if name == "style" && !["{", "@", "/*"].iter().any(|css| content.contains(css)) {
-                        layout.part(Role::Words);
-                        layout.add(&plain_text(&content)?);
-                        layout.part(Role::Words);
-                    }
+/// Why markup has no sure plain text.
+pub enum Fault {
+    EndlessTag,
+    /// A reader may never have seen this text.
+    Hidden(String),
+    /// These letters are struck in part. They may be one word, as "unpaid" is, or an old word and its new one.
+    StruckInPart(String),
+}
+
+pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
+    let (outline, mut layout) = (Outline::of(html).ok_or(Fault::EndlessTag)?, Layout::default());
+    let (mut hidden, mut struck, mut was_struck) = (Extent::default(), Extent::default(), false);
+    for event in events(html) {
+        match event.ok_or(Fault::EndlessTag)? {
+            Event::Open(name, tag) => {
+                let effects = outline.styles.of(&name, &tag);
+                hidden.open(&name, effects.hides && !keeps_hidden);
+                let strikes = effects.strikes || ["del", "s", "strike"].contains(&&*name);
+                let content = if struck.open(&name, strikes) { Content::Struck } else { Content::of(&name) };
+                layout.seam.opened = layout.seam.opened.max(Some(content));
+                if outline.may_be_paragraph(&name) {
+                    layout.part_blocks();
                 }
+                layout.open(&name, role(&name, &tag, effects), is_of_parallel_reporter(&tag));
             }
-            Token::EndTag(tag) => layout.close(&String::from_utf8_lossy(&tag.name)),
-            Token::String(text) => layout.add(&String::from_utf8_lossy(&text)),
-            Token::Error(error) if *error == Error::EofInTag => return None,
-            _ => {}
+            Event::Close(name) => {
+                hidden.close(&name);
+                let content = if struck.close(&name) { Content::Struck } else { Content::of(&name) };
+                layout.seam.closed = layout.seam.closed.max(Some(content));
+                layout.close(&name);
+            }
+            Event::Text(text) if hidden.is_open() && !text.trim().is_empty() => {
+                return Err(Fault::Hidden(text));
+            }
+            Event::Text(text) => {
+                if mem::replace(&mut was_struck, struck.is_open()) != was_struck
+                    && let Some(word) = layout.word_continued_by(&text)
+                {
+                    return Err(Fault::StruckInPart(word));
+                }
+                layout.add(&text);
+            }
+            Event::CaseName(name) => {
+                layout.part(Role::Words);
+                layout.add(&plain_text(&name, keeps_hidden)?);
+                layout.part(Role::Words);
+            }
+            Event::Sheet(_) => {}
         }
     }
     layout.end_mark();
-    Some(layout.writer.finish())
+    Ok(layout.writer.finish())
 }
 
-/// All up to the next end tag, if there is one.
-fn raw_text(tokens: impl Iterator<Item = Token>) -> Option<String> {
-    let mut text = String::new();
-    for token in tokens {
-        match token {
-            Token::String(part) => text.push_str(&String::from_utf8_lossy(&part)),
-            Token::EndTag(_) => return Some(text),
-            _ => {}
+/// The outermost open element that has some effect on its text.
+#[derive(Default)]
+struct Extent {
+    element: String,
+    depth: usize,
+}
+
+impl Extent {
+    /// Says whether the effect begins here.
+    fn open(&mut self, element: &str, has_effect: bool) -> bool {
+        let begins = has_effect && !self.is_open() && element != "br";
+        if begins {
+            self.element = element.into();
         }
+        self.depth += usize::from(begins || (self.is_open() && self.element == element));
+        begins
     }
-    None
+
+    /// Says whether it ends here.
+    fn close(&mut self, element: &str) -> bool {
+        let is_own = self.is_open() && self.element == element;
+        self.depth -= usize::from(is_own);
+        is_own && !self.is_open()
+    }
+
+    fn is_open(&self) -> bool {
+        self.depth > 0
+    }
 }
 
 /// CourtListener says in a class what an element is for.
-fn role(name: &str, tag: &StartTag<()>) -> Role {
+fn role(name: &str, tag: &StartTag<()>, effects: Effects) -> Role {
     let classes =
         tag.attributes.get(b"class".as_slice()).map(|it| String::from_utf8_lossy(it)).unwrap_or_default();
     let has = |class| classes.split_whitespace().any(|it| it == class);
     match name {
         "a" | "span" if has("star-pagination") || has("page-label") => Role::PageMark,
         "a" if has("footnote") || has("footnotemark") => Role::Raised,
+        "a" if tag.attributes.get(b"href".as_slice()).is_some_and(|it| it.contains(&b'#')) => Role::MayBeMark,
+        _ if effects.raises && Role::of(name) == Some(Role::Inline) => Role::MayBeMark,
         // CourtListener ends such an element before each citation, and begins another after it.
         "pre" if has("inline") => Role::Inline,
         name => Role::of(name).unwrap_or(Role::Words),
@@ -94,16 +141,26 @@ struct Layout {
     preformatted: Option<Role>,
     mark: Option<Mark>,
     seam: Seam,
+    /// Where in the text the last unknown element began that may be a paragraph.
+    block_start: usize,
 }
 
 impl Layout {
     fn open(&mut self, element: &str, role: Role, is_parallel: bool) {
-        self.seam.opened = self.seam.opened.max(Some(Content::of(element)));
         self.part(role);
+        let is_mark = matches!(role, Role::PageMark | Role::Raised)
+            || (role == Role::MayBeMark
+                && self.writer.follows(|it| it.is_alphanumeric() || ".,;:?!)\"”’".contains(it)));
+        if role != Role::MayBeMark
+            && is_mark
+            && self.mark.as_ref().is_some_and(|it| it.role == Role::MayBeMark)
+        {
+            self.end_mark();
+        }
         match role {
             _ if element == "pre" => self.preformatted = Some(role),
             _ if holds_one_paragraph(element, role) => self.open_paragraphs += 1,
-            Role::PageMark | Role::Raised if self.mark.is_none() => {
+            _ if is_mark && self.mark.is_none() => {
                 self.mark = Some(Mark { element: element.into(), role, label: String::new(), is_parallel });
             }
             _ => {}
@@ -111,7 +168,6 @@ impl Layout {
     }
 
     fn close(&mut self, element: &str) {
-        self.seam.closed = self.seam.closed.max(Some(Content::of(element)));
         if self.mark.as_ref().is_some_and(|mark| mark.element == element) {
             return self.end_mark();
         }
@@ -125,12 +181,32 @@ impl Layout {
     fn part(&mut self, role: Role) {
         let gap = match role {
             Role::Words => Gap::Word,
+            Role::Cell => Gap::Space,
             Role::LineBreak if self.writer.gap < Gap::Line => Gap::Line,
             Role::LineBreak | Role::Paragraph | Role::Preformatted => Gap::Paragraph,
-            Role::Inline | Role::PageMark | Role::Raised | Role::Hidden => return,
+            Role::Inline | Role::PageMark | Role::Raised | Role::MayBeMark | Role::Hidden => return,
         };
         self.end_mark();
         self.writer.widen(gap);
+    }
+
+    /// Ends the last unknown element that may be a paragraph. One word is none, unless it ends a sentence.
+    fn part_blocks(&mut self) {
+        self.end_mark();
+        let start = mem::replace(&mut self.block_start, self.writer.text.len());
+        let last = self.writer.text[self.writer.text.floor_char_boundary(start)..].trim();
+        let is_paragraph =
+            last.contains(char::is_whitespace) || (last.ends_with(['.', '?', '!']) && last != "v.");
+        self.part(if is_paragraph { Role::Paragraph } else { Role::Cell });
+    }
+
+    /// The word that the text so far and this one would share.
+    fn word_continued_by(&self, text: &str) -> Option<String> {
+        let is_joined = self.writer.gap == Gap::None && self.mark.is_none() && !self.seam.parts_words();
+        let parts_words = |it: char| !it.is_alphanumeric();
+        let end = text.split(parts_words).next().filter(|it| is_joined && !it.is_empty())?;
+        let start = self.writer.text.rsplit(parts_words).next().filter(|it| !it.is_empty())?;
+        Some([start, end].concat())
     }
 
     /// Outside any paragraph, line ends are kept, since they may be all that parts the text's paragraphs.
@@ -159,9 +235,14 @@ impl Layout {
 
     fn end_mark(&mut self) {
         let Some(Mark { element, role, label, is_parallel }) = self.mark.take() else { return };
-        let bare = label.trim_matches(|it: char| it.is_whitespace() || "*[]()".contains(it));
+        // A link such as `(3)` names a subsection.
+        let signs = if role == Role::MayBeMark { "[]" } else { "*[]()" };
+        let bare = label.trim_matches(|it: char| it.is_whitespace() || signs.contains(it));
         let bare = bare.trim_start_matches("Page ").trim_start_matches("fn");
         let is_label = (1..=MAX_LABEL_BYTES).contains(&bare.len());
+        let are_footnotes = bare.split(',').all(|number| is_digits(number.trim()))
+            && !bare.contains(",0")
+            && !(role == Role::MayBeMark && label.starts_with(char::is_whitespace));
         if role == Role::PageMark && is_label {
             // A browser shows the space inside the element, so the page does not begin within a word.
             if label.trim() != label {
@@ -173,10 +254,13 @@ impl Layout {
             if label.ends_with(char::is_whitespace) {
                 self.add(" ");
             }
-        } else if is_label && bare.bytes().all(|byte| byte.is_ascii_digit()) {
-            self.writer.mark_footnote(bare);
+        } else if is_label && are_footnotes {
+            bare.split(',').for_each(|number| self.writer.mark_footnote(number.trim()));
             self.add(&label[label.trim_end().len()..]);
-        } else if label.is_empty() || (element == "sup" && self.writer.is_continued_by(label.trim())) {
+        } else if label.is_empty()
+            || role == Role::MayBeMark
+            || (element == "sup" && self.writer.is_continued_by(label.trim()))
+        {
             self.add(&label);
         } else {
             self.writer.widen(Gap::Word);
@@ -201,7 +285,6 @@ enum Content {
 impl Content {
     fn of(element: &str) -> Self {
         match element {
-            "del" | "s" | "strike" => Self::Struck,
             "data" | "label" | "output" | "time" => Self::Value,
             _ => Self::Text,
         }
@@ -209,7 +292,7 @@ impl Content {
 }
 
 /// The elements that have ended and begun since the last text.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Seam {
     closed: Option<Content>,
     opened: Option<Content>,
@@ -221,91 +304,5 @@ impl Seam {
         self.closed
             .zip(self.opened)
             .is_some_and(|(closed, opened)| closed != opened || closed == Content::Value)
-    }
-}
-
-/// What parts the text so far from the next character.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Gap {
-    #[default]
-    None,
-    /// A space, if a word follows.
-    Word,
-    Space,
-    Line,
-    Paragraph,
-}
-
-#[derive(Default)]
-struct Writer {
-    text: String,
-    gap: Gap,
-    /// The marks of pages that began within the last word. They follow it, so that it stays whole.
-    late_marks: String,
-}
-
-impl Writer {
-    fn widen(&mut self, gap: Gap) {
-        self.gap = self.gap.max(gap);
-    }
-
-    fn push(&mut self, character: char) {
-        if !self.late_marks.is_empty() && (self.gap != Gap::None || character.is_whitespace()) {
-            self.text.extend(self.late_marks.drain(..));
-        }
-        let is_parted = || self.text.ends_with(|last: char| last.is_whitespace() || "([“‘".contains(last));
-        match self.gap {
-            Gap::Word if character.is_alphanumeric() && !is_parted() => self.text.push(' '),
-            Gap::None | Gap::Word => {}
-            Gap::Space => self.text.push(' '),
-            gap => {
-                self.text.truncate(self.text.trim_end_matches([' ', '\t', '\n']).len());
-                self.text.push_str(if gap == Gap::Line { "\n" } else { "\n\n" });
-            }
-        }
-        self.gap = Gap::None;
-        self.text.push(character);
-    }
-
-    fn follows(&self, is_meant: fn(char) -> bool) -> bool {
-        self.gap <= Gap::Word && self.text.ends_with(is_meant)
-    }
-
-    /// Whether raised letters belong to the last word, as in 2d or McDonald, and so mark no footnote.
-    fn is_continued_by(&self, raised: &str) -> bool {
-        match &*raised.to_ascii_lowercase() {
-            "st" | "nd" | "rd" | "th" => true,
-            "d" => self.text.ends_with(['2', '3']),
-            "c" => ["M", "Ma"].iter().any(|start| {
-                self.text.strip_suffix(start).is_some_and(|before| !before.ends_with(char::is_alphabetic))
-            }),
-            _ => false,
-        }
-    }
-
-    fn mark_page(&mut self, mark: &str) {
-        if self.gap == Gap::None && self.follows(char::is_alphanumeric) {
-            return self.late_marks.extend([" ", mark]);
-        } else if self.follows(|last| !last.is_whitespace()) {
-            self.widen(Gap::Space);
-        }
-        self.push_word(mark);
-    }
-
-    fn mark_footnote(&mut self, number: &str) {
-        // The brackets of `§ 240[1]` would hold a subsection.
-        if self.follows(char::is_numeric) {
-            self.widen(Gap::Space);
-        }
-        self.push_word(&format!("[{number}]"));
-    }
-
-    fn push_word(&mut self, word: &str) {
-        word.chars().for_each(|character| self.push(character));
-        self.widen(Gap::Word);
-    }
-
-    fn finish(self) -> String {
-        (self.text + &self.late_marks).trim().into()
     }
 }

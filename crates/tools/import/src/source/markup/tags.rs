@@ -19,8 +19,10 @@ const NO_WORDS: &str = "br dd div dl dt h1 h2 h3 h4 h5 h6 hr li ol td th tr ul";
 pub enum Role {
     /// It may stand within a word.
     Inline,
-    /// It parts words, but no sentence. Elements that are not known do this too.
+    /// It parts words, but no sentence. Unknown elements within a paragraph do this too.
     Words,
+    /// It parts even signs and numbers, as in `15` and `.25`.
+    Cell,
     LineBreak,
     Paragraph,
     /// A paragraph that keeps its spaces and line ends.
@@ -29,11 +31,13 @@ pub enum Role {
     PageMark,
     /// Raised text, which is mostly a footnote's number.
     Raised,
+    /// A link within a page, or text that CSS may raise. It is a footnote's number if it is one and directly follows a word.
+    MayBeMark,
     Hidden,
 }
 
 impl Role {
-    /// HTML's elements, and those of the Caselaw Access Project's and CourtListener's XML. The name is in lower case.
+    /// HTML's elements, and those of the Caselaw Access Project's, CourtListener's and Word's XML. The name is in lower case.
     pub fn of(name: &str) -> Option<Self> {
         Some(match name {
             "a" | "abbr" | "acronym" | "b" | "bdi" | "big" | "cite" | "code" | "dfn" | "em" | "font"
@@ -43,7 +47,10 @@ impl Role {
                 Self::Inline
             }
             "bold" | "emphasis" | "extracted-citation" | "italic" | "underline" => Self::Inline,
-            "col" | "img" | "input" | "link" | "meta" | "td" | "th" => Self::Words,
+            "col" | "img" | "input" | "link" | "meta" => Self::Words,
+            "sentence" | "td" | "th" => Self::Cell,
+            "w:r" | "w:t" => Self::Inline,
+            "w:p" => Self::Paragraph,
             "br" => Self::LineBreak,
             "article" | "aside" | "blockquote" | "body" | "caption" | "center" | "dd" | "div" | "dl"
             | "dt" | "figcaption" | "footer" | "h1" | "h2" | "h3" | "h4" | "h5" | "h6" | "header" | "hr"

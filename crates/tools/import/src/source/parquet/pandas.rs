@@ -67,7 +67,7 @@ impl Frame {
                 return Err(of_foreign_type(name, kind));
             } else if let Some(zone) = column["metadata"]["timezone"].as_str() {
                 // Python writes a fixed offset as UTC-05:00.
-                let zone = zone.strip_prefix("UTC").unwrap_or(zone);
+                let zone = zone.strip_prefix("UTC").filter(|offset| !offset.is_empty()).unwrap_or(zone);
                 times.members.insert(name.into(), Times::in_zone(Some(zone))?);
             }
         }

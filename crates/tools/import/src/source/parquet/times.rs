@@ -5,9 +5,9 @@
 
 use std::collections::HashMap;
 
-use jiff::{SignedDuration, Timestamp, civil, fmt::temporal::DateTimeParser, tz::TimeZone};
+use jiff::{SignedDuration, Timestamp, civil, tz::TimeZone};
 
-use crate::error::excerpt;
+use crate::{error::excerpt, options::time_zone};
 
 /// What a file's writer recorded about the times in a column, or in its members. A list or a map has those of its values.
 #[derive(Default)]
@@ -21,7 +21,7 @@ pub struct Times {
 impl Times {
     pub fn in_zone(name: Option<&str>) -> Result<Self, String> {
         let zone = |name| {
-            DateTimeParser::new().parse_time_zone(name).map_err(|_| {
+            time_zone(name).map_err(|_| {
                 let name = excerpt(name);
                 format!("a column has the time zone {name}, which this machine does not know; install tzdata, or see --ignore")
             })
@@ -35,11 +35,12 @@ impl Times {
         self.members.get(name).unwrap_or(self)
     }
 
-    /// The time that long after 1970 began in UTC.
-    pub fn write(&self, since_epoch: SignedDuration) -> Option<String> {
+    /// The time that long after 1970 began, in its own zone or else in `given`. With neither it is a local time.
+    pub fn write(&self, since_epoch: SignedDuration, given: Option<&TimeZone>) -> Option<String> {
+        let zone = self.zone.as_ref().or(given);
         // A `Timestamp` ends just before 9999-12-31, which often stands for "never".
         let instant = Timestamp::from_duration(since_epoch).unwrap_or(Timestamp::MAX);
-        let exact = self.zone.as_ref().map_or(0, |zone| zone.to_offset(instant).seconds());
+        let exact = zone.map_or(0, |zone| zone.to_offset(instant).seconds());
         // Before standard time, offsets have seconds, which some writers round. Rounding up keeps their midnights on their day.
         let minutes = (exact + 59).div_euclid(60);
         let since_local_epoch = since_epoch.checked_add(SignedDuration::from_mins(minutes.into()))?;
@@ -47,7 +48,8 @@ impl Times {
         let sign = if minutes < 0 { '-' } else { '+' };
         Some(match minutes == 0 {
             // Data frames keep dates as midnights.
-            true => format!("{time}Z").trim_end_matches("T00:00:00Z").into(),
+            true if time.time() == civil::Time::midnight() => time.date().to_string(),
+            true => format!("{time}{}", if zone.is_some() { "Z" } else { "" }),
             false => format!("{time}{sign}{:02}:{:02}", minutes.abs() / 60, minutes.abs() % 60),
         })
     }
@@ -64,7 +66,7 @@ mod tests {
         let new_york = TimeZone::fixed(Offset::from_seconds(-(4 * 3600 + 56 * 60 + 2)).unwrap());
         let times = Times { zone: Some(new_york), ..Times::default() };
         let written =
-            |instant: &str| times.write(instant.parse::<Timestamp>().unwrap().as_duration()).unwrap();
+            |instant: &str| times.write(instant.parse::<Timestamp>().unwrap().as_duration(), None).unwrap();
         assert_eq!(written("1857-03-06T04:56:00Z"), "1857-03-06T00:00:00-04:56");
         assert_eq!(written("1857-03-06T04:56:02Z"), "1857-03-06T00:00:02-04:56");
     }

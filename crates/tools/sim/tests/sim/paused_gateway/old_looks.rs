@@ -171,7 +171,7 @@ fn seal_beside_a_busy_writer(put: fn(u64) -> Op, sealing: impl AsyncFnOnce(&Clie
         lag(&cluster, Index::Keyword, seconds(3));
         let writing = async {
             for round in 0..150 {
-                write(&client, Index::Keyword, put(round)).await.unwrap();
+                client.write(Index::Keyword, stamped(&client, vec![put(round)].into()).await).await.unwrap();
                 sleep(Duration::from_millis(200)).await;
             }
         };
@@ -291,14 +291,14 @@ fn in_races_of_two_writers_and_a_sweep_a_correction_that_was_held_stays_and_all_
 }
 
 #[test]
-fn of_two_puts_with_one_stamp_in_one_commit_the_loser_is_told() {
+fn of_two_puts_with_one_stamp_that_come_together_the_loser_is_told() {
     block_on(async {
         let (_cluster, client) = loaded(small()).await;
         let one = stamped(&client, searchable(filed(0, 2, "one"))).await;
         let other = WriteRequest { stamp: one.stamp, ..searchable(filed(0, 2, "other")) };
         let both = tokio::try_join!(client.write(Index::Keyword, one), client.write(Index::Keyword, other));
         let (one, other) = both.unwrap();
-        assert_eq!(one.commit, other.commit);
+        assert_ne!(one.commit, other.commit);
         assert_eq!([one, other].map(|it| it.superseded.unwrap()).concat(), [filings::id(0)]);
     });
 }

@@ -1,5 +1,4 @@
-//! Whether analysts may read an index. It is shut while seals may be missing, and while writers may be delivering
-//! revisions that were sealed in another cluster.
+//! Whether analysts may read an index. It is shut while seals may be missing.
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Closure, CommitStamp, Commits, Timestamp};
@@ -8,7 +7,7 @@ use tidemark_core::{Closure, CommitStamp, Commits, Timestamp};
 pub struct Door {
     /// The commit time at which seals may last have been lost, until an admin says that they are back.
     pub closed_at: Option<Timestamp>,
-    /// The time that the writers' watermarks have yet to pass. Only the keyword index has one, since seals test its fields.
+    /// Since when 0.4.0 has waited for the keyword writers. What it stored meanwhile has no doubts, so only an admin ends this.
     pub catching_up_to: Option<Timestamp>,
     /// Only this index's commit is used.
     pub restored_at: Commits,
@@ -30,7 +29,7 @@ impl Door {
         }
     }
 
-    /// `source_time` is how far the slowest writer has come, by the cluster's clock.
+    /// Only for the ticks of 0.4.0. `source_time` is how far the slowest writer has come, by the cluster's clock.
     pub fn note_source_time(&mut self, source_time: Timestamp, now: &CommitStamp) {
         if self.catching_up_to.is_some_and(|wanted| wanted <= source_time) {
             self.note_caught_up(now);
@@ -44,6 +43,6 @@ impl Door {
     }
 
     pub fn closure(&self) -> Option<Closure> {
-        self.closed_at.map(Closure::SealsMayBeLost).or(self.catching_up_to.map(Closure::CatchingUp))
+        self.closed_at.or(self.catching_up_to).map(Closure::SealsMayBeLost)
     }
 }

@@ -108,7 +108,7 @@ impl Loss {
         self.rules_doubted_at.take_if(|doubted_at| *doubted_at <= through);
     }
 
-    /// If it `may_accept`, and the index had no writer at the recovery, this also accepts the loss.
+    /// If it `may_accept`, as before 0.5.0, and the index had no writer at the recovery, this also accepts the loss.
     pub fn open(&mut self, through: Timestamp, may_accept: bool) {
         self.confirm_rules(through);
         if self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through).is_some() && may_accept {

@@ -15,6 +15,10 @@ pub struct Restored {
 }
 
 impl Restored {
+    pub fn awaits(&self, writer: &str) -> bool {
+        matches!(&self.awaited, Some(Awaited::Writers(names)) if names.contains(writer))
+    }
+
     /// A writer that has sent a watermark answers for itself from here on.
     pub fn note_watermark(&mut self, writer: &str) {
         let Some(Awaited::Writers(names)) = &mut self.awaited else { return };

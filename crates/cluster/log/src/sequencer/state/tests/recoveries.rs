@@ -3,7 +3,7 @@
 use super::*;
 
 impl Log {
-    fn run_now(&mut self, action: Action) -> Outcome {
+    pub(super) fn run_now(&mut self, action: Action) -> Outcome {
         let order = self.order(action);
         let tick = self.next_tick(20, &[order]);
         let leads = vec![("fast".into(), 60_000)];
@@ -20,7 +20,7 @@ impl Log {
     }
 
     /// Returns the time from which writers are told to deliver again.
-    fn force_recovery(&mut self) -> Timestamp {
+    pub(super) fn force_recovery(&mut self) -> Timestamp {
         self.state.tick(Tick::interruption(INDEX, BTreeSet::new()));
         let (commit, lost_batches) = (Commit(self.state.newest().commit.0 + 5), BTreeSet::new());
         let writes_through = self.state.writes_whole_through(&lost_batches);
@@ -63,14 +63,34 @@ fn after_a_recovery_only_an_admin_can_vouch_for_any_source_time() {
     }
 }
 
-/// A known issue. Seal rules go by the source time too, so it must not stay old in a cluster that has no watermarks.
 #[test]
-#[should_panic(expected = "the opening hid the loss")]
 fn an_opening_does_not_vouch_for_a_first_writer_that_only_the_lost_commits_knew() {
     let mut log = Log::after_100_seconds();
     log.force_recovery();
     let opened = log.run_now(Action::Open(Timestamp(200_000))).unwrap();
     assert!(opened.source_time.is_some(), "the opening hid the loss");
+    assert_eq!(log.run_now(Action::RemoveWriter(StandIn::Loss.to_string())).unwrap().source_time, None);
+}
+
+#[test]
+fn a_first_watermark_does_not_vouch_for_the_other_writers_of_a_backup_that_knew_none() {
+    let mut log = Log::after_100_seconds();
+    let awaited = Awaited::Writers(BTreeSet::new());
+    log.run_now(Action::MarkRestored { through: Timestamp(7), awaited }).unwrap();
+    assert_eq!(log.run_now(watermark("first", 900)).unwrap().source_time, Some(Timestamp(7)));
+    let accepted = log.run_now(Action::RemoveWriter(StandIn::Backup.to_string())).unwrap();
+    assert_eq!(accepted.source_time, Some(Timestamp(900)));
+}
+
+#[test]
+fn a_recovery_takes_no_writers_place() {
+    let mut log = Log::default();
+    let writers = Vec::from_iter((1..MAX_WRITERS).map(|n| log.order(watermark(&n.to_string(), 1))));
+    assert!(log.tick(20, &writers).iter().all(Result::is_ok));
+    log.force_recovery();
+    log.run_now(watermark("last", 1)).unwrap();
+    log.run_now(write(1)).unwrap();
+    assert!(matches!(log.run_now(watermark("extra", 1)), Err(Rejection::TooManyWriters { .. })));
 }
 
 #[test]

@@ -1,0 +1,88 @@
+//! Doubts: how a filing is withheld while nobody knows whether it is sealed.
+//!
+//! A doubt hides its filing as a delete would, but destroys nothing: puts under it are stored as usual. An admin ends it
+//! with a settlement. Both are [facts](crate::FilingFact), so they only accumulate, and may arrive in any order.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, DocKey, Revision, Veil};
+
+/// Hides a filing's revisions up to `through`, in all three indexes, until it is settled. Part of the stored format.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Doubt {
+    pub key: DocKey,
+    /// Names it among its filing's doubts. Saving one whose nonce is known, or settled, changes nothing.
+    pub nonce: u64,
+    /// The filing's id, for the admin's list.
+    pub id: Option<String>,
+    pub through: Revision,
+    pub cause: Cause,
+    /// What is saved if the admin says that the filing is sealed.
+    pub if_sealed: Sealing,
+}
+
+/// Part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Cause {
+    /// It matches a rule, but may be history from before the rule.
+    Rule(OrderRef),
+    /// It matches a seal that has ended, and may be history that the seal covered.
+    EndedSeal(OrderRef),
+    /// One of its values may be another way to write that of a rule.
+    Value(OrderRef),
+    /// It passes a veil, but may be a draft that was sent again.
+    EarlierText,
+    /// Another cluster veiled its revision, and did not show this text.
+    ImportedVeil,
+    /// An audit log names its delete, but not whether that was saved.
+    UnknownOutcome,
+}
+
+/// The id of a seal by filter, for the layers that know no more of those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OrderRef {
+    pub rule: u64,
+    pub nonce: u64,
+}
+
+/// Part of the stored format.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Sealing {
+    Delete(Revision),
+    Veil(Veil),
+}
+
+/// Ends the filing's doubt with this nonce. It is kept even if there is none. Part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Settled {
+    pub key: DocKey,
+    pub nonce: u64,
+    /// The text and fields that were found to be public, if any were.
+    pub public: Option<Digest>,
+}
+
+impl Doubt {
+    /// Its nonce comes from all but the id, and from the digest of the row that raised it, so raising it again changes
+    /// nothing, even after its settlement. A put that must be withheld whatever was settled before needs a random nonce.
+    pub fn new(
+        key: DocKey,
+        id: Option<String>,
+        through: Revision,
+        cause: Cause,
+        if_sealed: Sealing,
+        row: Digest,
+    ) -> Self {
+        let encoded = postcard::to_stdvec(&(key, through, cause, &if_sealed, row)).expect("it is plain data");
+        let hash = *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes");
+        Self { key, nonce: u64::from_le_bytes(hash), id, through, cause, if_sealed }
+    }
+}
+
+impl Cause {
+    pub fn order(self) -> Option<OrderRef> {
+        match self {
+            Self::Rule(order) | Self::EndedSeal(order) | Self::Value(order) => Some(order),
+            Self::EarlierText | Self::ImportedVeil | Self::UnknownOutcome => None,
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! Listing and settling [doubts](tidemark_core::Doubt).
+//!
+//! An admin's word holds only for the filing as it was listed. The gateway compares that with the filing as it is now, and
+//! the leader turns the settlement away if a put has come since. So a late copy of a call settles nothing new.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidemark_api::{
+    ApiError, DoubtPage, DoubtQuery, DoubtedFiling, Finding, ListedDoubt, Seal, SettleRequest, SettleResponse,
+};
+use tidemark_core::{
+    Commit, Commits, Digest, DocKey, Index, MarkKind, PutStamp, PutVersion, Revision, Sealing, Settled, Veil,
+    record::Delete,
+};
+use tidemark_log::Submission;
+use tidemark_seals::{ExportedFact, Fact};
+use tidemark_wire::{
+    log::Look,
+    shard::{InDoubt, ListDoubts, Standing},
+};
+use tokio::time::Instant;
+
+use crate::{
+    audit::{Audit, DeleteList},
+    gateway::Gateway,
+    ingest::{SUBMIT_TIMEOUT, Unsaved},
+    ranking::Cursors,
+    services::Services,
+    view::{READ_TIMEOUT, Wanted, session_after},
+};
+
+/// Each partition reads and hashes this many texts for a page.
+const PAGE: usize = 500;
+
+/// A filing as an admin has seen it listed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Seen {
+    key: DocKey,
+    /// That of its newest doubt. A settlement ends all the earlier ones too.
+    nonce: u64,
+    through: Revision,
+    text: Option<(Revision, Digest)>,
+}
+
+impl Seen {
+    fn of(InDoubt { key, doubts, text, .. }: &InDoubt) -> Self {
+        Self {
+            key: *key,
+            nonce: doubts.last().map_or(0, |doubt| doubt.nonce),
+            through: doubts.iter().map(|doubt| doubt.through).max().unwrap_or_default(),
+            text: text.map(|(version, digest)| (version.revision, digest)),
+        }
+    }
+
+    /// Whether an earlier call has had the same effect.
+    fn is_settled(&self, finding: Finding, now: &Standing) -> bool {
+        let is_public = finding == Finding::Public;
+        now.settled.iter().any(|it| it.nonce == self.nonce && it.public.is_some() == is_public)
+            || !is_public && now.sealed >= self.through
+    }
+}
+
+fn written(key: DocKey) -> String {
+    Seal::new(Index::Keyword, Delete { key, revision: Revision(0) }).key
+}
+
+fn described(filing: &InDoubt, looks: &Cursors) -> DoubtedFiling {
+    let mut reach = BTreeMap::new();
+    for doubt in &filing.doubts {
+        let through = reach.entry(doubt.cause).or_insert(doubt.through);
+        *through = doubt.through.max(*through);
+    }
+    DoubtedFiling {
+        id: filing.id.clone(),
+        key: written(filing.key),
+        revision: filing.text.map(|(version, _)| version.revision),
+        doubts: reach.into_iter().map(|(cause, through)| ListedDoubt::new(cause, through)).collect(),
+        look: looks.write(&Seen::of(filing)),
+    }
+}
+
+/// A doubt's veil, raised so that it covers the text which the admin has called sealed. That may have been put since the doubt.
+fn over_text(veil: &Veil, through: Revision, filing: &InDoubt) -> Veil {
+    let Some((held, _)) =
+        filing.text.filter(|(held, _)| held.revision <= through && *held >= veil.covers_below())
+    else {
+        return veil.clone();
+    };
+    let version = PutVersion { stamp: PutStamp(held.stamp.0.saturating_add(1)), ..held }.max(veil.version);
+    Veil { version, spares_earlier: false, drafts: None, ..veil.clone() }
+}
+
+impl Gateway {
+    pub async fn doubts(&self, DoubtQuery { id, cursor }: DoubtQuery) -> Result<DoubtPage, ApiError> {
+        let services = self.services()?;
+        let cursors = Cursors::new(services.cluster, &("doubts", &id));
+        let after = cursor.map(|cursor| cursors.read::<DocKey>(&cursor)).transpose()?;
+        let keys = id.map(|id| vec![DocKey::of(&id)]);
+        let (_, mut found) = services.in_doubt(keys, after).await?;
+        let cursor = (found.len() > PAGE).then(|| cursors.write(&found[PAGE - 1].key));
+        found.truncate(PAGE);
+        let looks = services.looks();
+        Ok(DoubtPage { filings: found.iter().map(|filing| described(filing, &looks)).collect(), cursor })
+    }
+
+    pub async fn settle(
+        &self,
+        SettleRequest { finding, looks }: SettleRequest,
+    ) -> Result<SettleResponse, ApiError> {
+        let services = self.services()?;
+        if looks.len() > SettleRequest::MAX_LOOKS {
+            return Err(ApiError::invalid(format!(
+                "`looks` may have {} entries; send the rest in another call",
+                SettleRequest::MAX_LOOKS
+            )));
+        }
+        let read = |(place, look): (usize, &String)| {
+            services.looks().read::<Seen>(look).map_err(|_| {
+                ApiError::invalid(format!("`looks[{place}]` is no `look` from this cluster's /v1/doubts"))
+            })
+        };
+        let seen = looks.iter().enumerate().map(read).collect::<Result<BTreeSet<_>, _>>()?;
+        let settle = async {
+            let deadline = Instant::now() + SUBMIT_TIMEOUT;
+            loop {
+                match services.settle(&seen, finding).await {
+                    Err(Unsaved::Overtaken { .. }) if Instant::now() < deadline => {}
+                    outcome => return Ok(outcome?),
+                }
+            }
+        };
+        let action = if finding == Finding::Public { "settle as public" } else { "settle as sealed" };
+        let keys = Vec::from_iter(seen.iter().map(|it| written(it.key)));
+        let outcome = |settled: &SettleResponse| match &settled.changed[..] {
+            [] => "done".into(),
+            changed => format!("done, but for {}", changed.join(" ")),
+        };
+        Audit::begin(action, keys.join(" ")).around(settle, outcome).await
+    }
+}
+
+impl Services {
+    fn looks(&self) -> Cursors {
+        Cursors::new(self.cluster, &"look at a doubt")
+    }
+
+    /// More than a page, if there are that many, and the keyword commit that was read. It covers all that has been acknowledged.
+    async fn in_doubt(
+        &self,
+        keys: Option<Vec<DocKey>>,
+        after: Option<DocKey>,
+    ) -> Result<(Commit, Vec<InDoubt>), ApiError> {
+        let (mut wanted, keys) = (Wanted::within(READ_TIMEOUT), &keys);
+        wanted.session.keyword = self.views.acknowledged().await?.keyword;
+        let pages = self.views.pinned(&wanted, |pin| async move {
+            let view = pin.view().await?;
+            let call = ListDoubts { view, keys: keys.clone(), after, limit: PAGE as u32 + 1 };
+            Ok((view.at.keyword, pin.ask_all(&call).await?))
+        });
+        let (at, pages) = pages.await?;
+        let mut found = Vec::from_iter(pages.into_iter().flatten());
+        found.sort_unstable_by_key(|filing| filing.key);
+        Ok((at, found))
+    }
+
+    async fn settle(&self, seen: &BTreeSet<Seen>, finding: Finding) -> Result<SettleResponse, Unsaved> {
+        let (mut at, mut found) = self.in_doubt(Some(seen.iter().map(|it| it.key).collect()), None).await?;
+        let mut others = seen.clone();
+        found.retain(|filing| others.remove(&Seen::of(filing)));
+        let standings = self.standings_from(at, &Vec::from_iter(others.iter().map(|it| it.key))).await?;
+        let changed = others.iter().zip(standings).filter(|(seen, now)| !seen.is_settled(finding, now));
+        let changed = changed.map(|(seen, _)| written(seen.key)).collect();
+        if !found.is_empty() {
+            let mut look = Look { at, ..Look::default() };
+            look.filings.extend(found.iter().map(|filing| (filing.key, filing.to_beat)));
+            let (mut submission, mut listed) =
+                (Submission { look: Some(look), ..Submission::default() }, DeleteList::default());
+            for filing in &found {
+                self.add_settlement(filing, finding, &mut submission, &mut listed);
+            }
+            at = self.ingest.save(Index::Keyword, submission, listed).await?.commit;
+            // So the next search mostly has it, even without the session.
+            self.views
+                .readable(Commits { keyword: at, ..Commits::default() }, Instant::now() + READ_TIMEOUT)
+                .await;
+        }
+        let commit = self.views.numbering().outer(Index::Keyword, at);
+        Ok(SettleResponse { changed, session: session_after(Commits::default(), Index::Keyword, commit) })
+    }
+
+    fn add_settlement(
+        &self,
+        filing: &InDoubt,
+        finding: Finding,
+        to: &mut Submission,
+        listed: &mut DeleteList,
+    ) {
+        let (key, mut deleted, mut veils) = (filing.key, None, BTreeSet::new());
+        for doubt in &filing.doubts {
+            // The digest that no text has stands for none.
+            let text = filing.text.filter(|(held, _)| held.revision <= doubt.through).unwrap_or_default();
+            let settled =
+                Settled { key, nonce: doubt.nonce, public: (finding == Finding::Public).then_some(text.1) };
+            to.facts.push(settled.into());
+            match (finding, &doubt.if_sealed) {
+                (Finding::Public, _) => {
+                    listed.push_fact(&ExportedFact::new(Fact::FoundPublic(settled), Some(self.cluster)))
+                }
+                (Finding::Sealed, Sealing::Delete(revision)) => deleted = deleted.max(Some(*revision)),
+                (Finding::Sealed, Sealing::Veil(veil)) => {
+                    _ = veils.insert(over_text(veil, doubt.through, filing))
+                }
+            }
+        }
+        if let Some(revision) = deleted {
+            match &filing.id {
+                Some(id) => listed.push_judged(id, revision),
+                None => listed.push_key(&written(key), revision),
+            }
+            to.deletes.push(Delete { key, revision });
+        }
+        for veil in veils {
+            listed.push_veil(filing.id.as_deref(), &self.exported(&veil));
+            to.facts.push(self.views.mark_now(key, MarkKind::Veiled));
+            to.veils.push(veil);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! Requests about the vectors of a partition's veiled filings.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Commits, VectorMark, View};
+
+/// Asks for the marks that follow from the puts through `view`, and that the keyword index has yet to save.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDueMarks {
+    pub view: View,
+    /// A reply that has this many marks, or one more, may have left some out.
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DueMarks {
+    pub marks: Vec<VectorMark>,
+    /// The reply counts on the veils and marks through this keyword commit, which may be past the view's seals.
+    pub noted: Commit,
+}
+
+/// Asks for the ids of veiled filings that have no public text, and still have vectors.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSpared {
+    pub view: View,
+    /// Later veils and vectors don't count.
+    pub through: Commits,
+    pub limit: u32,
+}

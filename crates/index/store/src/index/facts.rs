@@ -1,0 +1,90 @@
+//! Noting the keyword index's facts about single filings. Those of a commit are noted after its veils.
+
+use tidemark_core::{Commit, DocKey, FilingFact, Index, MarkKind, VectorMark, record::Record};
+
+use super::IndexStore;
+use crate::{
+    formats::IndexFormat,
+    gaps::{Change, OpenGaps},
+    table::Document,
+};
+
+impl<F: IndexFormat> IndexStore<F> {
+    pub(super) fn own_facts<'a>(&self, record: &'a Record) -> impl Iterator<Item = (Commit, &'a FilingFact)> {
+        let is_own =
+            |fact: &&FilingFact| F::INDEX == Index::Keyword && self.config.shape.slots.contains(fact.key());
+        record.facts.iter().filter(is_own).map(|fact| (record.stamp.commit, fact))
+    }
+
+    /// Enters facts in the table, in commit order.
+    pub(super) fn note_facts<'a>(&self, facts: impl Iterator<Item = (Commit, &'a FilingFact)>) {
+        for (commit, fact) in facts {
+            match fact {
+                FilingFact::VectorMark(mark) => self.note_mark(commit, mark),
+                FilingFact::Doubt(doubt) => {
+                    self.note_doubt(commit, doubt.key, |it| it.add_doubt(commit, doubt))
+                }
+                FilingFact::Settled(settled) => {
+                    self.documents.note_text_under_veil(commit);
+                    self.note_doubt(commit, settled.key, |it| it.add_settled(commit, settled));
+                }
+            }
+        }
+    }
+
+    /// `add` enters a doubt or a settlement, and says whether it was new.
+    fn note_doubt(&self, commit: Commit, key: DocKey, add: impl Fn(&mut Document) -> bool) {
+        let oldest = self.snapshot().retention.oldest();
+        if self
+            .documents
+            .look_up(key, |document, entry| entry.is_none() && document.is_deleted_for_ever(oldest))
+        {
+            return;
+        }
+        let note = |_: &DocKey, ordinal| {
+            let mut document = self.documents.table.lock(ordinal);
+            let (before, had_veils) = (OpenGaps::of(&document), document.has_veils());
+            // From now on, its gaps follow the rules for veils.
+            if add(&mut document) && !had_veils {
+                let change = Change::Seal(Index::Keyword, commit);
+                self.documents.gaps.after_veiled_change(ordinal, &document, &before, change);
+            }
+        };
+        self.documents.with_entries(&[key], |&key| key, note);
+    }
+
+    fn note_mark(&self, commit: Commit, mark: &VectorMark) {
+        if !self.documents.look_up(mark.key, |document, _| document.has_veils()) {
+            return;
+        }
+        self.documents.table.unusual.note_veiling(commit);
+        self.documents.with_entries(
+            &[mark],
+            |mark| mark.key,
+            |mark, ordinal| {
+                let mut document = self.documents.table.lock(ordinal);
+                let before = OpenGaps::of(&document);
+                if document.add_mark(commit, mark) && mark.kind == MarkKind::Replaced {
+                    let change = Change::Seal(Index::Keyword, commit);
+                    self.documents.gaps.after_veiled_change(ordinal, &document, &before, change);
+                }
+            },
+        );
+    }
+
+    /// Those of a sealed record's facts that were new, and so belong in its segment.
+    pub(super) fn new_facts(&self, record: &Record) -> impl Iterator<Item = (Commit, FilingFact)> {
+        let is_new = |&(commit, fact): &(Commit, &FilingFact)| match fact {
+            FilingFact::VectorMark(mark) => {
+                self.documents.look_up(mark.key, |it, _| it.has_mark(commit, mark))
+            }
+            FilingFact::Doubt(doubt) => {
+                self.documents.look_up(doubt.key, |it, _| it.has_doubt(commit, doubt))
+            }
+            FilingFact::Settled(settled) => {
+                self.documents.look_up(settled.key, |it, _| it.has_settled(commit, settled))
+            }
+        };
+        self.own_facts(record).filter(is_new).map(|(commit, fact)| (commit, fact.clone()))
+    }
+}

@@ -1,0 +1,72 @@
+//! The digests of each keyword row's *drafts*: the other contents that its revision had before it.
+//!
+//! A veil lists them, so that a draft which is sent again is not taken for a correction. Each row carries them on, because
+//! the drafts' own rows expire.
+
+use std::io;
+
+use tidemark_core::Digest;
+use tidemark_segment::{Paged, SectionWriter, Sections, undecodable};
+
+use super::columns;
+
+/// One of the [`columns`]. For each row it has twice the place at which its digests end, and one more if they are unknown.
+const ENDS: &str = "s.dends";
+const DIGESTS: &str = "s.drafts";
+
+/// Bounds a row's size, and a veil's, for a writer that never raises its revisions.
+const MAX_DRAFTS: usize = 16;
+
+/// Unknown for a vector, for a row of 0.4.0 or earlier, and past [`MAX_DRAFTS`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Drafts(pub Option<Vec<Digest>>);
+
+impl Drafts {
+    pub const NONE: Self = Self(Some(Vec::new()));
+
+    /// Adds a keyword put's content.
+    pub fn add(&mut self, content: &[u8]) {
+        let Some(known) = &mut self.0 else { return };
+        match tidemark_keyword::digest_of(content) {
+            Ok(digest) if known.contains(&digest) => {}
+            Ok(digest) if known.len() < MAX_DRAFTS => known.push(digest),
+            _ => self.0 = None,
+        }
+    }
+}
+
+/// A segment lacks them if no row's drafts are known.
+pub struct DraftSections(Option<(Paged, Paged)>);
+
+impl DraftSections {
+    pub fn write(rows: impl Iterator<Item = Drafts>, out: &mut SectionWriter<'_>) -> io::Result<()> {
+        let (mut ends, mut digests) = (Vec::new(), Vec::new());
+        for Drafts(known) in rows {
+            digests.extend(known.iter().flatten().map(|digest| digest.0));
+            ends.push(2 * digests.len() as u64 + u64::from(known.is_none()));
+        }
+        if ends.iter().all(|end| end % 2 == 1) {
+            return Ok(());
+        }
+        let mut packed = Vec::new();
+        columns::pack(&ends, &mut packed);
+        out.section(ENDS, &packed)?;
+        out.section(DIGESTS, digests.as_flattened())
+    }
+
+    pub fn open(sections: &Sections) -> Self {
+        Self(sections.paged(ENDS).ok().zip(sections.paged(DIGESTS).ok()))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |(ends, digests)| ends.len() + digests.len())
+    }
+
+    pub fn get(&self, row: u32) -> Drafts {
+        let Some((ends, digests)) = &self.0 else { return Drafts(None) };
+        let end_of = |row: u32| columns::value_at(ends, row as usize).unwrap_or_else(|| undecodable(ENDS));
+        let (start, end) = (row.checked_sub(1).map_or(0, end_of), end_of(row));
+        let known = (start / 2..end / 2).map(|place| Digest(*digests.entry(place as usize)));
+        Drafts((end % 2 == 0).then(|| known.collect()))
+    }
+}

@@ -1,0 +1,133 @@
+//! One document's [doubts](tidemark_core::Doubt) and settlements.
+//!
+//! A doubt binds from a view's seals, and its settlement from the view's keyword commit. So at fixed commits, later seals
+//! still only take versions away, and a hold from before a settlement goes without the document.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Doubt, Index, Revision, Settled, View, limits::MAX_REVISION};
+
+use super::Document;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct NotedDoubt {
+    /// The keyword commit whose record has it.
+    commit: Commit,
+    doubt: Doubt,
+    /// That of its first settlement, or never.
+    settled_at: Commit,
+}
+
+/// Both lists are in commit order.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Doubts {
+    raised: Vec<NotedDoubt>,
+    settled: Vec<(Commit, Settled)>,
+}
+
+impl Document {
+    fn doubts(&self) -> Option<&Doubts> {
+        self.veils.as_ref()?.doubts.as_deref()
+    }
+
+    fn doubts_mut(&mut self) -> &mut Doubts {
+        self.veils.get_or_insert_default().doubts.get_or_insert_default()
+    }
+
+    fn raised(&self) -> &[NotedDoubt] {
+        self.doubts().map_or(&[], |it| &it.raised)
+    }
+
+    fn all_settled(&self) -> &[(Commit, Settled)] {
+        self.doubts().map_or(&[], |it| &it.settled)
+    }
+
+    /// How many doubts and settlements it has.
+    pub(super) fn doubt_facts(&self) -> usize {
+        self.raised().len() + self.all_settled().len()
+    }
+
+    pub fn is_deleted_for_ever(&self, commit: Commit) -> bool {
+        self.deleted(Index::Keyword, commit).0 >= MAX_REVISION
+    }
+
+    /// Whether some view from the keyword commit `oldest` on may depend on its doubts or settlements.
+    pub fn needs_doubts(&self, oldest: Commit) -> bool {
+        self.doubts().is_some() && !self.is_deleted_for_ever(oldest)
+    }
+
+    /// Adds a doubt of the newest commit that has been sealed. Returns false if it would hide nothing new.
+    pub fn add_doubt(&mut self, commit: Commit, doubt: &Doubt) -> bool {
+        let is_new = doubt.through > self.deleted(Index::Keyword, commit)
+            && self.raised().iter().all(|it| it.doubt.nonce != doubt.nonce)
+            && self.all_settled().iter().all(|(_, it)| it.nonce != doubt.nonce);
+        if is_new {
+            let raised = &mut self.doubts_mut().raised;
+            raised.reserve_exact(usize::from(raised.is_empty()));
+            raised.push(NotedDoubt { commit, doubt: doubt.clone(), settled_at: Commit::NEVER });
+        }
+        is_new
+    }
+
+    /// The same for a settlement.
+    pub fn add_settled(&mut self, commit: Commit, settled: &Settled) -> bool {
+        if self.is_deleted_for_ever(commit) || self.all_settled().iter().any(|(_, it)| it == settled) {
+            return false;
+        }
+        let doubts = self.doubts_mut();
+        doubts.settled.reserve_exact(usize::from(doubts.settled.is_empty()));
+        doubts.settled.push((commit, *settled));
+        if let Some(noted) = doubts.raised.iter_mut().find(|it| it.doubt.nonce == settled.nonce) {
+            noted.settled_at = noted.settled_at.min(commit);
+        }
+        true
+    }
+
+    pub fn has_doubt(&self, commit: Commit, doubt: &Doubt) -> bool {
+        self.raised().iter().rev().any(|it| it.commit == commit && it.doubt == *doubt)
+    }
+
+    pub fn has_settled(&self, commit: Commit, settled: &Settled) -> bool {
+        self.all_settled().iter().rev().any(|it| *it == (commit, *settled))
+    }
+
+    /// The doubts that bind a view and reach above a revision, oldest first, each with its commit.
+    pub fn doubts_above(
+        &self,
+        view: &View,
+        revision: Revision,
+    ) -> impl Iterator<Item = (Commit, &Doubt)> + use<'_> {
+        let (at, seals) = (view.at.keyword, view.seals.keyword);
+        let binding = self
+            .raised()
+            .iter()
+            .filter(move |it| it.commit <= seals && (at < it.settled_at || it.settled_at == Commit::NEVER));
+        binding.filter(move |it| it.doubt.through > revision).map(|it| (it.commit, &it.doubt))
+    }
+
+    /// The highest revision that a doubt hides in a view, or 0.
+    #[inline]
+    pub fn doubted(&self, view: &View) -> Revision {
+        self.doubts_above(view, Revision(0)).map(|(_, doubt)| doubt.through).max().unwrap_or_default()
+    }
+
+    /// The same for all views together.
+    pub(super) fn ever_doubted(&self) -> Revision {
+        self.raised().iter().map(|it| it.doubt.through).max().unwrap_or_default()
+    }
+
+    /// Whether it awaits an admin's word, by all that has been noted.
+    pub(super) fn is_undecided(&self) -> bool {
+        self.raised().iter().any(|it| it.settled_at == Commit::NEVER && it.doubt.through > self.all_sealed())
+    }
+
+    /// Its settlements through a keyword commit, each with its own. A replica may forget them once it is deleted for ever.
+    pub fn settlements(&self, commit: Commit) -> &[(Commit, Settled)] {
+        let all = if self.is_deleted_for_ever(commit) { &[] } else { self.all_settled() };
+        &all[..all.partition_point(|it| it.0 <= commit)]
+    }
+
+    /// Whether a settlement after the keyword commit `since`, and through `at`, may have brought it back.
+    pub fn was_settled_between(&self, since: Commit, at: Commit) -> bool {
+        self.raised().iter().any(|it| since < it.settled_at && it.settled_at <= at)
+    }
+}

@@ -1,0 +1,108 @@
+//! A doubt hides a filing at once and in every view, and its settlement brings back all that was put meanwhile.
+
+use tidemark_core::{
+    Cause, Doubt, Index, PerIndex, PutStamp, Revision, Sealing, Settled, limits::MAX_REVISION,
+};
+use tidemark_requests::{FindSealed, SealedFound};
+
+use crate::{
+    history::{DENSE_DIMS, Filing, Op, compact, key, put, restart, veil},
+    queries::{Search, finds, keys},
+    scenarios::loaded,
+};
+
+const FILING: u32 = 777;
+
+fn doubt(document: u32, through: u64) -> Op {
+    let (key, through) = (key(document), Revision(through));
+    Op::Doubt(Doubt {
+        key,
+        nonce: 1,
+        id: None,
+        through,
+        cause: Cause::EarlierText,
+        if_sealed: Sealing::Delete(through),
+    })
+}
+
+fn settle(document: u32) -> Op {
+    Op::Settle(Settled { key: key(document), nonce: 1, public: None })
+}
+
+#[test]
+fn a_doubted_crowd_that_searches_have_learnt_to_skip_comes_back_with_its_settlement() {
+    let (mut history, _, store) = loaded(60);
+    let search = Search {
+        text: "writ".into(),
+        vector: vec![1.0; DENSE_DIMS],
+        candidates: 50,
+        depth: 50,
+        ..Search::default()
+    };
+    let best =
+        Filing { text: "writ writ writ writ".into(), vector: vec![9.0; DENSE_DIMS], ..Filing::from_seed(0) };
+    let crowd = 100..3000;
+    history.commit_to_all(crowd.clone().map(|document| Op::Put(document, 1, best.clone())));
+    history.commit(Index::Keyword, crowd.map(|document| doubt(document, 1)));
+    history.feed(&store);
+    for _ in 0..2 {
+        let found = search.run(&store, history.view());
+        assert!([found.keyword, found.dense].iter().all(|list| !keys(list).contains(&key(FILING))));
+    }
+    assert_eq!(store.progress().doubts, 2900);
+
+    history.commit(Index::Keyword, [settle(FILING), Op::Delete(100, 1)]);
+    history.feed(&store);
+    let found = search.run(&store, history.view());
+    assert_eq!([found.keyword, found.dense].map(|list| keys(&list)[0]), [key(FILING); 2]);
+    assert_eq!(store.progress().doubts, 2898);
+}
+
+#[test]
+fn no_erasure_takes_a_doubted_text_or_the_veiled_vectors_that_it_would_use() {
+    let (mut history, disk, store) = loaded(3);
+    let in_court = |court| Op::Put(FILING, 1, Filing { court, ..Filing::from_seed(1) });
+    history.commit_to_all([in_court(8)]);
+    history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1, PutStamp::ZERO, 8))]);
+    history.commit(Index::Keyword, [in_court(9), doubt(FILING, 1)]);
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    let store = restart(store, &disk);
+    let request = FindSealed { seals: history.newest(), holds: Vec::new(), limit: 100 };
+    assert_eq!(store.find_sealed(&request).unwrap(), SealedFound::default());
+    assert!(!finds(&store, history.view(), FILING));
+
+    history.commit(Index::Keyword, [settle(FILING)]);
+    history.feed(&store);
+    assert!(finds(&store, history.view(), FILING));
+}
+
+#[test]
+fn vectors_under_a_doubt_leave_no_index_stale() {
+    let (mut history, _, store) = loaded(3);
+    history.commit_to_all([put(FILING, 1)]);
+    history.commit(Index::Keyword, [doubt(FILING, 1), put(FILING, 2)]);
+    history.feed(&store);
+    assert!(!finds(&store, history.view(), FILING));
+    assert_eq!(Search::default().run(&store, history.view()).gaps, PerIndex::default());
+}
+
+#[test]
+fn a_settlement_outlasts_its_filings_rows_until_that_is_deleted_for_ever() {
+    let (mut history, disk, mut store) = loaded(3);
+    history.commit(Index::Keyword, [settle(FILING)]);
+    for (deleted, is_kept) in [(1, true), (MAX_REVISION, false)] {
+        history.commit_to_all([Op::Delete(FILING, deleted)]);
+        for _ in 0..3 {
+            history.expire();
+            history.feed(&store);
+            compact(&store);
+        }
+        for _ in 0..2 {
+            let request = tidemark_requests::GetStandings { view: history.view(), keys: vec![key(FILING)] };
+            assert_eq!(store.standings(&request).unwrap()[0].settled.len(), usize::from(is_kept));
+            store = restart(store, &disk);
+        }
+    }
+}

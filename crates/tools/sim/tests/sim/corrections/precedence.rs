@@ -1,0 +1,185 @@
+//! What a writer is told when its put meets another of the same revision, whether the leader or only the shards know of that.
+
+use std::sync::Arc;
+
+use tidemark_api::{ErrorCode, Fields, Op, Wait, WriteRequest};
+use tidemark_check::Gateway;
+use tidemark_core::{Commit, DocKey, Index, Revision};
+use tidemark_sim::{Client, Cluster, Shape};
+use tidemark_wire::map::Role;
+use tokio::time::{Instant, sleep};
+
+use super::{put, stamped, text_of};
+use crate::support::*;
+
+const INDEX: Index = Index::Keyword;
+
+fn one_shard() -> Shape {
+    Shape { voters: 1, partitions: 1, replicas: 1, lag_bound: seconds(600), ..Shape::default() }
+}
+
+/// The next leader remembers no put.
+async fn restart_log(cluster: &Arc<Cluster>) {
+    for log in cluster.with_role(Role::Log) {
+        cluster.kill(&log);
+        cluster.boot(&log);
+    }
+    cluster.until_healthy(seconds(60)).await.unwrap();
+}
+
+async fn outcome(client: &Client, index: Index, write: WriteRequest) -> &'static str {
+    match client.write(index, write).await {
+        Ok(saved) if !saved.unchecked.is_empty() => "unchecked",
+        Ok(saved) if saved.superseded.as_ref().is_some_and(|ids| !ids.is_empty()) => "superseded",
+        Ok(_) => "saved",
+        Err(failure) if failure.code() == Some(ErrorCode::NeedsStamp) => "refused",
+        Err(failure) => panic!("{failure}"),
+    }
+}
+
+async fn take_stamp(client: &Client, index: Index) -> Option<Commit> {
+    Some(client.write(index, WriteRequest::default()).await.unwrap().commit)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_changes_nothing_is_refused_or_reported_unless_it_is_a_copy() {
+    for (is_forgotten, wait) in [false, true].map(|it| [(it, None), (it, Some(Wait::Searchable))]).concat() {
+        let (cluster, client) = loaded(one_shard()).await;
+        let (lower, equal) = (take_stamp(&client, INDEX).await, take_stamp(&client, INDEX).await);
+        client.write(INDEX, WriteRequest { stamp: equal, ..put("a", "held") }).await.unwrap();
+        let higher = take_stamp(&client, INDEX).await;
+        if is_forgotten {
+            restart_log(&cluster).await;
+        }
+        for (stamp, text, expected) in [
+            (None, "held", "saved"),
+            (None, "other", "refused"),
+            (lower, "other", "superseded"),
+            (equal, "held", "saved"),
+            (equal, "other", "superseded"),
+        ] {
+            let write = WriteRequest { stamp, wait, ..put("a", text) };
+            assert_eq!(
+                outcome(&client, INDEX, write).await,
+                expected,
+                "{stamp:?} {text} {is_forgotten} {wait:?}"
+            );
+            assert_eq!(text_of(&client, "a").await.as_deref(), Some("held"));
+        }
+        // No copy has raised the held put's stamp.
+        assert_eq!(
+            outcome(&client, INDEX, WriteRequest { stamp: higher, ..put("a", "other") }).await,
+            "saved"
+        );
+        assert_eq!(text_of(&client, "a").await.as_deref(), Some("other"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_names_its_op_and_saves_nothing() {
+    let (_cluster, client) = loaded(one_shard()).await;
+    client.write(INDEX, put("a", "held")).await.unwrap();
+    let ops = [vec![Op::delete("gone", Revision(1))], put("new", "text").ops, put("a", "other").ops].concat();
+    let refusal = client.write(INDEX, ops.into()).await.unwrap_err().to_string();
+    assert!(refusal.contains(r#"ops[2] (id "a")"#) && refusal.contains("as `stamp`"), "{refusal}");
+    assert_eq!(text_of(&client, "new").await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_only_raises_revisions_is_never_refused() {
+    for is_forgotten in [false, true] {
+        let (cluster, client) = loaded(one_shard()).await;
+        let text = |revision, fields: &str| {
+            Op::put_text("a", Revision(revision), "text", Fields::from_json(fields.into()).ok())
+        };
+        let dims = cluster.shape.settings().dense_dims;
+        let vector = |pitch: f32, noise: f32| {
+            let value = |at| (f32::from(at) * pitch).cos() + noise * (f32::from(at) * 7.0).sin();
+            Op::put_vector("a", Revision(2), (0..dims).map(value).collect())
+        };
+        client.write(INDEX, vec![text(2, r#"{"court":"ca1","pages":2}"#)].into()).await.unwrap();
+        client.write(Index::Dense, vec![vector(1.0, 0.0)].into()).await.unwrap();
+        if is_forgotten {
+            restart_log(&cluster).await;
+        }
+        for (index, op, expected) in [
+            (INDEX, text(2, r#"{"pages": 2, "court": "ca1"}"#), "saved"),
+            (INDEX, text(1, "{}"), "saved"),
+            (INDEX, text(3, "{}"), "saved"),
+            (Index::Dense, vector(1.0, 0.0), "saved"),
+            (Index::Dense, vector(1.0, 0.003), "superseded"),
+            (Index::Dense, vector(2.0, 0.0), "refused"),
+        ] {
+            assert_eq!(outcome(&client, index, vec![op.clone()].into()).await, expected, "{op:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_go_on_while_a_partition_is_down_and_no_late_copy_undoes_a_correction() {
+    let (cluster, client) = loaded(Shape { partitions: 2, ..one_shard() }).await;
+    let in_each = |name: &str| {
+        let ids = || (0..).map(|number| format!("{name}-{number}"));
+        [0, 1].map(|partition| ids().find(|id| DocKey::of(id).partition(2) == partition).unwrap())
+    };
+    let both = |name, text| WriteRequest::from(in_each(name).map(|id| put(&id, text).ops).concat());
+    client.write(INDEX, stamped(&client, both("old", "corrected")).await).await.unwrap();
+    restart_log(&cluster).await;
+    let shard = cluster.with_role(Role::Shard).remove(0);
+    cluster.kill(&shard);
+
+    assert_eq!(outcome(&client, INDEX, both("first", "filed")).await, "unchecked");
+    let began = Instant::now();
+    let unchecked = client.write(INDEX, both("new", "filed")).await.unwrap().unchecked;
+    assert!(unchecked.len() == 1 && began.elapsed() < seconds(1), "{unchecked:?} {:?}", began.elapsed());
+    let down = &in_each("old")[usize::from(DocKey::of(&unchecked[0]).partition(2))];
+    assert_eq!(outcome(&client, INDEX, put(down, "draft")).await, "unchecked");
+    assert_eq!(outcome(&client, INDEX, put(&unchecked[0], "other")).await, "superseded");
+    assert_eq!(outcome(&client, INDEX, stamped(&client, both("first", "corrected")).await).await, "saved");
+
+    cluster.boot(&shard);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    for (name, text) in [("old", "corrected"), ("new", "filed"), ("first", "corrected")] {
+        for id in in_each(name) {
+            assert_eq!(text_of(&client, &id).await.as_deref(), Some(text), "{id}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_revisions_and_their_retries_do_not_wait_for_a_shard_that_lags_by_a_minute() {
+    let (cluster, client) = loaded(one_shard()).await;
+    restart_log(&cluster).await;
+    sleep(seconds(2)).await;
+    cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(60));
+    sleep(seconds(70)).await;
+    let began = Instant::now();
+    for _ in 0..2 {
+        assert_eq!(outcome(&client, INDEX, put("a", "new")).await, "saved");
+    }
+    assert!(began.elapsed() < seconds(1), "{:?}", began.elapsed());
+    assert_eq!(outcome(&client, INDEX, put("a", "other")).await, "superseded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_held_text_is_reported_if_a_later_put_has_veiled_it() {
+    let (_cluster, client) = loaded(one_shard()).await;
+    let rule = serde_json::from_str(r#"{"filter": {"docket": "sealed"}}"#).unwrap();
+    client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
+    client.write(INDEX, put("a", "held")).await.unwrap();
+    let fields = Fields::from_json(r#"{"docket": "sealed"}"#.into()).ok();
+    let misfiled = vec![Op::put_text("a", Revision(1), "held", fields)].into();
+    client.write(INDEX, stamped(&client, misfiled).await).await.unwrap();
+    assert_eq!(outcome(&client, INDEX, put("a", "held")).await, "superseded");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late draft has won")]
+async fn a_return_to_the_held_text_without_a_stamp_beats_a_draft_that_is_still_on_its_way() {
+    let (_cluster, client) = loaded(one_shard()).await;
+    client.write(INDEX, put("a", "held")).await.unwrap();
+    let draft = stamped(&client, put("a", "draft")).await;
+    assert_eq!(outcome(&client, INDEX, put("a", "held")).await, "saved");
+    client.write(INDEX, draft).await.unwrap();
+    assert_eq!(text_of(&client, "a").await.as_deref(), Some("held"), "the late draft has won");
+}

@@ -1,0 +1,27 @@
+# A search gave back the vectors of a veiled draft
+
+**Found by** a tester (a model), with `hold_gives_veiled_vectors`.
+
+**How it showed.** A search named a hold's vector commits and the present keyword commit. Its scores gave the sealed draft's vectors to two decimals, though the correction had its own.
+
+**Cause.** Any public text in a view lifted the veil from all of that view's vectors.
+
+**Fix.** A *vector mark* in the keyword log seals a draft's replaced vectors for good. A request with `at` or a cursor first asks the shards which marks the newest readable
+commits call for, saves them, and is answered under them. So no view shows such a vector once the newest has stopped showing it. This needs nothing of whoever made the veil, so it covers
+veils of 0.4.0, imported ones, and marks that a recovery lost.
+
+| Option | Why not |
+| --- | --- |
+| The keyword leader polls the shards | The draft is readable until the next poll |
+| The vector's put saves the mark | It races the veil, which is in another log. The filing also vanishes until its shards apply the put |
+| The view carries a watermark, and hides all that was replaced by then | A hold loses a corrected filing at its next ordinary edit |
+| A veil seals the draft's vectors at once | A correction of the docket alone would vanish |
+
+The first version took a successor whose row had been merged away for other content, and sealed a public vector that had only moved to a new codebook. The simulated stories found that.
+
+**What stays.** A vector that a public text has used for a whole revision is public. A hold from between a correction's text and its vectors looks like that if those vectors are replaced by a
+higher revision, and expire, before any request names a view of their partition.
+
+**Tests.** `veiled_vectors::no_view_has_a_drafts_vectors_once_they_are_replaced_whenever_the_seal_came`, and the store's `vector_marks` and random histories.
+
+**Cost.** One more round to the shards for a request with `at` or a cursor, and a keyword commit if a mark is due. Other requests pay nothing.

@@ -1,0 +1,19 @@
+# An earlier put that was sent again made a veiled filing public
+
+**Found by** a tester (a model), with `resent_draft_lifts_veil` and `announced_replay_lifts_veil`.
+
+**How it showed.** A filing was moved into a sealed docket under its own revision, and veiled. Its writer sent the earlier put again with a new stamp, and the text was shown. An old watermark made no difference.
+
+**Cause.** Any higher stamp without the matched values counted as a correction.
+
+**Fix.** Each keyword row carries the digests of the other contents that its revision has had, and a veil takes them over as its *drafts*. A put that repeats one is stored under a doubt.
+So is every put past a veil whose drafts are unknown. They are unknown for a row or a veil of 0.4.0, past 16 edits of one revision, and if a lagging index had yet to apply one when a rule made the veil.
+A draft that arrives after its veil, with its own low stamp, is added to them. Watermarks play no part.
+
+One bit for each row, which says that there were earlier contents, would do too. But drafts expire after a minute, so nearly every filing that was ever edited would then wait for an admin.
+
+**What stays.** A put that the index never stored leaves no digest if it came before the veil: one that lost to a higher stamp in an earlier commit, or to a later put in its own batch. Sent again with a new stamp, it counts as a correction.
+
+**Tests.** The simulation's `resent_drafts`, and the store's `drafts`.
+
+**Cost.** Up to 2 bytes for each keyword row, and 16 for each edit that keeps its revision. A batch that is veiled makes one more call to the leader and one to the shards.
