@@ -1,4 +1,5 @@
 import os
+import shutil
 import socket
 import subprocess
 from contextlib import contextmanager
@@ -30,6 +31,18 @@ def running_cluster(folder, *options):
     # A release build would have aborted. Here a panic ends one task, and can pass for a retry.
     for log in Path(folder).glob("*.log"):
         assert " panicked at " not in log.read_text(), log
+
+
+@pytest.fixture(scope="module", autouse=True)
+def free_the_disk(request, tmp_path_factory):
+    """Removes a file's folders once its tests have passed. Each cluster reserves about 200 MB."""
+    base = tmp_path_factory.getbasetemp()
+    before, failures = set(base.iterdir()), request.session.testsfailed
+    yield
+    if request.session.testsfailed == failures:
+        for folder in set(base.iterdir()) - before:
+            if not folder.is_symlink():
+                shutil.rmtree(folder, ignore_errors=True)
 
 
 @pytest.fixture(scope="module")
