@@ -5,7 +5,7 @@ import json
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -126,7 +126,8 @@ def test_a_writers_next_call_repeats_an_unanswered_batch_with_its_first_stamp(ur
             writer.write([Put("repeated", 1, text="draft")])
         proxy.deliver_kept()
         other.write("keyword", [Put("repeated", 1, text="corrected"), Put("added", 1, text="draft")])
-        writer.write([Put("added", 1, text="corrected")])
+        with pytest.raises(NotSaved, match="repeated"):
+            writer.write([Put("added", 1, text="corrected")])
     assert [held_text(url, id) for id in ("repeated", "added")] == ["corrected"] * 2
 
 
@@ -167,7 +168,8 @@ def test_the_batches_behind_one_that_failed_keep_their_calls_stamp(url, proxy, m
         with pytest.raises(Unreachable):
             writer.write([Put(id, 1, text="draft") for id in ("front", "back")])
         client.write("keyword", [Put("back", 1, text="corrected")])
-        writer.write()
+        with pytest.raises(NotSaved, match="back"):
+            writer.write()
     assert [held_text(url, id) for id in ("front", "back")] == ["draft", "corrected"]
 
 
@@ -185,7 +187,7 @@ def test_no_stamp_rises_with_the_batches_or_calls_that_were_kept(url, proxy, mon
             for call in rest:
                 call.close()
             await other.write("keyword", [Put(drafts[-1].id, 1, text="corrected")])
-            with pytest.raises(NotSaved) if rest else nullcontext():
+            with pytest.raises(NotSaved):
                 await writer.write()
 
     asyncio.run(run())

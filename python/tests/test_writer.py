@@ -44,7 +44,7 @@ class Gateway(BaseHTTPRequestHandler):
             "commit_time": self.server.commit_time.isoformat(),
             "session": f"{commit}.0.0",
             "withheld": [op | {"cause": "value"} for op in batch["ops"] if op.get("text") == "doubtful"],
-        }
+        } | (self.server.reports.pop(0) if self.server.reports and "stamp" in batch else {})
         self.send_response(status)
         self.end_headers()
         self.wfile.write(
@@ -59,8 +59,8 @@ def gateway():
         Client(f"http://127.0.0.1:{server.server_port}") as client,
     ):
         server.script, server.seen, server.client = [], [], client
-        server.proxy_limit, server.commits = 64 << 20, count(1)
-        server.commit_time = NOON
+        server.proxy_limit, server.commits = 64 << 20, count(2)
+        server.commit_time, server.reports = NOON, []
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -315,3 +315,30 @@ def test_neither_an_error_nor_discard_loses_the_report_of_a_withheld_put(gateway
     assert writer.discard() == [put("b")]
     with pytest.raises(tidemark.Withheld):
         writer.write()
+
+
+def test_a_lost_put_is_raised_once_all_is_saved_but_one_that_a_rule_took_is_logged(
+    gateway, monkeypatch, caplog
+):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
+    gateway.reports = [{"superseded": ["a"], "lost": ["a"]}, {"superseded": ["ruled"]}]
+    with pytest.raises(NotSaved) as raised:
+        gateway.client.writer("keyword").write([put("a"), put("ruled"), put("b")])
+    assert raised.value.ops == [put("a")]
+    assert "ruled" in caplog.text
+    assert [ids for _, ids, _ in gateway.seen] == [["a"], ["ruled"], ["b"]]
+
+
+def test_an_unchecked_put_is_sent_again_until_its_fate_is_known_and_holds_up_no_delete(gateway, monkeypatch):
+    monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 2)
+    gateway.reports = [{"unchecked": ["a"]}, {"unchecked": ["a"]}, {"superseded": ["a"], "lost": ["a"]}]
+    with pytest.raises(NotSaved):
+        gateway.client.writer("keyword").write([put("a"), put("b"), Delete("c", 1)])
+    assert [ids for _, ids, _ in gateway.seen] == [["a", "b"], ["c"], ["a"], ["a"]]
+
+
+def test_a_put_that_stays_unchecked_fails_its_call_and_is_kept(gateway):
+    writer, gateway.reports = gateway.client.writer("keyword", patience=0), [{"unchecked": ["a"]}]
+    with pytest.raises(TidemarkError, match="may have lost"):
+        writer.write([put("a"), put("b")])
+    assert writer.discard() == [put("a")]

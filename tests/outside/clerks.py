@@ -30,6 +30,7 @@ class Story:
         self.is_stamped = random.random() < 0.7
         self.sealed_docket = {"docket": docket(self.doc, MISFILED)}
         self.stamps: dict[tuple[str, Change], Json] = {}
+        self.lost: set[tuple[str, Change]] = set()
         # Each search that may have shown the filing, and the notes with which to repeat it.
         self.sightings: list[tuple[Json, Json]] = []
 
@@ -100,7 +101,14 @@ class Story:
             "waits": "wait" in body,
         } | stamp
         notes = {} if is_stored else {"veils": [change]}
-        run.write(index, body, summary, **notes)
+        if stamp and not self.is_stamped and not is_copy:
+            # A retry of the draft has no stamp, and may land between this stamp and its batch.
+            summary["may_lose"] = (index, change) not in self.lost
+        record = run.write(index, body, summary, **notes)
+        if summary.get("may_lose") and record["status"] == 200 and record["answer"].get("lost"):
+            self.lost.add((index, change))
+            self.stamps[index, change] = run.stamp(index)
+            self.send(index, change, is_stored)
 
     def send_late_copies(self) -> None:
         """As a proxy might, each with the stamp that it first had, if any."""

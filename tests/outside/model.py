@@ -136,6 +136,11 @@ def withheld_by_rules(record: Json) -> set[int]:
     return {number(put["id"]) for put in puts if put["cause"] == "rule"}
 
 
+def is_beaten(record: Json) -> bool:
+    """Whether a correction was told that it lost to a copy of its draft without a stamp. It is sent again."""
+    return bool(record["request"].get("may_lose") and record["answer"].get("lost"))
+
+
 def gather(records: list[Json]) -> list[Batch]:
     """Every batch that may have been saved."""
     batches: dict[int, Batch] = {}
@@ -150,7 +155,7 @@ def gather(records: list[Json]) -> list[Batch]:
                 # A rule veils the put that it withholds, so that is not stored.
                 unstored = withheld_by_rules(record)
                 stored = [it for it in batch.request["changes"] if not (it[1] and it[0] in unstored)]
-                batch.request = batch.request | {"changes": stored}
+                batch.request = batch.request | {"changes": [] if is_beaten(record) else stored}
             else:
                 batch.in_doubt = True
     return list(batches.values())

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from corpus import DRAFTS, Change, Json, name, number
-from model import FOREVER, Model, Seals, State, Verdict
+from model import FOREVER, Model, Seals, State, Verdict, is_beaten
 from run import numbers
 
 
@@ -62,6 +62,12 @@ def superseded(model: Model, record: Json) -> Iterator[Verdict]:
     if "is_copy" not in request or "veils" in record or answer.get("unchecked"):
         return
     change = Change(*request["changes"][0])
+    if is_beaten(record):
+        # Only a draft of which an attempt went unanswered can have a copy on its way.
+        drafts = (it for it in model.batches[record["index"]] if it.in_doubt and "stamp" not in it.request)
+        has_copy = any(row[0] == change.doc for it in drafts for row in it.request["changes"])
+        yield "stamps.superseded", has_copy, (change, answer["lost"])
+        return
     held = model.saved[record["index"]].through(answer["commit"]).versions[change.doc]
     seals = Seals(model, record)
     has_lost = held > change.version

@@ -2,7 +2,7 @@
 
 A call takes one stamp, which all its puts keep, however late they are sent. If it ends before it has one, no
 later stamp will do, since that could beat a correction that was made in between. Its puts then go with a
-commit that was known when they were given. That may be too low, so those that lose are reported.
+commit that was known when they were given. That may be too low. Any put that loses is reported.
 A stamp is never raised, not even by one, since the next commit may be that of a correction.
 """
 
@@ -11,14 +11,14 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from itertools import groupby, islice, takewhile
 from typing import Any
 
 from ._calls import Call, Calls
 from ._errors import ApiError, NotSaved, TidemarkError, Withheld
-from ._line import Entry, Line, Place, Queued, Stamp, is_sound_put
+from ._line import Entry, Line, Place, Queued, is_sound_put
 from ._requests import Delete, Op, Put, encode_op
 from ._results import Saved, WithheldPut
 from ._session import Index
@@ -117,15 +117,21 @@ class Delivery:
                     "complete_through": complete_through,
                     "clock_lead_ms": lead,
                 }
-            wait = "searchable" if stamp and stamp.may_lose else None
-            saved = yield from self._save(batch, stamp=stamp and stamp.commit, wait=wait, **watermark)
+            saved = yield from self._save(batch, stamp=stamp, **watermark)
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
             if error.status in (429, 503) and any(place.has_unsaved_puts() for place in self.line.due()):
                 yield from self._send_deletes()
             raise
-        yield from self._note_outcomes(list(islice(queue, len(batch))), saved)
+        self._note_outcomes(list(islice(queue, len(batch))), saved)
+        if saved.unchecked:
+            self._queue = None
+            yield from self._send_deletes()
+            raise TidemarkError(
+                "these puts may have lost to others of their revision, and their shards did not answer: "
+                f"{_some(saved.unchecked)}. They are kept, and the next call sends them again"
+            )
         for _ in batch:
             queue.popleft()
         return last
@@ -137,7 +143,7 @@ class Delivery:
             # This comes first, so that a call has its stamp even if it fails over an earlier call's ops.
             yield from self._stamp_open_calls(own)
             for places in self._stampless(lambda _: True):
-                _give(places, Stamp(max(1, min(place.known for place in places)), may_lose=True))
+                _give(places, max(1, min(place.known for place in places)))
             self._queue = self.line.queue()
         return self._queue
 
@@ -151,7 +157,7 @@ class Delivery:
             given = max(self._last_stamped, *(place.given for place in places))
             self._last_stamp = yield from self._calls.take_stamp(self._index, given)
             self._last_stamped = time.monotonic()
-            _give(places, Stamp(self._last_stamp))
+            _give(places, self._last_stamp)
 
     def _stampless(self, is_chosen: Callable[[Place], bool]) -> list[list[Place]]:
         """Each series of chosen calls that have no stamp, if it needs one."""
@@ -165,45 +171,28 @@ class Delivery:
         if self._last_stamp > known:
             self._last_stamp = 0
         for place in self.line.due():
-            if place.stamp and place.stamp.commit > known:
+            if place.stamp and place.stamp > known:
                 place.stamp = self._queue = None
             if place.known > known:
                 place.known = 0
 
-    def _note_outcomes(self, sent: list[Queued], saved: Saved) -> Call[None]:
-        superseded, withheld = set(saved.superseded or ()), {put.id: put for put in saved.withheld}
-        beaten = [it for it, _ in sent if isinstance(it.op, Put) and it.op.id in superseded]
-        lost = yield from self._find_lost([entry for entry in beaten if entry.op.id not in withheld])
+    def _note_outcomes(self, sent: list[Queued], saved: Saved) -> None:
+        """An unchecked put gets none, so it is sent again."""
+        lost, unchecked = set(saved.lost), set(saved.unchecked)
+        withheld, log = {put.id: put for put in saved.withheld}, logging.getLogger("tidemark")
+        # The call may yet end with another error, and no later one may come to raise these.
         if withheld:
-            # The call may yet end with another error, and no later one may come to raise this.
-            logging.getLogger("tidemark").warning("%s", Withheld(list(saved.withheld)))
+            log.warning("%s", Withheld(list(saved.withheld)))
+        if saved.superseded:
+            log.warning("these puts have lost to a seal, or to another put: %s", _some(saved.superseded))
         for entry, replaced in sent:
             # These come first: without the put that replaces them, they would be sent.
             for other in replaced:
                 other.outcome = "saved"
-            doubt = withheld.get(entry.op.id) if isinstance(entry.op, Put) else None
-            entry.outcome = doubt or ("lost" if entry in lost else "saved")
-
-    def _find_lost(self, beaten: list[Entry]) -> Call[set[Entry]]:
-        """Those of a batch's beaten puts that might have won with a stamp of their own."""
-        lost: set[Entry] = set()
-        if beaten and (stamp := beaten[0].place.stamp) and not stamp.may_lose:
-            logging.getLogger("tidemark").warning(
-                "these puts have lost to a seal, or to a put that was saved after their call began: %s",
-                _some_ids([entry.op for entry in beaten]),
-            )
-            return lost
-        for entry in beaten:
-            put = entry.op
-            try:
-                [held] = yield from self._calls.read(self._index, [put.id])
-                if (held.revision or 0) > put.revision or (held.deleted_revision or 0) >= put.revision:
-                    continue
-            except ApiError as error:
-                if error.code != "forbidden":
-                    raise
-            lost.add(entry)
-        return lost
+            if not isinstance(put := entry.op, Put):
+                entry.outcome = "saved"
+            elif put.id not in unchecked:
+                entry.outcome = "lost" if put.id in lost else withheld.get(put.id, "saved")
 
     def _shrink(self, error: ApiError, batch: list[bytes]) -> bool:
         """Halves later batches if this one was too large and can be split, and says whether it did."""
@@ -248,7 +237,7 @@ def _lead_ms(commit_time: float, heard: float) -> int:
     return max(0, math.ceil((time.time() - cluster_time) * 1000))
 
 
-def _give(places: list[Place], stamp: Stamp) -> None:
+def _give(places: list[Place], stamp: int) -> None:
     # If this is interrupted, no call has a higher stamp than a later one.
     for place in reversed(places):
         place.stamp = stamp
@@ -269,17 +258,17 @@ def _excuse_replaced(entries: list[Entry]) -> None:
 def _failure(entries: list[Entry]) -> TidemarkError | None:
     if lost := [entry.op for entry in entries if entry.outcome == "lost"]:
         return NotSaved(
-            "these puts were kept from a call that failed, and have lost to a seal or to another put of "
-            f"their revision, which may be a later correction: {_some_ids(lost)}. "
-            "Write them again if they are still wanted",
+            "these puts have lost to a veil, or to another put of their revision, which may be a later "
+            f"correction: {_some([put.id for put in lost])}. All else is saved. "
+            "Write them again if they are still wanted. A veil may need a higher revision",
             lost,
         )
     withheld = [entry.outcome for entry in entries if isinstance(entry.outcome, WithheldPut)]
     return Withheld(withheld) if withheld else None
 
 
-def _some_ids(ops: list[Op]) -> str:
-    return f"{[op.id for op in ops[:10]]}, {len(ops)} in all"
+def _some(ids: Sequence[str]) -> str:
+    return f"{list(ids[:10])}, {len(ids)} in all"
 
 
 def _batch(ops: Iterable[Op], most_bytes: int) -> list[bytes]:

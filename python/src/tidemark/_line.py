@@ -19,12 +19,6 @@ from ._requests import Op, Put, copied
 from ._results import WithheldPut
 
 
-class Stamp(NamedTuple):
-    commit: int
-    # Whether it is older than its puts, so that they may lose to what they were meant to correct.
-    may_lose: bool = False
-
-
 @dataclass(eq=False)
 class Place:
     """A call's place in line. Its ops stay there if the call ends early, and go with the next."""
@@ -38,7 +32,7 @@ class Place:
     given: float = -math.inf
     # Whether this call or a later one has had its turn.
     is_due: bool = False
-    stamp: Stamp | None = None
+    stamp: int | None = None
     # For an async call that has yet to start, if it is already known to fail.
     failure: TidemarkError | None = None
     # Whether the call has yet to end, if a later one has its turn first. Only async calls can start so.
@@ -127,7 +121,7 @@ class Line:
                 continue
             replaced: list[Entry] = []
             if is_sound_put(entry.op) and entry.place.stamp:
-                key = entry.op.id, entry.place.stamp.commit
+                key = entry.op.id, entry.place.stamp
                 if key in positions and (rival := queue[positions[key]]):
                     replaced = rival.replaced
                     if rival.entry.op.revision > entry.op.revision:

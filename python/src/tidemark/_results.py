@@ -241,6 +241,7 @@ class Saved:
     superseded: list[str] | None
     withheld: tuple[WithheldPut, ...] = ()
     unchecked: tuple[str, ...] = ()
+    lost: tuple[str, ...] = ()
 
     @classmethod
     def from_json(cls, saved: Json) -> "Saved":
@@ -249,7 +250,9 @@ class Saved:
             for it in saved.get("withheld", ())
         )
         time, unchecked = datetime.fromisoformat(saved["commit_time"]), tuple(saved.get("unchecked", ()))
-        return cls(saved["commit"], time, saved.get("superseded"), withheld, unchecked)
+        return cls(
+            saved["commit"], time, saved.get("superseded"), withheld, unchecked, tuple(saved.get("lost", ()))
+        )
 
 
 @dataclass(frozen=True, slots=True)

@@ -196,6 +196,10 @@ pub struct WriteResponse {
     /// `"wait": "searchable"` it is always there, and also has those that lost to a higher revision or a seal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded: Option<Vec<String>>,
+    /// Those of them that may still be wanted, since no higher revision, delete or standing rule accounts for them. It is
+    /// left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<String>,
     /// The keyword puts that are saved under a doubt. It is left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<Withheld>,

@@ -44,6 +44,7 @@ impl Gateway for Keeping {
             superseded: None,
             withheld: Vec::new(),
             unchecked: Vec::new(),
+            lost: Vec::new(),
         })
     }
 

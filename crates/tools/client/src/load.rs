@@ -61,6 +61,8 @@ pub struct Loaded {
     pub session: Session,
     /// The ids of the puts that lost to a higher revision, a higher stamp or a seal, if the writes waited to be searchable.
     pub superseded: Vec<String>,
+    /// Those of them that may still be wanted.
+    pub lost: Vec<String>,
     pub withheld: Vec<Withheld>,
 }
 
@@ -116,6 +118,7 @@ impl Loader {
         while !rest.is_empty() {
             let saved = self.save_part(index, &mut write, &mut rest).await?;
             loaded.withheld.extend(saved.withheld);
+            loaded.lost.extend(saved.lost);
             loaded.session = loaded.session.merge(saved.session);
             loaded.superseded.extend(saved.superseded.unwrap_or_default());
         }

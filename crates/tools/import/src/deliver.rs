@@ -1,7 +1,7 @@
 //! Writes the batches, several at a time, and moves the bookmark behind them.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{BTreeSet, HashSet, VecDeque},
     mem,
     path::{Path, PathBuf},
     sync::Arc,
@@ -70,6 +70,9 @@ pub struct Outcome {
     /// Filings of which a put lost in that way, in this run or the earlier one.
     #[serde(skip)]
     pub not_taken: u64,
+    /// The ids of those that lost to other content of their own revision, or to a veil.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost: BTreeSet<String>,
     /// Text files that replaced, by a higher revision, a filing that is not known to have come from them.
     #[serde(skip)]
     pub strangers: u64,
@@ -324,6 +327,7 @@ impl Outcome {
             self.superseded[*index] += loaded.superseded.len() as u64;
             self.session = self.session.merge(loaded.session);
             not_taken.extend(&loaded.superseded);
+            self.lost.extend(loaded.lost.iter().cloned());
             self.withheld.extend_from_slice(&loaded.withheld);
         }
         self.not_taken += not_taken.len() as u64;

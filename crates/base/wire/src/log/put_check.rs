@@ -38,8 +38,6 @@ pub struct PutCheck {
 /// What has landed since a [`PutCheck`]'s commit, as far as the leader remembers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
-    /// Puts without a stamp whose like has landed. They must not give it a higher stamp.
-    pub copies: BTreeSet<DocKey>,
     /// Puts that can't replace what has landed under their revision, which may be other content.
     pub suspects: BTreeSet<DocKey>,
     /// The leader knows nothing of the commits up to this one.

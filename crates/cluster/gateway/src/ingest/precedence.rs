@@ -2,10 +2,12 @@
 //!
 //! | The index has the revision with | No `stamp` | A higher stamp | An equal or lower one |
 //! | --- | --- | --- | --- |
-//! | Nothing | Saved | Saved | |
-//! | The same content | Saved with stamp 0, so it changes nothing | Saved | Saved |
+//! | Nothing, or the same content | Saved | Saved | Saved |
 //! | Other content | The batch is refused | Saved | Reported |
 //! | Nearly the same vectors, or only a veil | Saved with stamp 0, and reported | Saved | Reported |
+//!
+//! A copy of the held content takes its own stamp, since it may be meant to cancel an edit that is still on its way. If it was only
+//! a retry, that edit loses and is reported.
 //!
 //! The shards know the commits up to some point, and the leader remembers the latest. A batch says how far it has allowed for them,
 //! and lands only if the leader remembers all the later ones, and finds nothing there. A stamp is itself such a commit, since no
@@ -29,7 +31,6 @@ use crate::services::Services;
 /// What is known of a put that may change nothing.
 #[derive(Clone, Copy, PartialEq)]
 enum Fate {
-    Copy,
     Unchecked,
     /// Final, since an index's version of a document only rises.
     Lost,
@@ -87,7 +88,7 @@ impl Precedence {
         findings: Findings,
         puts: &mut [Put],
     ) -> Result<(), ApiError> {
-        let Findings { copies, suspects, forgotten_through, through } = findings;
+        let Findings { suspects, forgotten_through, through } = findings;
         if through > Commit::ZERO {
             services.ingest.look_ups[self.index].note_forgotten(forgotten_through);
         }
@@ -111,10 +112,12 @@ impl Precedence {
                 _ if self.fates.get(&put.key) == Some(&Fate::Lost) => continue,
                 Some(Held::Other) if !self.stamp.is_writers => return Err(self.needs_stamp(put, *place)),
                 Some(Held::Other | Held::NearlySame | Held::Veil) => Fate::Lost,
-                Some(Held::Same) => Fate::Copy,
+                Some(Held::Same) => {
+                    self.fates.remove(&put.key);
+                    continue;
+                }
                 None if suspects.contains(&put.key) => Fate::Lost,
                 None if has_gap => Fate::Unchecked,
-                _ if copies.contains(&put.key) && !self.fates.contains_key(&put.key) => Fate::Copy,
                 _ => continue,
             };
             self.fates.insert(put.key, fate);

@@ -34,6 +34,7 @@ fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> W
         commit_time: stamp.time,
         session: session_after(session, index, commit),
         superseded: None,
+        lost: Vec::new(),
         withheld: Vec::new(),
         unchecked: Vec::new(),
     }
@@ -85,26 +86,29 @@ impl Gateway {
         let counts = (submission.puts.len(), submission.deletes.len());
         let mut batch = Arc::new(submission);
         let outcome = save_in_order(services, index, &mut batch, &mut precedence, deletes).await;
-        let (stamp, Screened { dropped, withheld }) =
+        let (stamp, Screened { dropped, hidden, withheld }) =
             outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, counts);
-        let (mut lost, mut unchecked) = (precedence.lost(), precedence.unchecked());
-        lost.extend(dropped.iter().map(|id| DocKey::of(id)));
+        let dropped = BTreeSet::from_iter(dropped.iter().map(|id| DocKey::of(id)));
+        let (mut lost, mut unchecked) = (&precedence.lost() | &hidden, precedence.unchecked());
+        let mut not_held = &lost | &dropped;
         if wait == Wait::Searchable {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            lost = superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
+            not_held = superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
                 unavailable(format!(
                     "the batch is saved in {index} commit {}, but {}",
                     views.numbering().outer(index, stamp.commit),
                     error.message
                 ))
             })?;
-            unchecked.clear();
+            lost.append(&mut unchecked);
         }
+        lost.retain(|key| not_held.contains(key) && !dropped.contains(key));
         Ok(WriteResponse {
-            superseded: Some(ids(&batch.puts, lost))
+            superseded: Some(ids(&batch.puts, not_held))
                 .filter(|ids| wait == Wait::Searchable || !ids.is_empty()),
+            lost: ids(&batch.puts, lost),
             withheld,
             unchecked: ids(&batch.puts, unchecked),
             ..saved(views, index, stamp, landing.session.unwrap_or_default().0)

@@ -67,11 +67,22 @@ fn is_correction(put: &Put, standing: &Standing, verdict: &Verdict) -> bool {
         && !seals.covers(put.version(), || row(put).fields)
 }
 
+/// Whether a veil of the put's own revision covers it, and nothing later is shown or sealed.
+fn stays_veiled(put: &Put, version: PutVersion, standing: &Standing) -> bool {
+    let seals = Seals { deleted: standing.sealed, veils: &standing.veils };
+    put.revision > standing.sealed
+        && put.revision == seals.vectors_through(false)
+        && (standing.is_veiled || held(standing) < Some(version))
+        && seals.covers(version, || row(put).fields)
+}
+
 /// What a writer must be told of a batch that is saved.
 #[derive(Default)]
 pub struct Screened {
     /// The ids of the puts that a seal by filter has dropped, or may have.
     pub dropped: BTreeSet<String>,
+    /// The filings whose puts match no rule, but are saved under an earlier veil.
+    pub hidden: BTreeSet<DocKey>,
     pub withheld: Vec<Withheld>,
 }
 
@@ -126,6 +137,16 @@ pub(super) fn watermark_of(submission: &Submission) -> Option<Timestamp> {
     submission.watermarks.iter().map(|(_, time)| time.minus_millis(lead_ms)).min()
 }
 
+/// The version and place of each filing's highest put.
+fn winners(batch: &Submission, lifts: &PartitionLifts) -> BTreeMap<DocKey, (PutVersion, usize)> {
+    let mut winners = BTreeMap::new();
+    for (place, put) in batch.puts.iter().enumerate() {
+        let winner = winners.entry(put.key).or_insert((lifts.version(put), place));
+        *winner = (lifts.version(put), place).max(*winner);
+    }
+    winners
+}
+
 /// The verdict on each matching put, by its place in the batch. The batch's other puts and deletes count as saved.
 fn judge(
     orders: &Orders,
@@ -135,11 +156,7 @@ fn judge(
     texts: &BTreeMap<DocKey, HeldText>,
     watermark: Option<Timestamp>,
 ) -> BTreeMap<usize, Verdict> {
-    let mut winners = BTreeMap::new();
-    for (place, put) in batch.puts.iter().enumerate() {
-        let winner = winners.entry(put.key).or_insert((lifts.version(put), place));
-        *winner = (lifts.version(put), place).max(*winner);
-    }
+    let winners = winners(batch, lifts);
     let mut deleted = BTreeMap::new();
     for delete in &batch.deletes {
         let highest = deleted.entry(delete.key).or_insert(delete.revision);
@@ -253,7 +270,15 @@ impl Services {
         let (_, mut standings) =
             self.standings(Commit::ZERO, batch.puts.iter().map(|put| put.key).collect()).await?;
         let (verdicts, look) = self.verdicts(standing, batch, least, &mut standings).await?;
-        let report = report(batch, &standings, &verdicts);
+        let mut report = report(batch, &standings, &verdicts);
+        if !verdicts.is_empty() {
+            let lifts = self.lifts_for_puts(Index::Keyword, &batch.puts).await?;
+            for (key, (version, place)) in winners(batch, &lifts) {
+                report
+                    .hidden
+                    .extend(stays_veiled(&batch.puts[place], version, &standings[place]).then_some(key));
+            }
+        }
         screened.look = look;
         let mut places = 0..;
         screened

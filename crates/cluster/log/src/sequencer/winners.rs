@@ -116,27 +116,23 @@ impl Winners {
             let wins = beats(put.version, held.version, lifted);
             if held.hash != put.hash && !(check.is_stamped && wins) {
                 findings.suspects.insert(put.key);
-            } else if may_raise_stamp(check, put) {
-                findings.copies.insert(put.key);
             }
         }
         findings
     }
 
-    /// Which of a tick's orders may land. Of two with puts of one revision only the first does, unless the second is a harmless copy.
+    /// Which of a tick's orders may land. Of two with puts of one revision only the first does, unless the second is a copy.
     pub fn admit(&self, orders: &[&[PutCheck]], lifted: Lifted) -> Vec<bool> {
         let mut admitted = HashMap::new();
         let admit = |(place, checks): (usize, &&[PutCheck])| {
             let revision = |put: &PutMark| (put.key, put.version.revision);
             let is_clear = checks.iter().all(|check| {
-                let Findings { copies, suspects, .. } = self.findings(check, lifted);
                 let fits_tick = |put: &PutMark| match admitted.get(&revision(put)) {
-                    Some(&(_, hash)) => hash == put.hash && !may_raise_stamp(check, put),
+                    Some(&(_, hash)) => hash == put.hash,
                     None => admitted.insert(revision(put), (place, put.hash)).is_none(),
                 };
                 check.known_through >= self.forgotten_through
-                    && copies.is_empty()
-                    && suspects.is_empty()
+                    && self.findings(check, lifted).suspects.is_empty()
                     && check.puts.iter().all(fits_tick)
             });
             for put in checks.iter().filter(|_| !is_clear).flat_map(|check| &check.puts) {
@@ -148,11 +144,6 @@ impl Winners {
         };
         orders.iter().enumerate().map(admit).collect()
     }
-}
-
-/// Whether a copy has a stamp that its gateway chose, and so says nothing of when its content was fixed.
-fn may_raise_stamp(check: &PutCheck, put: &PutMark) -> bool {
-    !check.is_stamped && put.version.stamp != PutStamp::ZERO
 }
 
 #[cfg(test)]
@@ -185,20 +176,20 @@ mod tests {
         let mut winners = Winners::after(Commit(10));
         land(&mut winners, 11, &[put("a", 2, 5, 1)]);
         land(&mut winners, 12, &[put("a", 2, 5, 2), put("a", 1, 9, 2)]);
-        for (is_stamped, put, is_copy, is_suspect) in [
-            (false, put("a", 2, 6, 2), false, true),
-            (false, put("a", 2, 6, 1), true, false),
-            (false, put("a", 2, 0, 1), false, false),
-            (false, put("a", 1, 6, 2), false, false),
-            (false, put("a", 3, 6, 2), false, false),
-            (true, put("a", 2, 6, 2), false, false),
-            (true, put("a", 2, 5, 2), false, true),
-            (true, put("a", 2, 4, 2), false, true),
-            (true, put("a", 2, 4, 1), false, false),
+        for (is_stamped, put, is_suspect) in [
+            (false, put("a", 2, 6, 2), true),
+            (false, put("a", 2, 6, 1), false),
+            (false, put("a", 2, 0, 1), false),
+            (false, put("a", 1, 6, 2), false),
+            (false, put("a", 3, 6, 2), false),
+            (true, put("a", 2, 6, 2), false),
+            (true, put("a", 2, 5, 2), true),
+            (true, put("a", 2, 4, 2), true),
+            (true, put("a", 2, 4, 1), false),
         ] {
-            let Findings { copies, suspects, .. } = winners.findings(&check(10, is_stamped, put), &identity);
-            assert_eq!((!copies.is_empty(), !suspects.is_empty()), (is_copy, is_suspect), "{put:?}");
-            assert_eq!(admits(&winners, check(10, is_stamped, put)), !is_copy && !is_suspect);
+            let suspects = winners.findings(&check(10, is_stamped, put), &identity).suspects;
+            assert_eq!(!suspects.is_empty(), is_suspect, "{put:?}");
+            assert_eq!(admits(&winners, check(10, is_stamped, put)), !is_suspect);
             assert!(admits(&winners, check(11, is_stamped, put)));
         }
     }
@@ -219,8 +210,9 @@ mod tests {
     #[test]
     fn a_tick_takes_one_put_of_each_revision() {
         let [a, b] = ["a", "b"].map(|id| check(10, false, put(id, 1, 5, 1)));
+        let [other_a, other_b] = ["a", "b"].map(|id| check(10, false, put(id, 1, 5, 2)));
         let orders: [&[PutCheck]; 5] =
-            [&[a.clone()][..], &[b.clone(), a.clone()], &[b.clone(), b.clone()], &[b], &[a]];
+            [&[a][..], &[b.clone(), other_a.clone()], &[b.clone(), other_b.clone()], &[other_b], &[other_a]];
         assert_eq!(Winners::after(Commit(10)).admit(&orders, &identity), [true, false, false, true, false]);
         let [first, copy, other] = [1, 1, 2].map(|content| [check(10, true, put("a", 1, 5, content))]);
         assert_eq!(

@@ -46,7 +46,9 @@ impl Put {
     /// What an index holds once `next`, a put of the same revision, has landed too.
     fn against(&self, next: &Self) -> Self {
         let is_copy = !next.is_stamped && self.held_by < next.landing.earliest;
-        if is_copy || self.surely_beats(next) {
+        if is_copy && (self.disputed || self.variant == next.variant) {
+            return Self { most_stamp: self.most_stamp.max(next.most_stamp), ..self.clone() };
+        } else if is_copy || self.surely_beats(next) {
             return self.clone();
         } else if next.is_stamped && next.surely_beats(self) {
             return Self { held_by: self.held_by, ..next.clone() };

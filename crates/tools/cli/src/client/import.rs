@@ -124,7 +124,21 @@ pub async fn run(args: Args) -> Result<()> {
     report.warn_of_losses(&survey);
     report.warn_of_gaps(&client, &short, survey.encodable > 0).await;
     args.output.print(&report, Report::describe)?;
-    check_none_withheld(&report.outcome.withheld)
+    let checks = [check_none_lost(&report.outcome), check_none_withheld(&report.outcome.withheld)];
+    let failures = Vec::from_iter(checks.into_iter().filter_map(|check| Some(check.err()?.to_string())));
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+fn check_none_lost(Outcome { lost, .. }: &Outcome) -> Result<()> {
+    ensure!(
+        lost.is_empty(),
+        "{} lost to a put of the same revision that came after the import began, or to a veil. The rest is saved. To \
+         replace such a put, run the command once more; to pass a veil, raise the revision:{}",
+        count(lost.len() as u64, "filing"),
+        String::from_iter(lost.iter().take(10).map(|id| format!("\n  {id:?}")))
+    );
+    Ok(())
 }
 
 fn check_none_withheld(withheld: &[Withheld]) -> Result<()> {

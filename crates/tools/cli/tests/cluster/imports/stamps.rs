@@ -31,7 +31,7 @@ async fn the_last_of_an_inputs_repeats_wins_but_not_over_a_correction() {
     let said =
         desk.run(&correcting_after(&cluster, "keyword/write", 1, "7").await, "import repeats.jsonl").await;
     assert_eq!([text_of(&cluster, "6").await, text_of(&cluster, "7").await], ["draft 7", "corrected"]);
-    assert_says(&said.unwrap(), &["1 filing not taken"]);
+    assert_says(&said.unwrap_err(), &["1 filing lost", "\"7\""]);
 }
 
 #[tokio::test]
@@ -40,7 +40,7 @@ async fn a_correction_that_is_made_while_the_input_is_checked_stays() {
     desk.write("a.jsonl", [json!({"id": "a", "text": "draft"})]);
     let said = desk.run(&correcting_after(&cluster, "/status", 1, "a").await, "import a.jsonl").await;
     assert_eq!(text_of(&cluster, "a").await, "corrected");
-    assert_says(&said.unwrap(), &["1 filing not taken"]);
+    assert_says(&said.unwrap_err(), &["1 filing lost", "\"a\""]);
 }
 
 #[tokio::test]
@@ -53,9 +53,9 @@ async fn a_resumed_import_undoes_no_correction_and_a_new_one_replaces_all() {
     import_while_a_file_goes_away(&cluster, &desk, numbered(2000)).await;
     cluster.write("keyword", json!([correction("700"), correction("last")])).await;
     cluster.write("dense", json!([{"op": "put", "id": "5", "revision": 1, "vector": [1, 0, 0, 0]}])).await;
-    let said = desk.run(&cluster, line).await.unwrap();
+    let said = desk.run(&cluster, line).await.unwrap_err();
     assert_eq!(held().await, json!(["corrected", "corrected", 1.0]));
-    assert_says(&said, &["3 filings not taken", "once more"]);
+    assert_says(&said, &["3 filings lost", "once more"]);
     assert!(!desk.run(&cluster, line).await.unwrap().contains("not taken"));
     assert_eq!(held().await, json!(["right", "right", 0.0]));
 }

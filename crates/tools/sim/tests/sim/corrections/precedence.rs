@@ -1,7 +1,8 @@
 //! What a writer is told when its put meets another of the same revision, whether the leader or only the shards know of that.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use tidemark_api::{ErrorCode, Fields, Op, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, DocKey, Index, Revision};
@@ -30,7 +31,9 @@ async fn restart_log(cluster: &Arc<Cluster>) {
 async fn outcome(client: &Client, index: Index, write: WriteRequest) -> &'static str {
     match client.write(index, write).await {
         Ok(saved) if !saved.unchecked.is_empty() => "unchecked",
-        Ok(saved) if saved.superseded.as_ref().is_some_and(|ids| !ids.is_empty()) => "superseded",
+        Ok(saved) if saved.superseded.as_ref().is_some_and(|ids| !ids.is_empty()) => {
+            if saved.lost.is_empty() { "sealed" } else { "superseded" }
+        }
         Ok(_) => "saved",
         Err(failure) if failure.code() == Some(ErrorCode::NeedsStamp) => "refused",
         Err(failure) => panic!("{failure}"),
@@ -47,16 +50,15 @@ async fn a_put_that_changes_nothing_is_refused_or_reported_unless_it_is_a_copy()
         let (cluster, client) = loaded(one_shard()).await;
         let (lower, equal) = (take_stamp(&client, INDEX).await, take_stamp(&client, INDEX).await);
         client.write(INDEX, WriteRequest { stamp: equal, ..put("a", "held") }).await.unwrap();
-        let higher = take_stamp(&client, INDEX).await;
         if is_forgotten {
             restart_log(&cluster).await;
         }
         for (stamp, text, expected) in [
-            (None, "held", "saved"),
             (None, "other", "refused"),
             (lower, "other", "superseded"),
             (equal, "held", "saved"),
             (equal, "other", "superseded"),
+            (None, "held", "saved"),
         ] {
             let write = WriteRequest { stamp, wait, ..put("a", text) };
             assert_eq!(
@@ -66,7 +68,7 @@ async fn a_put_that_changes_nothing_is_refused_or_reported_unless_it_is_a_copy()
             );
             assert_eq!(text_of(&client, "a").await.as_deref(), Some("held"));
         }
-        // No copy has raised the held put's stamp.
+        let higher = take_stamp(&client, INDEX).await;
         assert_eq!(
             outcome(&client, INDEX, WriteRequest { stamp: higher, ..put("a", "other") }).await,
             "saved"
@@ -174,12 +176,77 @@ async fn a_copy_of_the_held_text_is_reported_if_a_later_put_has_veiled_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late draft has won")]
 async fn a_return_to_the_held_text_without_a_stamp_beats_a_draft_that_is_still_on_its_way() {
-    let (_cluster, client) = loaded(one_shard()).await;
-    client.write(INDEX, put("a", "held")).await.unwrap();
-    let draft = stamped(&client, put("a", "draft")).await;
-    assert_eq!(outcome(&client, INDEX, put("a", "held")).await, "saved");
-    client.write(INDEX, draft).await.unwrap();
-    assert_eq!(text_of(&client, "a").await.as_deref(), Some("held"), "the late draft has won");
+    for is_forgotten in [false, true] {
+        let (cluster, client) = loaded(one_shard()).await;
+        client.write(INDEX, put("a", "held")).await.unwrap();
+        let draft = stamped(&client, put("a", "draft")).await;
+        for (write, expected) in [(put("a", "held"), "saved"), (draft, "superseded")] {
+            if is_forgotten {
+                restart_log(&cluster).await;
+            }
+            assert_eq!(outcome(&client, INDEX, write).await, expected);
+        }
+        assert_eq!(text_of(&client, "a").await.as_deref(), Some("held"), "the late draft has won");
+    }
+}
+
+/// No request has a stamp, and each is sent twice: once until it is answered, and once late, through any gateway.
+#[tokio::test(start_paused = true)]
+async fn plain_retries_and_late_copies_of_rising_revisions_are_never_refused_under_faults() {
+    let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let (clients, end) = (cluster.clients(), Instant::now() + seconds(40));
+    let faults = async {
+        let nodes = [cluster.with_role(Role::Log), cluster.with_role(Role::Shard)].concat();
+        for node in nodes.iter().cycle().take_while(|_| Instant::now() < end) {
+            sleep(seconds(2)).await;
+            cluster.kill(node);
+            sleep(seconds(3)).await;
+            cluster.boot(node);
+        }
+    };
+    let dims = cluster.shape.settings().dense_dims;
+    let send = async |client: Client, index, op: Op| match client.write(index, vec![op].into()).await {
+        Ok(saved) => Some(saved.superseded),
+        Err(failure) => {
+            assert_ne!(failure.code(), Some(ErrorCode::NeedsStamp), "{failure}");
+            None
+        }
+    };
+    let writer = async |number: u64| {
+        let (id, mut revision, mut copies) = (format!("plain-{number}"), 0, Vec::new());
+        while Instant::now() < end {
+            revision += 1;
+            let vector = (0..dims).map(|at| (f32::from(at) * revision as f32).cos()).collect();
+            for (index, op) in [
+                (INDEX, Op::put_text(&id, Revision(revision), revision.to_string(), None)),
+                (Index::Dense, Op::put_vector(&id, Revision(revision), vector)),
+            ] {
+                let [first, second] = [number, revision].map(|it| clients[it as usize % 2].clone());
+                let (copy, late_ms) = (op.clone(), [0, 5, 30, 200, 4000][(revision % 5) as usize]);
+                copies.push(tokio::spawn(async move {
+                    sleep(Duration::from_millis(late_ms)).await;
+                    send(second, index, copy).await
+                }));
+                loop {
+                    let answer = send(first.clone(), index, op.clone()).await;
+                    sleep(Duration::from_millis(100 * number)).await;
+                    if let Some(superseded) = answer {
+                        assert_eq!(superseded, None);
+                        break;
+                    }
+                }
+            }
+        }
+        for copy in copies {
+            assert_eq!(copy.await.unwrap().flatten(), None);
+        }
+        (id, revision)
+    };
+    let ((), written) = tokio::join!(faults, join_all((1..=8).map(writer)));
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    for (id, revision) in written {
+        assert!(revision > 5, "{id} only reached revision {revision}");
+        assert_eq!(text_of(&client, &id).await, Some(revision.to_string()));
+    }
 }
