@@ -22,6 +22,13 @@ impl MatchedValues {
         ValueHash::meeting(filter, &Filter::read_fields(fields)).flatten().collect()
     }
 
+    /// For a filter that no value surely meets: all values of the fields that it names. With none, a veil would cover corrections too.
+    pub fn in_doubt(filter: &Filter, fields: &str) -> Self {
+        let mut fields = Filter::read_fields(fields);
+        fields.retain(|name, _| filter.0.iter().any(|(field, _)| field == name));
+        ValueHash::all_of(&fields).into_iter().collect()
+    }
+
     pub fn values(&self) -> &[ValueHash] {
         &self.0
     }

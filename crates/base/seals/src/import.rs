@@ -90,15 +90,12 @@ impl StandingOrder {
     /// Withholds a filing that would match by another reading of a value. `found` would veil its highest such row.
     pub fn doubt_value(&self, id: String, found: Veil, is_held: bool) -> Doubt {
         let (key, version, through) = (found.key, found.version, self.order.extent.through());
-        let if_sealed = if is_held || version.revision > through {
-            Sealing::Delete(through)
+        let (through, if_sealed) = if is_held || version.revision > through {
+            (through, Sealing::Delete(through))
         } else {
-            Sealing::Veil(found)
+            (version.revision, Sealing::Veil(found))
         };
-        Doubt {
-            id: Some(id),
-            ..puts::doubt(key, version, version.revision.min(through), self.cause_of_values(), if_sealed)
-        }
+        Doubt { id: Some(id), ..puts::doubt(key, version, through, self.cause_of_values(), if_sealed) }
     }
 }
 

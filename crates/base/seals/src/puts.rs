@@ -13,8 +13,7 @@
 use std::cmp::Reverse;
 
 use tidemark_core::{
-    Cause, Digest, DocKey, Doubt, Filter, PutStamp, PutVersion, Revision, Sealing, Settled, Timestamp,
-    ValueHash,
+    Cause, Digest, DocKey, Doubt, MatchedValues, PutStamp, PutVersion, Revision, Sealing, Settled, Timestamp,
 };
 
 use crate::{Orders, Row, Seals, StandingOrder, Veil, Verdict, order::short_hash, verdict::FOREVER};
@@ -147,7 +146,10 @@ impl Orders {
             let cause = Cause::Value(rule.order.id.into());
             match filing.is_new_revision(row) {
                 true => doubt(row.key, row.version, FOREVER, cause, Sealing::Delete(FOREVER)),
-                false => row.doubt(cause, Sealing::Veil(row.veil_of_own_values(rule))),
+                false => row.doubt(
+                    cause,
+                    Sealing::Veil(row.veil(MatchedValues::in_doubt(&rule.order.filter, row.fields))),
+                ),
             }
         }));
         if self.standing.is_refilling {
@@ -165,13 +167,6 @@ impl Orders {
 }
 
 impl Row<'_> {
-    /// For a rule that none of its values surely meets. A veil with no values would cover its corrections too.
-    fn veil_of_own_values(&self, rule: &StandingOrder) -> Veil {
-        let mut fields = Filter::read_fields(self.fields);
-        fields.retain(|name, _| rule.order.filter.0.iter().any(|(field, _)| field == name));
-        self.veil(ValueHash::all_of(&fields).into_iter().collect())
-    }
-
     fn doubt(&self, cause: Cause, if_sealed: Sealing) -> Doubt {
         doubt(self.key, self.version, self.version.revision, cause, if_sealed)
     }

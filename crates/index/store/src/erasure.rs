@@ -271,6 +271,6 @@ impl Store {
     ) -> Blanks {
         let sealed = held.filter(|&row| self.sealed_row(segment, row, forced).is_some());
         let is_blank = |row| segment.catalog.id(row).is_empty() && segment.format.encode(row) == content;
-        Blanks { rows: sealed.filter(|&row| !is_blank(row)).collect(), content }
+        Blanks { rows: sealed.filter(|&row| !is_blank(row)).collect(), content, facts: None }
     }
 }

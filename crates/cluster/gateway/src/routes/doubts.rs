@@ -82,13 +82,15 @@ fn described(filing: &InDoubt, looks: &Cursors) -> DoubtedFiling {
 
 /// A doubt's veil, raised so that it covers the text which the admin has called sealed. That may have been put since the doubt.
 fn over_text(veil: &Veil, through: Revision, filing: &InDoubt) -> Veil {
-    let Some((held, _)) =
+    let Some((held, digest)) =
         filing.text.filter(|(held, _)| held.revision <= through && *held >= veil.covers_below())
     else {
         return veil.clone();
     };
     let version = PutVersion { stamp: PutStamp(held.stamp.0.saturating_add(1)), ..held }.max(veil.version);
-    Veil { version, spares_earlier: false, drafts: None, ..veil.clone() }
+    let knows_drafts = held == veil.version && !veil.spares_earlier;
+    let drafts = veil.drafts.as_ref().filter(|_| knows_drafts).map(|earlier| earlier | &[digest].into());
+    Veil { version, spares_earlier: false, drafts, ..veil.clone() }
 }
 
 impl Gateway {

@@ -85,10 +85,11 @@ impl<F: IndexFormat> IndexStore<F> {
             let (born, died) = (segment.born(row), segment.died(row));
             born <= cut && died <= retention.floor && retention.sees(born, died)
         };
-        let blanks = blanks(&segment, &mut (0..segment.rows()).filter(is_only_held));
+        let mut blanks = blanks(&segment, &mut (0..segment.rows()).filter(is_only_held));
+        blanks.facts = self.facts_without_spent_ids(&segment, cut)?;
         let is_garbage =
             |row| segment.born(row) <= cut && !retention.sees(segment.born(row), segment.died(row));
-        if blanks.rows.is_empty() && !(0..segment.rows()).any(is_garbage) {
+        if blanks.rows.is_empty() && blanks.facts.is_none() && !(0..segment.rows()).any(is_garbage) {
             return Ok(Erasing::Next(after));
         }
         let file = Replacement {
@@ -128,7 +129,7 @@ impl<F: IndexFormat> IndexStore<F> {
         // A row that dies from now on dies above this floor, so every call keeps the same rows.
         let writer = move |out: &mut dyn Write| {
             let mut merge = Merge::new(std::slice::from_ref(&segment), &retention);
-            merge.blanks = Blanks { rows: blanks.rows.clone(), content: blanks.content.clone() };
+            merge.blanks = blanks.clone();
             Self::verify_inputs(&merge)?;
             let written = checked_in_order(&guard, || merge.write(SectionWriter::with_block_checksums(out)))?;
             written.map_err(StoreError::io(&file.path()))

@@ -2,10 +2,12 @@
 
 use tidemark_core::{Commit, DocKey, FilingFact, Index, MarkKind, VectorMark, record::Record};
 
-use super::IndexStore;
+use super::{IndexStore, files};
 use crate::{
+    StoreError,
     formats::IndexFormat,
     gaps::{Change, OpenGaps},
+    segment::Segment,
     table::Document,
 };
 
@@ -70,6 +72,26 @@ impl<F: IndexFormat> IndexStore<F> {
                 }
             },
         );
+    }
+
+    /// A file's facts, if any of its doubts still names its filing although it was settled by `cut`, or the filing is deleted.
+    pub(super) fn facts_without_spent_ids(
+        &self,
+        segment: &Segment<F>,
+        cut: Commit,
+    ) -> Result<Option<Vec<(Commit, FilingFact)>>, StoreError> {
+        let mut facts =
+            segment.catalog.facts.read().map_err(StoreError::damaged(&files::folder(F::INDEX)))?;
+        let mut has_changed = false;
+        for (_, fact) in &mut facts {
+            if let FilingFact::Doubt(doubt) = fact
+                && doubt.id.is_some()
+                && self.documents.look_up(doubt.key, |it, _| it.has_ended_doubt(cut, doubt))
+            {
+                (doubt.id, has_changed) = (None, true);
+            }
+        }
+        Ok(has_changed.then_some(facts))
     }
 
     /// Those of a sealed record's facts that were new, and so belong in its segment.

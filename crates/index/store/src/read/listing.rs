@@ -56,6 +56,7 @@ impl Store {
                     }
                 }
             }
+            let values = if request.in_doubt { MatchedValues::in_doubt } else { MatchedValues::of };
             let listed = page.into_iter().map(|(key, rows)| {
                 let last = rows.iter().max_by_key(|(_, segment, row)| segment.born(*row));
                 let &(version, segment, row) = last.expect("an entry is made with a row");
@@ -66,7 +67,7 @@ impl Store {
                     id: segment.catalog.id(row).into(),
                     revision: version.revision,
                     stamp: version.stamp,
-                    matched: fields.map(|fields| MatchedValues::of(&request.filter, fields)).collect(),
+                    matched: fields.map(|fields| values(&request.filter, fields)).collect(),
                     drafts: segment.catalog.drafts.get(row).0.map(BTreeSet::from_iter),
                     replaced: segment.died(row) <= at,
                 }

@@ -80,11 +80,13 @@ pub fn build<F: Format>(
 }
 
 /// Rows of a merge's first input that keep their lives and keys, lose their ids, and get this content in place of their own.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Blanks {
     /// Ascending.
     pub rows: Vec<u32>,
     pub content: Bytes,
+    /// If some doubts lose their ids, these are written in place of the facts of the only input.
+    pub facts: Option<Vec<(Commit, FilingFact)>>,
 }
 
 impl Blanks {
@@ -180,7 +182,10 @@ impl<'a, F: Format> Merge<'a, F> {
         let sorted = kept.into_iter().kmerge_by(|a, b| a.order() < b.order()).copied();
         TombstoneSection::write(self.unsuperseded(sorted), at_most, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.veils), Commit::ZERO, self.only, &mut out)?;
-        CommitList::merge(catalogs().map(|it| &it.facts), Commit::ZERO, self.only, &mut out)?;
+        match &self.blanks.facts {
+            Some(facts) => CommitList::write(facts, &mut out)?,
+            None => CommitList::merge(catalogs().map(|it| &it.facts), Commit::ZERO, self.only, &mut out)?,
+        }
         CommitList::merge(catalogs().map(|it| &it.removals), Commit::ZERO, self.only, &mut out)?;
         CommitList::merge(catalogs().map(|it| &it.carried), self.cooled, self.only, &mut out)?;
         out.finish()

@@ -86,6 +86,12 @@ impl Document {
         self.raised().iter().rev().any(|it| it.commit == commit && it.doubt == *doubt)
     }
 
+    /// Whether it was settled by this keyword commit, or a delete in any index covers all that it hides.
+    pub fn has_ended_doubt(&self, commit: Commit, doubt: &Doubt) -> bool {
+        doubt.through <= self.all_sealed()
+            || self.settlements(commit).iter().any(|(_, it)| it.nonce == doubt.nonce)
+    }
+
     pub fn has_settled(&self, commit: Commit, settled: &Settled) -> bool {
         self.all_settled().iter().rev().any(|it| *it == (commit, *settled))
     }

@@ -6,6 +6,7 @@ use tidemark_core::{
 use tidemark_requests::{FindSealed, SealedFound};
 
 use crate::{
+    erasure::{erase, files_with},
     history::{DENSE_DIMS, Filing, Op, compact, key, put, restart, veil},
     queries::{Search, finds, keys},
     scenarios::loaded,
@@ -105,4 +106,26 @@ fn a_settlement_outlasts_its_filings_rows_until_that_is_deleted_for_ever() {
             store = restart(store, &disk);
         }
     }
+}
+
+#[test]
+fn an_erasure_leaves_an_id_only_in_an_open_doubt() {
+    let (mut history, disk, store) = loaded(3);
+    let ids = ["settled-QZXJ", "deleted-QZXJ", "for-ever-QZXJ", "open-QZXJ"];
+    let named = |(document, id): (u32, &str)| match doubt(document, 1) {
+        Op::Doubt(doubt) => Op::Doubt(Doubt { id: Some(id.into()), ..doubt }),
+        other => other,
+    };
+    history.commit(Index::Keyword, (FILING..).zip(ids).map(named));
+    history.feed(&store);
+    compact(&store);
+    history.commit(Index::Keyword, [settle(FILING), Op::Delete(FILING + 2, MAX_REVISION)]);
+    history.commit(Index::Dense, [Op::Delete(FILING + 1, 1)]);
+    let cut = history.newest();
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    erase(&store, cut);
+    assert_eq!(ids.map(|id| files_with(&disk, id.as_bytes()).len()), [0, 0, 0, 1]);
+    assert_eq!(restart(store, &disk).progress().doubts, 1);
 }
