@@ -61,7 +61,6 @@ def test_a_docket_is_one_courts_and_the_count_says_how_many_are_folded(url, page
     expect(page.locator("#notices")).to_contain_text("3 are folded away, which leaves 4")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="groups go by the first page's seals")
 def test_a_seal_between_pages_takes_no_other_filing_of_its_docket(url, page):
     filings = cases("mortmain", 13)
     for number, filing in enumerate(filings, 1):

@@ -75,9 +75,27 @@ def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
             seal(url, hit.id)
         pages = list(pages)
         assert [hit for page in pages for hit in page.hits] == expected[8:]
-        assert not any(page.warnings for page in pages), "a warning would tell that a sealed filing matched"
+        assert {warning.code for page in pages for warning in page.warnings} == {"groups_left_out"}
         unsealed = client.search(word, limit=100, at=whole.at, **order).hits
         assert client.search(word, limit=100, **query).hits == firsts(unsealed, groups) != expected[8:]
+
+
+@pytest.mark.parametrize("order", [{}, {"sort": {"n": "asc"}}])
+@pytest.mark.parametrize(
+    ("sealed", "lacks_group"), [("0", False), ("1", False), ("3", False), ("23", False), ("2", True), ("5", True)]
+)
+def test_a_later_page_warns_only_of_a_lost_group_that_a_new_search_would_show(url, order, sealed, lacks_group):
+    word = f"laches{sealed}x{len(order)}"
+    fields = [{"docket": docket, "n": n} for n, docket in enumerate("abccdeae")]
+    load(url, [{"id": f"{word}-{it['n']}", "text": word + " x" * it["n"], "fields": it} for it in fields])
+    with Client(url) as client:
+        pages = client.pages(word, limit=1, collapse="docket", **order)
+        next(pages)
+        for n in sealed:
+            seal(url, f"{word}-{n}")
+        pages = list(pages)
+    assert [hit.id[-1] for page in pages for hit in page.hits] == [n for n in "1245" if n not in sealed]
+    assert {it.code for page in pages for it in page.warnings} == set(["groups_left_out"] * lacks_group)
 
 
 @pytest.mark.parametrize("order", [{}, {"sort": {"n": "asc"}}])

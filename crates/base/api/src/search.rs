@@ -247,8 +247,8 @@ pub enum WarningCode {
     MayDiffer,
     /// `since` is from before a restore or a change of the searched field, or names commits that were lost, so every match is listed.
     UnknownSince,
-    /// This cluster did not sign `cursor`, so a seal since the first page may have shifted the list.
-    UnsignedCursor,
+    /// With `collapse`, a seal since the first page has taken a group from the list, although it still has a match.
+    GroupsLeftOut,
 }
 
 impl SearchResponse {

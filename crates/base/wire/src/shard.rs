@@ -122,6 +122,13 @@ pub struct AnyPasses {
     pub filter: Arc<Filter>,
 }
 
+/// Asks the same of each of a filter's entries alone, and of each value of those that are lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EachPasses {
+    pub view: View,
+    pub entries: Filter,
+}
+
 // Sent inside `Addressed`.
 calls! {
     400 Search: Prepare => Prepared;
@@ -148,6 +155,7 @@ calls! {
     432 Search: AnyPasses => bool;
     433 Bulk: ListGroups => ListedGroups;
     437 Bulk: ListRows => ListedRows;
+    438 Search: EachPasses => Vec<bool>;
 }
 
 // Sent bare.

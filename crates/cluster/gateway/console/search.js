@@ -13,6 +13,7 @@ import { dateField, isDateField, learnRoles } from "./roles.js";
 
 const PAGE = 10;
 const LARGEST_PAGE = 100;
+const lacksGroups = ({ warnings = [] }) => warnings.some(({ code }) => code === "groups_left_out");
 const MAX_CANDIDATES = 2000;
 /** A search waits out an outage until its deadline. This often meanwhile, the page asks whether there is one. */
 const SLOW_MS = 1500;
@@ -148,6 +149,7 @@ class Search {
 
   #add(answer) {
     this.#last = answer;
+    if (lacksGroups(answer)) this.#listing.part("notices").append(notice("warning", "A seal has taken a docket from this list that still matches. Search again."));
     const items = this.#listing.add(answer.receipt, { ...answer, request: { ...this.#request, ...this.#staleness } });
     this.#listing.part("more").hidden = !answer.cursor;
     this.#listing.part("end").replaceChildren(...this.#ending());
@@ -162,7 +164,7 @@ class Search {
       const answer = await this.#ask(end, { cursor: this.#last.cursor, ...(this.#counts && COUNTING) }).catch((error) => {
         if (error.code !== "view_expired" || this.#request.at) throw error;
       });
-      if (!answer) return await this.#searchAgain();
+      if (!answer || lacksGroups(answer)) return await this.#searchAgain();
       this.#counts?.show(answer);
       this.#add(answer)[0]?.focus();
     } catch (error) {
@@ -172,8 +174,8 @@ class Search {
   }
 
   /**
-   * Once the commits have expired, the next page can only come from newer ones. A list never mixes two rankings, so
-   * this replaces it with the new search, down to a page past the reader's place.
+   * Once the commits have expired, or a seal has taken a docket from the list, it needs a new search. A list never mixes
+   * two rankings, so this replaces it with the new search, down to a page past the reader's place.
    */
   async #searchAgain() {
     const [listing, end] = [this.#listing, this.#listing.part("end")];

@@ -7,9 +7,9 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    AnyPasses, Count, Describe, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetDueMarks,
-    GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups, ListRows,
-    ListSpared, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
+    AnyPasses, Count, Describe, EachPasses, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument,
+    GetDueMarks, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups,
+    ListRows, ListSpared, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -105,6 +105,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Search,
         |call| call.view,
         |call, job| job.read(|store| store.any_passes(call.view, &call.filter, job.stop)),
+    );
+    routes.add::<EachPasses>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.each_passes(call.view, &call.entries, job.stop)),
     );
     routes.add::<HoldCosts>(
         Search,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{DocKey, Filter, View, limits::MAX_VALUE_BYTES};
+use tidemark_core::{Condition, DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{
     Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, ListGroups, ListedGroups, PageWanted,
@@ -47,6 +47,30 @@ impl Store {
         stop: &dyn Fn() -> bool,
     ) -> Result<bool, ReadError> {
         self.with_view(view, |reader| Ok(reader.any_passes(filter, stop)?))
+    }
+
+    /// The same for each of `entries` alone, and for each value of those that are lists.
+    pub fn each_passes(
+        &self,
+        view: View,
+        entries: &Filter,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<bool>, ReadError> {
+        self.with_view(view, |reader| {
+            let mut verdicts = Vec::new();
+            for entry @ (_, condition) in &entries.0 {
+                let mut alone = Filter(vec![entry.clone()]);
+                let Condition::AnyOf(values) = condition else {
+                    verdicts.push(reader.any_passes(&alone, stop)?);
+                    continue;
+                };
+                for value in values {
+                    alone.0[0].1 = Condition::AnyOf(vec![value.clone()]);
+                    verdicts.push(reader.any_passes(&alone, stop)?);
+                }
+            }
+            Ok(verdicts)
+        })
     }
 
     pub fn list_groups(

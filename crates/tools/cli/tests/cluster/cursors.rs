@@ -24,13 +24,32 @@ async fn only_a_signed_cursor_is_ranked_under_earlier_seals() {
     cluster.write("keyword", deletes([2], 1)).await;
 
     let resume =
-        async |cursor| cluster.gateways[1].search(with(search.clone(), json!({"cursor": cursor}))).await;
+        async |cursor| cluster.gateways[1].try_search(with(search.clone(), json!({"cursor": cursor}))).await;
     let (body, _) = parts(&first["cursor"]);
     for signature in [String::new(), parts(&other["cursor"]).1] {
-        let page = resume(json!(format!("{body}{signature}"))).await;
-        assert_eq!(page["cut_at"], Value::Null, "the sealed filing was a candidate");
-        assert_eq!((ids(&page), &page["warnings"][0]["code"]), (names([1]), &json!("unsigned_cursor")));
+        resume(json!(format!("{body}{signature}"))).await.unwrap_err().assert(
+            410,
+            "view_expired",
+            "did not sign",
+        );
     }
-    let page = resume(first["cursor"].clone()).await;
+    let page = resume(first["cursor"].clone()).await.unwrap();
     assert_eq!((ids(&page), &page["cut_at"], page.get("warnings")), (names([1]), &json!(3), None));
+}
+
+#[tokio::test]
+async fn an_unsigned_cursor_goes_on_only_with_a_list_that_no_seal_can_shift() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&ranked(0..3)).await;
+    for options in [json!({}), json!({"collapse": "docket"}), json!({"ranking": "legal"})] {
+        let search = with(json!({"sort": {"filed": "asc"}, "limit": 1, "session": session}), options.clone());
+        let cursor = &cluster.search(search.clone()).await["cursor"];
+        let second = cluster.search(with(search.clone(), json!({"cursor": cursor}))).await;
+        let unsigned = cluster.try_search(with(search, json!({"cursor": parts(cursor).0}))).await;
+        if options == json!({}) {
+            assert_eq!(ids(&unsigned.unwrap()), ids(&second));
+        } else {
+            unsigned.unwrap_err().assert(410, "view_expired", "did not sign");
+        }
+    }
 }

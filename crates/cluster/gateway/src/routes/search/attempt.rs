@@ -14,7 +14,7 @@ use tidemark_wire::shard::{
     Prepared,
 };
 
-use super::{legal::LegalAttempt, roles::Applied};
+use super::{legal::LegalAttempt, roles::Applied, unproved::has_parts};
 use crate::{
     fanout::Shards,
     metrics::Metrics,
@@ -108,15 +108,17 @@ impl Attempt<'_> {
         evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
         pin.stages(&evidence, &Index::ALL).await?;
 
-        let (hits, offset) = match self.grouping() {
-            None => self.page(view, &ranking, start, at_hand).await?,
+        let (hits, offset, about_groups) = match self.grouping() {
+            None => {
+                self.page(view, &ranking, start, at_hand).await.map(|(hits, offset)| (hits, offset, None))?
+            }
             Some(grouping) => {
                 Box::pin(self.best_of_groups(view, &ranking, start, at_hand, &grouping)).await?
             }
         };
         end_step("fetch");
         let mut warnings = self.warnings(view, &filter, &hits).await;
-        warnings.extend(warning);
+        warnings.extend(warning.into_iter().chain(about_groups));
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));
@@ -144,11 +146,10 @@ impl Attempt<'_> {
         }
     }
 
-    /// A ranked search that finds something, and excludes nothing, pays nothing for these.
+    /// A ranked search that finds something, and has no list or exclusion, pays nothing for these.
     pub(super) async fn warnings(&self, view: View, filter: &Filter, hits: &[Hit]) -> Vec<Warning> {
         let plan = self.plan;
-        let is_plain =
-            plan.exhaustive.is_none() && plan.collapse.is_none() && !plan.filter.is_only_for_searches();
+        let is_plain = plan.exhaustive.is_none() && plan.collapse.is_none() && !has_parts(&plan.filter);
         if plan.resume.is_some() || (is_plain && !hits.is_empty()) {
             return Vec::new();
         }

@@ -1,11 +1,11 @@
 //! Keeps only the first hit of each group.
 //!
-//! Every page chooses under the first page's seals. So if a group's hit is sealed between two pages, no other takes its
-//! place: that one might belong on a page that has been shown.
+//! Every page chooses under the first page's seals, since a seal between pages may bring nothing new in. So if a group's hit
+//! is sealed before its page, no other takes its place, and that page says that the list lacks a group.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_api::Hit;
+use tidemark_api::{Hit, Warning, WarningCode};
 use tidemark_core::{DocKey, Filter, Scalar, View, limits::MAX_HITS};
 use tidemark_wire::shard::{
     Collapse, Count, Fetch, Fetched, GapsWanted, Group, Grouping, ListGroups, PageWanted, Selection,
@@ -17,6 +17,13 @@ use crate::{ranking::Ranked, view::Failure};
 
 /// About the most groups that the partitions together send in one round. Each takes 16 bytes.
 const GROUPS_AT_ONCE: u32 = 1 << 18;
+
+/// It is given only for a group that has an unsealed match, so it tells no more than a new search at the same commits does.
+fn groups_left_out() -> Warning {
+    let message = "A seal since the first page has changed which filings come first in their groups, so this list lacks \
+                   a group that still matches. Search again for the whole list, with `at` for the same commits.";
+    Warning { code: WarningCode::GroupsLeftOut, field: None, message: message.into() }
+}
 
 impl Attempt<'_> {
     pub(super) fn grouping(&self) -> Option<Grouping> {
@@ -31,7 +38,7 @@ impl Attempt<'_> {
         start: usize,
         at_hand: AtHand,
         grouping: &Grouping,
-    ) -> Result<(Vec<Hit>, usize), Failure> {
+    ) -> Result<(Vec<Hit>, usize, Option<Warning>), Failure> {
         let keys = Vec::from_iter(ranking.iter().map(|ranked| ranked.key));
         let read = |fetched: Option<Fetched>| group_of(&fetched?.fields, grouping);
         let groups = self.read_each(self.first_view(view), &keys, read).await?;
@@ -40,7 +47,18 @@ impl Attempt<'_> {
         let kept = Vec::from_iter(kept.filter(|&place| place >= start));
         let rest = Vec::from_iter(kept.iter().map(|&place| ranking[place]));
         let (hits, passed) = self.page(view, &rest, 0, at_hand).await?;
-        Ok((hits, kept.get(passed).copied().unwrap_or(ranking.len())))
+
+        let mut is_lacking = false;
+        if hits.len() < passed {
+            let shown = BTreeSet::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
+            let sealed = kept[..passed].iter().filter(|&&place| !shown.contains(&keys[place]));
+            let headless = BTreeSet::from_iter(sealed.filter_map(|&place| groups[place]));
+            let members =
+                keys.iter().zip(&groups).filter(|(_, group)| group.is_some_and(|it| headless.contains(&it)));
+            let members = Vec::from_iter(members.map(|(&key, _)| key));
+            is_lacking = self.read_each(view, &members, |fetched| fetched.is_some()).await?.contains(&true);
+        }
+        Ok((hits, kept.get(passed).copied().unwrap_or(ranking.len()), is_lacking.then(groups_left_out)))
     }
 
     /// How many of the selected documents are not the first of their group.
@@ -77,10 +95,10 @@ impl Attempt<'_> {
         view: View,
         mut page: PageWanted,
         grouping: &Grouping,
-    ) -> Result<Vec<SortPlace>, Failure> {
+    ) -> Result<(Vec<SortPlace>, Option<Warning>), Failure> {
         let collapse = |only| Some(Collapse { grouping: grouping.clone(), only });
         let wanted = page.limit as usize;
-        let mut kept = Vec::new();
+        let (mut kept, mut is_lacking) = (Vec::new(), false);
         page.collapse = collapse(None);
         loop {
             let mut next = self.firsts_of_partitions(selection, page.clone()).await?;
@@ -107,11 +125,22 @@ impl Attempt<'_> {
                 let keys = Vec::from_iter(next.iter().map(|&((_, key), _)| key));
                 let mut unsealed =
                     self.read_each(view, &keys, |fetched| fetched.is_some()).await?.into_iter();
-                next.retain(|_| unsealed.next() == Some(true));
+                let sealed = next.extract_if(.., |_| unsealed.next() != Some(true));
+                let headless = BTreeSet::from_iter(sealed.filter_map(|(_, member)| Some(member?.0)));
+                if !is_lacking && !headless.is_empty() {
+                    let any = PageWanted {
+                        after: None,
+                        limit: 1,
+                        collapse: collapse(Some(headless)),
+                        ..page.clone()
+                    };
+                    let unsealed = Selection { view, ..selection.clone() };
+                    is_lacking = !self.firsts_of_partitions(&unsealed, any).await?.is_empty();
+                }
             }
             kept.extend(next.into_iter().map(|(place, _)| place));
             if is_last || kept.len() >= wanted {
-                return Ok(kept);
+                return Ok((kept, is_lacking.then(groups_left_out)));
             }
             page.limit = (4 * page.limit).min(MAX_HITS as u32);
         }

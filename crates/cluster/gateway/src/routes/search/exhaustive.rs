@@ -61,7 +61,7 @@ impl Attempt<'_> {
             let first = self.selection(wanted, &applied, &Gather { view: listed_in, ..gather }).await?;
             listed = Selection { view, ..first };
         }
-        let (mut places, mut folded) = (Vec::new(), None);
+        let (mut places, mut folded, mut about_groups) = (Vec::new(), None, None);
         if let Some(grouping) = self.grouping().filter(|_| wanted.folded) {
             folded = Some(Box::pin(self.count_folded(count.selection.clone(), grouping)).await?);
         }
@@ -69,7 +69,8 @@ impl Attempt<'_> {
             && let Some(page) = count.page.take()
         {
             let selection = Selection { view: listed_in, ..listed };
-            places = Box::pin(self.first_of_groups(&selection, view, page, &grouping)).await?;
+            (places, about_groups) =
+                Box::pin(self.first_of_groups(&selection, view, page, &grouping)).await?;
         } else if listed != count.selection {
             let list = Count { selection: listed, facets: Vec::new(), page: count.page.take(), ..count };
             places.extend(pin.ask_all(&list).await?.into_iter().flat_map(|reply| reply.page));
@@ -84,6 +85,7 @@ impl Attempt<'_> {
         };
         (response.total, response.folded) = (total, folded);
         response.warnings.extend(applied.warning.filter(voids_since));
+        response.warnings.extend(about_groups);
         if wanted.facets.is_some() {
             let cut = facets.iter().filter(|(_, values)| values.has_more);
             response.facets_cut = Some(cut.map(|(field, _)| field.clone()).collect());

@@ -10,13 +10,14 @@ mod roles;
 mod signature;
 mod since;
 mod unmatched;
+mod unproved;
 
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, SearchRequest, SearchResponse};
 use tokio::time::Instant;
 
 use attempt::Attempt;
-use signature::{Signer, unsigned_cursor};
+use signature::{Signer, check_unsigned};
 
 use super::reading::Reading;
 use crate::{
@@ -90,6 +91,9 @@ impl Gateway {
         } else {
             Plan::new(request, settings, *cluster, release)?
         };
+        if is_unsigned {
+            check_unsigned(&plan)?;
+        }
         plan.wanted.deadline = deadline;
         earlier_holds::keep_first_snippets(services, &mut plan).await?;
         let understood = plan.understood.take();
@@ -112,7 +116,6 @@ impl Gateway {
         }
         response.warnings.extend(plan.warning.clone());
         response.warnings.extend(earlier_holds::vectors_may_differ(last, plan));
-        response.warnings.extend(is_unsigned.then(unsigned_cursor));
         if let Some(cursor) = &mut response.cursor {
             signer.sign(cursor);
         }

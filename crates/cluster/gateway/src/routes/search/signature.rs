@@ -5,10 +5,10 @@
 //! shows that this very query was already answered under those seals.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use tidemark_api::{ApiError, Warning, WarningCode};
+use tidemark_api::{ApiError, ErrorCode};
 use tokio::time::Instant;
 
-use crate::seals::receipts::Ring;
+use crate::{ranking::Plan, seals::receipts::Ring};
 
 /// No cursor has this character.
 const SEPARATOR: char = '.';
@@ -38,8 +38,13 @@ impl Signer {
     }
 }
 
-pub(super) fn unsigned_cursor() -> Warning {
-    let message = "This cluster did not sign `cursor`, which may be from an earlier version. If filings were sealed \
-                   since the first page, this page may skip or repeat hits. For a whole list, begin again with `at`.";
-    Warning { code: WarningCode::UnsignedCursor, field: None, message: message.into() }
+/// An unsigned cursor's seals can't be trusted. Only a plain sorted list goes on rightly without them.
+pub(super) fn check_unsigned(plan: &Plan) -> Result<(), ApiError> {
+    let is_sorted = plan.exhaustive.as_ref().is_some_and(|wanted| wanted.sort.is_some());
+    if is_sorted && plan.collapse.is_none() && plan.legal.is_none() {
+        return Ok(());
+    }
+    let message = "this cluster did not sign `cursor`, which may be from before its upgrade, so the page could skip or \
+                   repeat hits. Begin the list again, with `at` for the same commits";
+    Err(ApiError::new(ErrorCode::ViewExpired, message))
 }

@@ -1,6 +1,6 @@
 //! Tells a search which parts of its filter no filing passes, as when a field's name is misspelt.
 //!
-//! Hits show that a filter is sound, apart from what it leaves out, and the fields that they are sorted or collapsed by.
+//! Hits show that a filter is sound, apart from its [parts](super::unproved), and the fields that they are sorted or collapsed by.
 //!
 //! Every question goes to the search's own view, and passes over sealed filings. So the warnings are the same whether
 //! a filing was sealed or never existed, and they say nothing that a search with `facets` would not.
@@ -16,17 +16,18 @@ use std::{
 use tidemark_api::{Hit, Warning, WarningCode};
 use tidemark_core::{Condition, Filter, Scalar, View, spelling};
 use tidemark_wire::shard::{
-    AnyPasses, Count, FacetWanted, Fetch, GapsWanted, PageWanted, Selection, ShardCall,
+    AnyPasses, Count, EachPasses, FacetWanted, Fetch, GapsWanted, PageWanted, Selection, ShardCall,
 };
 use tokio::time::{Instant, timeout};
 
-use super::attempt::Attempt;
+use super::{
+    attempt::Attempt,
+    unproved::{has_parts, unproved_parts},
+};
 use crate::{ranking::ORDER_OF_IDS, view::Failure};
 
 /// The answer is ready, and waits no longer than this for its warnings.
 const MOST_TIME: Duration = Duration::from_secs(2);
-/// Each value that is left out takes a call. Longer lists are a program's, and are checked as a whole.
-const MOST_VALUES_APART: usize = 32;
 /// A warning quotes this many of a field's values, from among those that fit in [`SAMPLE_BYTES`].
 const EXAMPLES: usize = 3;
 const SAMPLE_BYTES: u32 = 16 << 10;
@@ -49,9 +50,8 @@ impl Attempt<'_> {
     ) -> Vec<Warning> {
         let plan = self.plan;
         let is_unmatched = hits.is_empty() && !applied.0.is_empty();
-        let (mut excluded, unseen) = (Vec::new(), self.unseen_fields(hits));
-        add_excluded(&plan.filter, false, &mut excluded);
-        if !is_unmatched && excluded.is_empty() && unseen.is_empty() {
+        let unseen = self.unseen_fields(hits);
+        if !is_unmatched && !has_parts(&plan.filter) && unseen.is_empty() {
             return Vec::new();
         }
         // The wait must take the answer neither past its deadline nor far towards its limit on staleness.
@@ -67,7 +67,7 @@ impl Attempt<'_> {
                 self.check_fields_exist(view, searched.map(|(field, _)| field).collect(), &mut warnings)
                     .await?;
             }
-            self.check_excluded(view, excluded, &mut warnings).await?;
+            self.check_parts(view, hits, &mut warnings).await?;
             self.check_fields_exist(view, unseen, &mut warnings).await
         };
         if !matches!(timeout(allowed, check).await, Ok(Ok(()))) {
@@ -98,28 +98,36 @@ impl Attempt<'_> {
     }
 
     /// Each field gets one warning at most.
-    async fn check_excluded(
+    async fn check_parts(
         &self,
         view: View,
-        excluded: Vec<&(String, Condition)>,
+        hits: &[Hit],
         warnings: &mut Vec<Warning>,
     ) -> Result<(), Failure> {
-        for (field, condition) in excluded {
-            let parts = match condition {
-                Condition::AnyOf(values) if values.len() <= MOST_VALUES_APART => {
-                    values.iter().map(|value| Condition::AnyOf(vec![value.clone()])).collect()
-                }
-                whole => vec![whole.clone()],
-            };
-            let is_list = parts.len() > 1;
-            for (part, place) in parts.into_iter().zip(1..) {
-                let alone = Arc::new(Filter(vec![(field.clone(), part)]));
-                if is_warned_of(field, warnings) || self.any_passes(view, alone.clone()).await? {
-                    continue;
-                }
-                let mut warning = self.explain(view, &alone.0).await?;
-                if is_list && warning.code == WarningCode::UnmatchedValue {
-                    warning.message += &format!(" This is about value {place} of the list under `$not`.");
+        let entries = self.plan.filter.0.iter().filter(|(field, _)| !is_warned_of(field, warnings));
+        let mut parts = unproved_parts(entries, hits);
+        let first = self.any_partition();
+        let others = Vec::from_iter((0..self.pin.partitions()).filter(|&partition| partition != first));
+        for partitions in [vec![first], others] {
+            if parts.is_empty() || partitions.is_empty() {
+                break;
+            }
+            let entries = Filter(parts.iter().map(|part| part.entry(&part.unproved)).collect());
+            let replies = self.pin.ask_each(partitions, &EachPasses { view, entries }).await?;
+            let mut is_met = (0..).map(|place: usize| replies.iter().any(|reply| reply[place]));
+            parts.iter_mut().for_each(|part| part.unproved.retain(|_| is_met.next() == Some(false)));
+            parts.retain(|part| !part.unproved.is_empty());
+        }
+        for part in parts {
+            if !is_warned_of(part.field, warnings) {
+                let mut warning = self.explain(view, &[part.entry(&part.unproved[..1])]).await?;
+                if part.is_list() && warning.code == WarningCode::UnmatchedValue {
+                    warning.message += &match (part.unproved[0] + 1, part.unproved.len() - 1) {
+                        (place, 0) => format!(" This is about value {place} of the list."),
+                        (place, more) => {
+                            format!(" This is about value {place} of the list, and {more} more after it.")
+                        }
+                    };
                 }
                 warnings.push(warning);
             }
@@ -258,17 +266,6 @@ impl Attempt<'_> {
 
 fn is_warned_of(field: &String, warnings: &[Warning]) -> bool {
     warnings.iter().any(|warning| warning.field.as_ref() == Some(field))
-}
-
-/// Finds the conditions on single fields that stand under any `$not`.
-fn add_excluded<'a>(filter: &'a Filter, is_excluded: bool, found: &mut Vec<&'a (String, Condition)>) {
-    for entry @ (_, condition) in &filter.0 {
-        match condition {
-            Condition::Not(inner) => add_excluded(inner, true, found),
-            Condition::Any(all) => all.iter().for_each(|inner| add_excluded(inner, is_excluded, found)),
-            _ => found.extend(is_excluded.then_some(entry)),
-        }
-    }
 }
 
 /// `names` are those of some fields that filings have.
