@@ -6,7 +6,7 @@
 
 **Cause.** CSS was skipped.
 
-**Fix.** Text that the page's own CSS or `hidden` may hide is refused, unless `--keep-hidden` is given. It may be a failed redaction or a folded note, so it is never dropped. Linked sheets are not read.
+**Fix.** Text that the page's own CSS or `hidden` may hide is refused, unless `--keep-hidden` is given. It may be a failed redaction or a folded note, so it is never dropped. [A later fix](import-misses-ways-to-hide-text.md) covers more ways.
 
 **Test.** `hidden_text_is_stored_only_by_option`.
 

@@ -1,6 +1,6 @@
 //! Checks that need the whole input: columns that an option names and no row has, and columns of mixed kinds.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use serde_json::{Map, Value};
 use tidemark_core::spelling;
@@ -19,6 +19,8 @@ struct Column {
     placeholders: Sample,
     /// Such as `24-1138` or `12A`, which often stand among plain numbers and are meant as they are.
     codes: Sample,
+    /// Those of any kind that [may be days](may_be_day).
+    odd_days: Sample,
 }
 
 #[derive(Default)]
@@ -59,6 +61,13 @@ impl<'a> Columns<'a> {
         });
         missing.chain(self.fields.iter().filter_map(|(name, column)| {
             let ordered = column.numbers + column.dates;
+            let is_of_odd_days = column.odd_days.count == column.numbers + column.words.count + column.codes.count;
+            if let Some((place, text)) = column.odd_days.first.as_ref().filter(|_| is_of_odd_days && !value::is_for_names(name)) {
+                return Some(place.bad(format_args!(
+                    "`{name}` is {text}, and all its values may be dates that are not YYYY-MM-DD; give their form, as \
+                     in --type {name}=%Y%m%d, or keep them with --type {name}=text or --type {name}=number"
+                )));
+            }
             let are_words_odd = ordered >= column.words.count && !value::is_for_names(name);
             let odd = [&column.placeholders].into_iter().chain(are_words_odd.then_some(&column.words));
             let (place, text) = odd.filter(|_| ordered > 0).find_map(|sample| sample.first.as_ref())?;
@@ -85,6 +94,11 @@ impl<'a> Columns<'a> {
 
 impl Column {
     fn add(&mut self, value: &Value, place: &Place) {
+        if let Some(text) = value.as_str().map(Cow::from).or_else(|| Some(value.as_u64()?.to_string().into()))
+            && may_be_day(&text)
+        {
+            self.odd_days.add(&text, place);
+        }
         let text = match value {
             Value::Number(_) => return self.numbers += 1,
             Value::Array(elements) => return elements.iter().for_each(|element| self.add(element, place)),
@@ -100,11 +114,45 @@ impl Column {
             _ if is_code => &mut self.codes,
             _ => &mut self.words,
         };
-        sample.count += 1;
-        sample.first.get_or_insert_with(|| (place.clone(), excerpt(text)));
+        sample.add(text, place);
     }
 
     fn kind(&self) -> &'static str {
         if self.dates > self.numbers { "dates" } else { "numbers" }
+    }
+}
+
+impl Sample {
+    fn add(&mut self, text: &str, place: &Place) {
+        self.count += 1;
+        self.first.get_or_insert_with(|| (place.clone(), excerpt(text)));
+    }
+}
+
+/// Whether it has the numbers of a day, in any language or order, and is not in ISO's form: `20190402`, `02APR2019`,
+/// `2 avril 2019`. One such value may be anything, but a column of them is one of dates.
+fn may_be_day(text: &str) -> bool {
+    /// `the 22nd day of September, 2019` is shorter.
+    const MOST_BYTES: usize = 40;
+    if text.len() > MOST_BYTES || spelling::days(text).is_some() {
+        return false;
+    }
+    let is_year = |it: &str| it.len() == 4 && ("1700"..="2100").contains(&it);
+    let is_up_to = |most, it: &str| it.len() <= 2 && it.parse().is_ok_and(|it: u8| (1..=most).contains(&it));
+    let numbers: Vec<_> = text.split(|c: char| !c.is_ascii_digit()).filter(|it| !it.is_empty()).collect();
+    let has_time = text.contains(':');
+    match numbers[..] {
+        [all] if all == text && [8, 12, 14].contains(&all.len()) => {
+            is_year(&all[..4]) && is_up_to(12, &all[4..6]) && is_up_to(31, &all[6..8])
+        }
+        // With its year first, as in `2019 UKSC 5`, it is a citation.
+        [day, year, ref time @ ..] if is_year(year) => {
+            is_up_to(31, day) && (time.is_empty() || has_time) && text.contains(char::is_alphabetic)
+        }
+        [first, middle, last, ref time @ ..] if time.is_empty() || has_time => {
+            is_up_to(31, middle)
+                && ((is_year(first) && is_up_to(31, last)) || (is_up_to(31, first) && is_year(last)))
+        }
+        _ => false,
     }
 }

@@ -42,9 +42,12 @@ pub struct Input {
     /// What tags and entities mean [default: a text that begins with a tag is converted, and any other that has one is refused]
     #[arg(long)]
     pub markup: Option<Markup>,
-    /// Store text that HTML or its CSS hides from a reader [default: it is refused]
+    /// Store text that HTML or its CSS may hide from a reader [default: it is refused]
     #[arg(long)]
     pub keep_hidden: bool,
+    /// The Parquet files are an export of a table's current rows [default: those that may be a Delta table's own are refused]
+    #[arg(long)]
+    pub exported: bool,
     /// The zone, such as America/New_York or UTC, that gives the day of a Parquet instant whose file records none
     #[arg(long, value_name = "ZONE", value_parser = time_zone, allow_hyphen_values = true)]
     pub time_zone: Option<TimeZone>,

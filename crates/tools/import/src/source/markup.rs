@@ -3,6 +3,7 @@
 //! A text that begins with a tag is markup, and is converted. One that only has a tag or an entity further on may be
 //! prose that speaks of them, so it is refused until `--markup` says which it is.
 
+mod colours;
 mod events;
 mod layout;
 mod outline;
@@ -40,6 +41,10 @@ pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<St
         Fault::Hidden(text) => format!(
             "`{column}` has {}, which a browser may hide; remove it, or give --keep-hidden to make it public",
             excerpt(text.trim())
+        ),
+        Fault::UnreadSheet => format!(
+            "`{column}` has a style sheet in another file, which may hide some of its text; put the sheet into the page, \
+             or give --keep-hidden to make all its text public"
         ),
         Fault::StruckInPart(word) => format!(
             "`{column}` has {}, of which a part is struck out; put in a space if it is two words, or remove the tags \

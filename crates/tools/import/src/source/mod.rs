@@ -110,6 +110,9 @@ impl Input {
             _ if self.time_zone.is_some() && !formats.contains(&Format::Parquet) => {
                 (0, "--time-zone is for Parquet, and no file is read as that; leave it out")
             }
+            _ if self.exported && !formats.contains(&Format::Parquet) => {
+                (0, "--exported is for Parquet, and no file is read as that; leave it out")
+            }
             _ if self.quotes.is_some() && !formats.contains(&Format::Csv) => {
                 (0, "--quotes is for CSV, and no file is read as that; leave it out, or give --format csv")
             }

@@ -39,7 +39,13 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let about = reader.metadata().file_metadata();
     let schema = about.schema();
     let notes = about.key_value_metadata().into_iter().flatten().map(|entry| entry.key.as_str());
-    table_logs::check_names(&file, notes.chain(schema.get_fields().iter().map(|column| column.name())))?;
+    table_logs::check_names(
+        &file,
+        notes.clone().chain(schema.get_fields().iter().map(|column| column.name())),
+    )?;
+    if !input.exported {
+        table_logs::check_writer(&file, notes.chain(about.created_by()))?;
+    }
     let is_wanted = |name: &str| !input.is_ignored(&column_name(name));
     let (columns, ignored): (Vec<_>, Vec<_>) = schema
         .get_fields()
@@ -98,7 +104,7 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
 /// What the file's writer recorded beside Parquet's own types.
 fn writers_notes(about: &FileMetaData, is_wanted: impl Fn(&str) -> bool) -> Result<(Times, Frame), String> {
     let entry = |key| about.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref();
-    let times = entry("ARROW:schema").map(|schema| arrow::read(schema, &is_wanted));
+    let times = entry("ARROW:schema").map(|schema| arrow::read(schema, about.schema(), &is_wanted));
     let mut times = times.transpose()?.unwrap_or_default();
     let frame = entry("pandas").map(Frame::parse).transpose()?.unwrap_or_default();
     // The entry outlives a column that another program drops.

@@ -9,6 +9,8 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
+use tidemark_core::spelling::is_digits;
+
 use super::lower_case_name;
 use crate::{BadInput, Place};
 
@@ -27,6 +29,8 @@ const NAMES: [(&str, &str); 4] = [
     ("a Paimon table", "_VALUE_KIND"),
     ("an Iceberg table", "iceberg.schema"),
 ];
+const DELTA_WRITERS: [&str; 5] =
+    ["com.databricks", "delta-rs", "org.apache.spark", "parquet-mr-trino", "delta-kernel"];
 const UUID_BYTES: usize = 36;
 
 /// Iceberg's own files are soon met in its `metadata` folder. Another folder of that name may be huge.
@@ -61,18 +65,33 @@ pub fn check_names<'a>(file: &Place, mut names: impl Iterator<Item = &'a str>) -
     }
 }
 
-/// A Delta table's files have no sign within them. But Spark names all the files of an export by one UUID, and a file
+/// A Delta table's file has no sign of its own, so any is in doubt whose name or writer is that of such a file.
+/// `signs` are the name of its writer, and those of its notes.
+#[cfg_attr(not(feature = "parquet"), expect(dead_code))]
+pub fn check_writer<'a>(file: &Place, mut signs: impl Iterator<Item = &'a str>) -> Result<(), BadInput> {
+    let writes_tables = |sign: &str| DELTA_WRITERS.iter().any(|writer| sign.contains(writer));
+    if write_of(&lower_case_name(&file.file)).is_none() && !signs.any(writes_tables) {
+        return Ok(());
+    }
+    Err(file.bad(
+        "by its name or its writer, it may be a Delta table's file that was copied without its log, and so may hold \
+         deleted or replaced rows; export the table's current rows, and import those with --exported",
+    ))
+}
+
+/// The UUID in a name such as `part-00000-UUID-c000.parquet` or `0-UUID-0.parquet`.
+fn write_of(name: &str) -> Option<&str> {
+    let (number, rest) = name.strip_suffix(".parquet")?.trim_start_matches("part-").split_once('-')?;
+    rest.get(..UUID_BYTES).filter(|it| is_digits(number) && it.split('-').map(str::len).eq([8, 4, 4, 4, 12]))
+}
+
+/// Spark names all the files of an export by one UUID, and a file
 /// that replaces another has a new one.
 pub fn check_together(files: &[PathBuf]) -> Result<(), BadInput> {
     let mut writes = HashMap::new();
     for file in files {
         let name = lower_case_name(file);
-        let rest = name
-            .strip_prefix("part-")
-            .filter(|it| it.ends_with(".parquet"))
-            .and_then(|it| it.split_once('-'));
-        let uuid = rest.and_then(|(_, rest)| rest.get(..UUID_BYTES));
-        let Some(uuid) = uuid.filter(|it| it.split('-').map(str::len).eq([8, 4, 4, 4, 12])) else { continue };
+        let Some(uuid) = write_of(&name).filter(|_| name.starts_with("part-")) else { continue };
         if writes.entry(file.parent()).or_insert_with(|| uuid.to_owned()) != uuid {
             check(file)?;
             return Err(Place::file(file).bad(

@@ -320,3 +320,21 @@ fn a_second_header_is_refused_in_any_order() {
 fn the_ending_of_a_compressed_file_is_no_part_of_its_id() {
     assert_eq!(each("/id", "A.TXT.GZ", gzip("x"), ""), json!(["A.TXT"]));
 }
+
+#[test]
+fn a_column_of_dates_in_an_unknown_form_is_refused_under_any_name() {
+    let table = |values: [&str; 2]| format!("id,text,when\na,x,\"{}\"\nb,x,\"{}\"\n", values[0], values[1]);
+    for dates in [
+        ["20190402", "19911216"],
+        ["2 avril 2019", "16 décembre 1991"],
+        ["02APR2019:10:15:00", "1991-12-16"],
+        ["the 2nd day of April, 2019", "16.XII.1991"],
+        ["2019년 4월 2일", "1991_12_16"],
+    ] {
+        assert_refused("f.csv", table(dates), "", "may be dates");
+        assert_eq!(each("/fields/when", "f.csv", table(dates), "--type when=text"), json!(dates));
+    }
+    for others in [["20190402", "20190499"], ["2019 UKSC 5", "2020 UKSC 7"], ["12/2019", "13/2019"]] {
+        assert!(read("f.csv", table(others), &[]).is_ok(), "{others:?}");
+    }
+}

@@ -146,7 +146,7 @@ fn an_element_whose_name_is_no_word_is_never_a_remark() {
 #[test]
 fn xml_keeps_the_style_of_a_case_and_an_opinions_blank_lines() {
     assert_converted(&[
-        ("<case><style>Roe <i>v.</i> Wade</style><style>@import 'a';</style></case>", "Roe v. Wade"),
+        ("<case><style>Roe <i>v.</i> Wade</style><style>@charset 'a';</style></case>", "Roe v. Wade"),
         ("<opinion>One.\n\nTwo.</opinion>", "One.\n\nTwo."),
     ]);
 }
@@ -248,4 +248,49 @@ fn an_element_on_lines_of_its_own_makes_no_paragraph() {
 #[test]
 fn indented_siblings_stay_paragraphs() {
     assert_converted(&[("<opinion><item>\nOne.\n</item>\n<item>\nTwo.\n</item></opinion>", "One.\n\nTwo.")]);
+}
+
+#[test]
+fn text_is_refused_however_it_may_be_hidden() {
+    for html in [
+        "<link rel='Stylesheet' href='a.css'><p>Jane",
+        "<style>@import url(a.css);</style><p>Jane",
+        "<?xml-stylesheet href='a.css'?><p>Jane",
+        "<p style='background-color:rgb(0,0,0)'>Jane",
+        "<p style='background:linear-gradient(#111, hsl(0 0% 2%))'>Jane",
+        "<table><tr><td bgcolor='black'>Jane</td></tr></table>",
+        "<font color='white'>Jane</font>",
+        "<body bgcolor=336699 text='#336699'>Jane",
+        "<p style='color:rgba(0,0,0,0)'>Jane",
+        "<p style='color:#fefefe'>Jane",
+        "<p style='color:var(--paper)'>Jane",
+        "<div style='color:red'><p><b style='background:#f00'>Jane",
+        "<p style='background:black;color:white'><p style='background:black'>Jane",
+        "<template>Jane</template>",
+        "<style>.a{color:white}.b{background:white}</style><span class='a b'>Jane</span>",
+        "<style>div .a{color:white}.a{background:black}</style><span class=a>Jane</span>",
+        "<p style='position:absolute;left:-999em'>Jane",
+        "<p style='height:0;overflow:hidden'>Jane",
+        "<p style='font:0/0 a'>Jane",
+        "<p style='opacity:1%'>Jane",
+        "<w:p><w:r><w:rPr><w:vanish/></w:rPr><w:t>Jane</w:t></w:r></w:p>",
+    ] {
+        let refusal = read("f.html", html, &[]).expect_err(html);
+        assert!(refusal.contains("--keep-hidden"), "{refusal}");
+        assert_eq!(each("/text", "f.html", html, "--keep-hidden"), json!(["Jane"]));
+    }
+}
+
+#[test]
+fn text_that_stands_out_from_its_background_is_taken() {
+    let pages = [
+        "<link rel=icon href=a.png><link rel=stylesheet media=print href=a.css><p>Shown",
+        "<table bgcolor=black><tr><td><font color=white>Shown</font></table>",
+        "<div style='background:black'></div>Shown",
+        "<p style='color:windowtext;background:yellow;font-size:.8em;width:100%;overflow:auto'>Shown",
+        "<p style='background:url(a.gif) transparent;text-indent:-.25in;color:inherit'>Shown",
+        "<style>body{background:#000}p{color:rgb(100% 100% 100% / 90%)}</style><body><p>Shown",
+        "<style>table.a th{background:black;color:white}</style><table><tr><th><b>Shown",
+    ];
+    assert_converted(&pages.map(|html| (html, "Shown")));
 }

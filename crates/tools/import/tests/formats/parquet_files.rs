@@ -179,6 +179,48 @@ fn a_tables_files_are_known_without_its_log() {
         fs::write(folder.path().join(&name), include_bytes!("../filings.parquet")).unwrap();
         folder.path().join(name)
     });
-    assert!(read_path(&first, &[same_job.to_str().unwrap()]).is_ok());
-    assert!(read_path(&first, &[other_job.to_str().unwrap()]).unwrap_err().contains("without its log"));
+    assert!(read_path(&first, &[same_job.to_str().unwrap(), "--exported"]).is_ok());
+    assert!(
+        read_path(&first, &[other_job.to_str().unwrap(), "--exported"])
+            .unwrap_err()
+            .contains("without its log")
+    );
+}
+
+/// The file with the first of some bytes changed to as many others.
+fn changed(file: &[u8], from: &[u8], to: &[u8]) -> Vec<u8> {
+    let at = file.windows(from.len()).position(|window| window == from).unwrap();
+    [&file[..at], to, &file[at + from.len()..]].concat()
+}
+
+#[test]
+fn a_file_that_may_be_a_delta_tables_needs_an_option() {
+    let sound = include_bytes!("../filings.parquet");
+    for (name, bytes) in [
+        ("part-00001-a2345678-1234-5678-1234-567812345678-c000.snappy.parquet", sound.to_vec()),
+        ("0-a2345678-1234-5678-1234-567812345678-0.parquet", sound.to_vec()),
+        ("renamed.parquet", changed(sound, b"parquet-cpp", b"delta-rs py")),
+    ] {
+        assert_refused(name, &bytes, "", "Delta table");
+        assert_eq!(read(name, bytes, &["--exported"]), Ok(clean()));
+    }
+}
+
+#[test]
+fn a_damaged_name_of_a_column_is_refused() {
+    for (name, damaged) in [(b"\x05filed", b"\x05giled"), (b"\x05court", b"\x05bourt")] {
+        let bytes = changed(include_bytes!("../filings.parquet"), name, damaged);
+        assert_refused("f.parquet", bytes, "", "the file is damaged");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the damage is not seen")]
+fn a_damaged_name_is_refused_in_a_file_without_arrows_schema() {
+    let sound = include_bytes!("../types.parquet");
+    assert!(read("f.parquet", sound, &[]).is_ok());
+    assert!(
+        read("f.parquet", changed(sound, b"\x06serial", b"\x06rerial"), &[]).is_err(),
+        "the damage is not seen"
+    );
 }

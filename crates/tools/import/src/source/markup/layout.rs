@@ -9,6 +9,7 @@ use html5gum::StartTag;
 use tidemark_core::spelling::is_digits;
 
 use super::{
+    colours::Colours,
     events::{Event, events},
     outline::Outline,
     styles::Effects,
@@ -24,18 +25,28 @@ pub enum Fault {
     EndlessTag,
     /// A reader may never have seen this text.
     Hidden(String),
+    /// A style sheet in another file may hide any text.
+    UnreadSheet,
     /// These letters are struck in part. They may be one word, as "unpaid" is, or an old word and its new one.
     StruckInPart(String),
 }
 
 pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
     let (outline, mut layout) = (Outline::of(html).ok_or(Fault::EndlessTag)?, Layout::default());
+    if !keeps_hidden && (outline.styles.is_incomplete || html.contains("<?xml-stylesheet")) {
+        return Err(Fault::UnreadSheet);
+    }
+    let mut colours = Colours::default();
     let (mut hidden, mut struck, mut was_struck) = (Extent::default(), Extent::default(), false);
     for event in events(html) {
         match event.ok_or(Fault::EndlessTag)? {
             Event::Open(name, tag) => {
                 let effects = outline.styles.of(&name, &tag);
                 hidden.open(&name, effects.hides && !keeps_hidden);
+                // Word hides a run by one of its properties.
+                if name == "w:vanish" && !keeps_hidden && !hidden.is_open() {
+                    hidden.open("w:r", true);
+                }
                 let strikes = effects.strikes || ["del", "s", "strike"].contains(&&*name);
                 let content = if struck.open(&name, strikes) { Content::Struck } else { Content::of(&name) };
                 layout.seam.opened = layout.seam.opened.max(Some(content));
@@ -43,14 +54,19 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
                     layout.part_blocks();
                 }
                 layout.open(&name, role(&name, &tag, effects), is_of_parallel_reporter(&tag));
+                colours.open(name, effects.paint);
             }
             Event::Close(name) => {
                 hidden.close(&name);
+                colours.close(&name);
                 let content = if struck.close(&name) { Content::Struck } else { Content::of(&name) };
                 layout.seam.closed = layout.seam.closed.max(Some(content));
                 layout.close(&name);
             }
-            Event::Text(text) if hidden.is_open() && !text.trim().is_empty() => {
+            Event::Text(text)
+                if (hidden.is_open() || (!keeps_hidden && colours.may_hide_text()))
+                    && !text.trim().is_empty() =>
+            {
                 return Err(Fault::Hidden(text));
             }
             Event::Text(text) => {

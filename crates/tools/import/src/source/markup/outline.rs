@@ -35,7 +35,10 @@ impl Outline {
         let mut open = HashMap::<String, usize>::new();
         for event in events(html) {
             match event? {
-                Event::Open(name, _) => {
+                Event::Open(name, tag) => {
+                    if name == "link" {
+                        outline.styles.add_link(&tag);
+                    }
                     let role = Role::of(&name);
                     elements[current].has_text |= role == Some(Role::Inline);
                     if matches!(role, None | Some(Role::Paragraph | Role::Cell)) {

@@ -2,6 +2,7 @@
 
 use arrow_ipc::{Field, Type};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use parquet::{basic::Type as Physical, schema::types::Type as Stored};
 
 use super::{of_foreign_type, times::Times};
 
@@ -15,13 +16,16 @@ const PLAIN_EXTENSIONS: [&str; 5] = [
 ];
 
 /// The times of the wanted columns. It refuses a column whose values would be misread.
-pub fn read(encoded: &str, is_wanted: impl Fn(&str) -> bool) -> Result<Times, String> {
+pub fn read(encoded: &str, stored: &Stored, is_wanted: impl Fn(&str) -> bool) -> Result<Times, String> {
     let damaged = "the file is damaged: its Arrow schema can't be read";
     let bytes = BASE64_STANDARD.decode(encoded).map_err(|_| damaged)?;
     // The message follows its length, and in all but old files a marker before that.
     let message = bytes.strip_prefix(&[0xff; 4]).unwrap_or(&bytes).get(4..).ok_or(damaged)?;
     let schema = arrow_ipc::root_as_message(message).ok().and_then(|it| it.header_as_schema());
     let columns = schema.ok_or(damaged)?.fields().into_iter().flatten();
+    if let Some(column) = first_unlike(columns.clone().collect(), stored) {
+        return Err(format!("the file is damaged: its two schemas differ on the name or type of `{column}`"));
+    }
     let wanted = columns.filter(|column| is_wanted(name(column)));
     let members = wanted.map(|column| Ok((name(&column).into(), times(column, name(&column))?)));
     Ok(Times { members: members.collect::<Result<_, String>>()?, ..Times::default() })
@@ -29,6 +33,26 @@ pub fn read(encoded: &str, is_wanted: impl Fn(&str) -> bool) -> Result<Times, St
 
 fn name<'a>(field: &Field<'a>) -> &'a str {
     field.name().unwrap_or_default()
+}
+
+/// No checksum covers a file's schema, but Arrow's repeats it. One with other columns was left by an earlier writer.
+fn first_unlike<'a>(fields: Vec<Field>, group: &'a Stored) -> Option<&'a str> {
+    let members = Some(group.get_fields()).filter(|it| it.len() == fields.len())?;
+    fields.iter().zip(members).find_map(|(field, member)| {
+        let physical = member.is_primitive().then(|| member.get_physical_type());
+        let is_alike = match (field.type_type(), physical) {
+            (Type::Int, Some(it)) => [Physical::INT32, Physical::INT64].contains(&it),
+            (Type::FloatingPoint, Some(it)) => {
+                [Physical::FLOAT, Physical::DOUBLE, Physical::FIXED_LEN_BYTE_ARRAY].contains(&it)
+            }
+            (Type::Bool, Some(it)) => it == Physical::BOOLEAN,
+            (Type::Struct_, None) => {
+                first_unlike(field.children().into_iter().flatten().collect(), member).is_none()
+            }
+            _ => true,
+        };
+        (!is_alike || name(field) != member.name()).then(|| member.name())
+    })
 }
 
 /// `field` is the column itself, or lies within it.
