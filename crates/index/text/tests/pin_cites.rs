@@ -60,7 +60,7 @@ fn a_page_may_end_anywhere() {
         ("*364 one *364A ~ Laches. ~ *365 ~", Some("364A")),
         ("*691 He came at *692 night. ~ Laches.", Some("692")),
         ("See Roe, 410 U.S., at *691 153. ~ Laches. ~ *692 ~", Some("691")),
-        ("*691 held that *700 it. ~ Laches.", Some("700")),
+        ("*691 Syllabus.\n\n*700 It is so. ~ Laches.", Some("700")),
     ]);
 }
 
@@ -92,6 +92,44 @@ fn a_footnote_that_was_moved_has_no_page() {
         ("*143 It is so.[1] ~\n\n[1] ~\n\nVenn, J., dissenting. *144 ~ Laches.", Some("144")),
     ]);
     assert!(passages("laches", "*5 ~ Laches.\n\nNOTES\n\n[1] ~", 1)[0].text.ends_with("Laches."));
+}
+
+#[test]
+fn a_lone_or_quoted_star_gives_no_page() {
+    assert_pages(&[
+        ("She then dialed *69 to learn who called. ~ Laches.", None),
+        ("She dialed *67 and then *69 to learn it. ~ Laches.", None),
+        ("*60 ~ *61 ~ She dialed *69 to learn it. ~ Laches.", None),
+        ("It says: \"the right is *153 broad enough\". ~ Laches.", None),
+        ("It says: “the right is [*153] broad. ~ It is *154 so”. ~ Laches.", None),
+        ("397 U.S. 96 (1970)\n\nThe writ is *97 granted. ~ Laches.", Some("97")),
+        ("She hung up. *69 gave the number. ~ Laches.", None),
+        ("~ *97 ~ Laches.", Some("97")),
+        ("The writ is [*97] granted. ~ Laches.", Some("97")),
+    ]);
+}
+
+#[test]
+fn a_note_as_lexis_labels_it_has_no_page() {
+    for notes in ["\n\nn1", "\nn1.", "\n\n[n2]"] {
+        assert_pages(&[
+            (&format!("It [*10] is so. n1 ~ and [*11] so.{notes} ~ Laches."), None),
+            (&format!("It [*10] is so. n1 ~ and [*11] so. ~ Laches.{notes} ~"), Some("11")),
+        ]);
+    }
+}
+
+#[test]
+fn the_paragraph_that_the_first_mark_interrupts_begins_a_page_earlier() {
+    assert_pages(&[
+        ("Laches. ~ *560 ~ *561 ~", Some("559")),
+        ("517 U.S. 550\n\n~ Laches. ~ *560 ~ *561 ~", Some("559")),
+        ("Laches. ~\n\n~ *560 ~ *561 ~", None),
+        ("Laches. ~\n\n*560 ~ *561 ~", None),
+        ("517 U.S. 550. Laches. ~ *560 ~ *561 ~", None),
+        ("Laches. ~ *1 ~ *2 ~", None),
+        ("Laches. ~ *560 ~ *570 ~ *571 ~", None),
+    ]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ impl Endnotes {
     pub fn of(text: &str) -> Self {
         let (mut sure, mut possible) = (Vec::new(), Vec::new());
         let mut called = HashSet::default();
-        let mut at = 0;
+        let (mut at, mut is_after_blank) = (0, false);
         for whole in text.split_inclusive('\n') {
             let line = whole.trim();
             let bare = line.trim_matches(|sign: char| !sign.is_alphanumeric());
@@ -28,6 +28,9 @@ impl Endnotes {
             if HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(bare))
                 || label.is_some_and(|label| called.contains(label))
                 || is_named_note(bare)
+                || lexis_labels(line)
+                    .next()
+                    .is_some_and(|it| bare.starts_with(it) && (is_after_blank || called.contains(it)))
             {
                 sure.push(at);
             } else if label.is_some() || may_be_first_note(line) {
@@ -35,7 +38,9 @@ impl Endnotes {
             }
             let calls = line.match_indices('[').filter(|&(bracket, _)| bracket > 0);
             called.extend(calls.filter_map(|(bracket, _)| bracketed_label(&line[bracket..])));
+            called.extend(lexis_labels(line));
             at += whole.len();
+            is_after_blank = line.is_empty();
         }
         // A numbered list looks like such notes, so they count only in a text that has no surer ones.
         if !sure.is_empty() {
@@ -57,6 +62,14 @@ fn bracketed_label(text: &str) -> Option<&str> {
     let label = rest[..rest.floor_char_boundary(MAX_LABEL_BYTES + 1)].split_once(']')?.0;
     let is_number = label.len() <= 3 && label.bytes().all(|byte| byte.is_ascii_digit());
     (!label.is_empty() && (is_number || label.chars().all(|sign| "*†‡".contains(sign)))).then_some(label)
+}
+
+/// Each word such as `n1`, with which Lexis both calls and labels a note.
+fn lexis_labels(line: &str) -> impl Iterator<Item = &str> {
+    memchr::memchr_iter(b'n', line.as_bytes()).filter_map(move |at| {
+        let digits = line[at + 1..].bytes().take_while(u8::is_ascii_digit).count();
+        (digits > 0 && !line[..at].ends_with(char::is_alphanumeric)).then(|| &line[at..=at + digits])
+    })
 }
 
 /// As in `the claim.1 But`, where a raised number has lost its height.

@@ -2,9 +2,11 @@
 //!
 //! Treatises and unreported cases are cited by star page too, marks get lost, and footnotes are moved to the end. So a
 //! mark alone proves little. A stretch has a page if it lies between the marks of that page and the next, or if it is
-//! where the opinion ends and is no longer than a page.
+//! where the opinion ends and is no longer than a page. The paragraph that the first mark interrupts begins a page earlier.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
+
+use foldhash::HashSet;
 
 use super::endnotes::Endnotes;
 use crate::words::{page_mark_end, starred_end};
@@ -13,6 +15,8 @@ use crate::words::{page_mark_end, starred_end};
 const MOST_PAGES_LEFT_OUT: u32 = 30;
 /// A page in two columns. A text may show that its own are longer.
 const PAGE_BYTES: usize = 6000;
+/// An opinion's own citation stands within its first bytes.
+const CAPTION_BYTES: usize = 300;
 /// Bounds the memory. A text with more has no pages.
 const MOST_MARKS: usize = 1 << 16;
 /// These words lead to a cited page.
@@ -25,7 +29,7 @@ pub(super) struct Pages<'a>(Vec<Page<'a>>);
 struct Page<'a> {
     /// From its mark.
     bytes: Range<usize>,
-    label: &'a str,
+    label: Cow<'a, str>,
 }
 
 impl<'a> Pages<'a> {
@@ -38,7 +42,17 @@ impl<'a> Pages<'a> {
         let notes = Endnotes::of(text);
         let whole = own.windows(2).filter(|pair| pair[1].follows(&pair[0]));
         let longest = whole.map(|pair| (pair[1].at - pair[0].at) * 5 / 4).fold(PAGE_BYTES, usize::max);
-        let mut pages = Vec::new();
+        // A quotation brings along the marks of the opinion that it is from.
+        if own.iter().all(|mark| is_quoted(text, mark.at)) {
+            return Self(Vec::new());
+        }
+        let mut pages = Vec::from_iter(page_before(text, &own).filter(|it| all[0].at == it.bytes.end));
+        let numbers = HashSet::from_iter(own.iter().map(|mark| mark.order.0));
+        let has_neighbour = |mark: &StarMark<'_>| {
+            mark.order.1.is_some()
+                || numbers.contains(&mark.order.0.wrapping_sub(1))
+                || numbers.contains(&(mark.order.0 + 1))
+        };
         let mut highest = None;
         for (place, mark) in own.iter().enumerate() {
             // Footnotes that were moved take their marks along.
@@ -52,6 +66,7 @@ impl<'a> Pages<'a> {
                     start.filter(|_| notes.are_sure).unwrap_or(until)
                 }
                 (None, Some(_)) => continue,
+                _ if !(has_neighbour(mark) || is_set_as_a_page(text, mark)) => continue,
                 (start_of_notes, _) => {
                     let mut end = start_of_notes.unwrap_or(until);
                     if end - mark.at > longest || (start_of_notes.is_none() && notes.may_be_unlabelled) {
@@ -67,7 +82,7 @@ impl<'a> Pages<'a> {
                 }
             };
             highest = Some(mark.order);
-            pages.push(Page { bytes: mark.at..end, label: mark.label });
+            pages.push(Page { bytes: mark.at..end, label: mark.label.into() });
         }
         Self(pages)
     }
@@ -80,16 +95,70 @@ impl<'a> Pages<'a> {
     }
 
     /// The first page of `bytes` and the last, if all of them are on known pages.
-    pub fn of_bytes(&self, bytes: Range<usize>) -> Option<[&'a str; 2]> {
+    pub fn of_bytes(&self, bytes: Range<usize>) -> Option<[&str; 2]> {
         let touching = self.touching(&bytes);
         (self.known_around(bytes.start, bytes.clone())? == bytes)
-            .then(|| [touching[0].label, touching[touching.len() - 1].label])
+            .then(|| [&*touching[0].label, &*touching[touching.len() - 1].label])
     }
 
     fn touching(&self, bytes: &Range<usize>) -> &[Page<'a>] {
         let rest = &self.0[self.0.partition_point(|page| page.bytes.end <= bytes.start)..];
         &rest[..rest.partition_point(|page| page.bytes.start < bytes.end)]
     }
+}
+
+/// The text of the paragraph up to `at`, or a page's worth of it.
+fn paragraph_before(text: &str, at: usize) -> &str {
+    let before = &text[text.ceil_char_boundary(at.saturating_sub(PAGE_BYTES))..at];
+    let lines = before
+        .split_inclusive('\n')
+        .rev()
+        .take_while(|line| !(line.ends_with('\n') && line.trim().is_empty()));
+    &before[before.len() - lines.map(str::len).sum::<usize>()..]
+}
+
+fn is_quoted(text: &str, at: usize) -> bool {
+    let before = paragraph_before(text, at);
+    before.matches('"').count() % 2 == 1 || before.rfind('“') > before.rfind('”')
+}
+
+/// Whether a mark with no neighbour is still a page's, unlike that of `dialed *69`: it is in brackets, within a word,
+/// between sentences, or at the page that the caption cites or the next.
+fn is_set_as_a_page(text: &str, mark: &StarMark<'_>) -> bool {
+    let before = paragraph_before(text, mark.at);
+    let after = &text[mark.at + 1 + mark.label.len()..];
+    let is_cited = |words: &[&str]| {
+        let page = words[1].trim_end_matches(',').parse::<u32>();
+        words[0].starts_with(char::is_uppercase)
+            && words[0].ends_with('.')
+            && words[0] != "No."
+            && page.is_ok_and(|page| matches!(mark.order.0.checked_sub(page), Some(0 | 1)))
+    };
+    let caption =
+        Vec::from_iter(text[..text.floor_char_boundary(CAPTION_BYTES.min(mark.at))].split_whitespace());
+    let last_word = before.split_whitespace().next_back().unwrap_or_default();
+    let is_after_sentence = last_word.starts_with(char::is_lowercase) && last_word.ends_with('.');
+    let is_set_apart = before.trim().is_empty()
+        || (is_after_sentence && after.trim_start().starts_with(char::is_uppercase))
+        || text[mark.at..].starts_with('[')
+        || (before.ends_with(char::is_alphabetic) && after.starts_with(char::is_alphabetic));
+    (is_set_apart && !is_quoted(text, mark.at)) || caption.windows(2).any(is_cited)
+}
+
+/// The start of the paragraph that the first mark interrupts. Earlier text may be from any page, since a syllabus is often
+/// left out. So may a caption that no blank line ends, which is known by its numbers.
+fn page_before(text: &str, own: &[StarMark<'_>]) -> Option<Page<'static>> {
+    let [first, second, ..] = own else { return None };
+    let before = paragraph_before(text, first.at);
+    let may_have_caption = before.len() == first.at && before.contains(|it: char| it.is_ascii_digit());
+    let is_prose =
+        before.split_whitespace().filter(|word| word.starts_with(char::is_lowercase)).nth(2).is_some();
+    let is_whole = before.len() < PAGE_BYTES / 2;
+    (second.follows(first) && matches!(first.order, (2.., None)) && is_prose && is_whole && !may_have_caption)
+        .then(|| Page {
+            bytes: first.at - before.len()..first.at,
+            label: (first.order.0 - 1).to_string().into(),
+        })
 }
 
 #[derive(Clone, Copy)]
