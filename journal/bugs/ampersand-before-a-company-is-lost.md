@@ -14,3 +14,4 @@ To refuse every such `&` would refuse many titles that are pasted as they stand.
 **Cost.** `Jones & Laughlin Steel Corp. v. Pfeifer` needs quotes.
 
 **What remains.** `Libel & Gannett Co. v. DePasquale` has the shape of `Procter & Gamble Co. v. United States`, and is still one name.
+`an_ampersand_beside_a_name_is_read_as_it_is_meant` is expected to fail.

@@ -141,3 +141,28 @@ fn a_title_that_equals_the_query_is_told_from_its_namesakes() {
         [[Sameness::Text, Sameness::Words, Sameness::None, Sameness::None], [Sameness::None; 4]]
     );
 }
+
+#[test]
+fn a_citation_with_no_number_is_a_subject() {
+    assert!(Query::parse("traffic citation: probable cause", Syntax::Legal).is_ok());
+    let refusal = Query::parse("privacy citation: 410 U.S. 113", Syntax::Legal).unwrap_err();
+    assert_eq!(refusal.problem, Problem::SpacedField);
+}
+
+/// The first two have the shapes of `Doe v. Port & Harbor Board` and `Procter & Gamble Co. v. Doe`, and the last that of
+/// `Roe v. Wade & Blackmun`.
+#[test]
+#[should_panic(expected = "the other reading is taken")]
+fn an_ampersand_beside_a_name_is_read_as_it_is_meant() {
+    let binds = |text| Query::parse(text, Syntax::Legal).unwrap().binds();
+    let texts =
+        ["Roe v. Wade & School Board", "Libel & Gannett Co. v. DePasquale", "Hishon v. King & Spalding"];
+    assert_eq!(texts.map(binds), [true, true, false], "the other reading is taken");
+}
+
+#[test]
+#[should_panic(expected = "OnlyExcludes")]
+fn a_field_with_only_an_exclusion_is_taken() {
+    let fielded = Fielded::of("ju(brennan) NOT privacy").unwrap().unwrap();
+    Query::parse(&fielded.rest, Syntax::Legal).unwrap();
+}

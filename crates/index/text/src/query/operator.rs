@@ -297,10 +297,13 @@ pub(super) fn near_field(context: Context<'_>) -> Option<Problem> {
     }
     let follows_nothing = matches!(context.previous(), "" | "AND" | "OR" | "NOT" | "&" | "(");
     let is_terse = before.len() + after.len() <= MAX_TERSE_BYTES;
+    let is_subject = || {
+        is_any_of(context.previous(), TITLE_KINDS)
+            || (is_any_of(name, &["citation"]) && !after.contains(|it: char| it.is_ascii_digit()))
+    };
     let is_field = name.contains('_')
         || (follows_nothing && is_any_of(name, USUAL_FILTERS))
-        || (is_any_of(name, USUAL_FIELDS)
-            && (follows_nothing || (is_terse && !is_any_of(context.previous(), TITLE_KINDS))));
+        || (is_any_of(name, USUAL_FIELDS) && (follows_nothing || (is_terse && !is_subject())));
     (value.is_empty() && is_field && !after.trim_start().is_empty()).then_some(Problem::SpacedField)
 }
 
