@@ -63,6 +63,15 @@ def test_a_chain_has_what_a_seal_makes_room_for(url, client):
         assert waiting in listed | next(news)
 
 
+def test_a_chain_has_a_title_that_comes_to_resemble_the_name(url, client):
+    load(url, [filing("venn", title="Venn v. Doe"), *(filing(f"venn-{n}", "Venn") for n in range(20))])
+    news = chain(client, "Venn v. Harlow")
+    listed = next(news)
+    load(url, [filing(f"harlow-{n}", "Harlow") for n in range(60)])
+    assert "venn" in {hit.id for hit in client.search("Venn v. Harlow", ranking="legal", limit=100).hits}
+    assert "venn" in listed | next(news)
+
+
 def test_a_chain_has_what_a_change_of_roles_makes_match(url, client):
     case = filing("terry", cites=["392 U.S. 1", "88 S. Ct. 1868"])
     load(url, [case, filing("frisk", "88 S. Ct. 1868"), filing("stop", "392 U.S. 1")])

@@ -135,6 +135,11 @@ impl CaseName {
         (1..=MOST_WORDS).contains(&name.words.len()).then_some(name)
     }
 
+    /// Whether it was read as this release reads it.
+    pub fn is_newest(&self) -> bool {
+        self.text.is_some()
+    }
+
     pub fn weight(&self) -> u32 {
         self.words.iter().map(|word| word.weight).sum()
     }

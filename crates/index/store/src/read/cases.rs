@@ -105,7 +105,14 @@ impl<'a> Search<'a> {
             .iter()
             .map(|it| it.format.fields.words(&self.request.roles.title, &|| check(self.stop)));
         let fields = fields.collect::<Result<Vec<_>, _>>()?;
-        let mut titles = Titles::new(name, &fields);
+        let least_share = match self.request.since {
+            _ if !name.is_marked => 1.0,
+            // The weights change as filings come, and a saved search sees a title only once.
+            Some(_) if name.is_newest() => f32::MIN_POSITIVE,
+            _ => Case::LEAST_LIKENESS,
+        };
+        let is_like = |it: Likeness| it.on_same_side >= least_share && (name.is_marked || it.of_title == 1.0);
+        let mut titles = Titles::new(name, least_share, &fields);
         while self.reply.cases.len() < self.request.most as usize
             && let Some(alike) = titles.next_alike(self.stop)?
         {
@@ -118,7 +125,7 @@ impl<'a> Search<'a> {
                     let Some(mut one) = self.find(place, row)? else { continue };
                     one.case.likeness =
                         *likeness.get_or_insert_with(|| name.likeness(&words.value(value), FIELD_RULES));
-                    found.extend(is_like(name, one.case.likeness).then_some(one));
+                    found.extend(is_like(one.case.likeness).then_some(one));
                 }
             }
             self.list(found)?;
@@ -203,12 +210,5 @@ impl<'a> Search<'a> {
         let text = caption + "\n\n" + &segment.format.text.text(row);
         let _room = self.store.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)?;
         Ok(query.try_matches(&text, rules, &mut || check(self.stop))?)
-    }
-}
-
-fn is_like(name: &CaseName, likeness: Likeness) -> bool {
-    match name.is_marked {
-        true => likeness.on_same_side >= Case::LEAST_LIKENESS,
-        false => likeness.on_same_side == 1.0 && likeness.of_title == 1.0,
     }
 }

@@ -6,7 +6,6 @@
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use tidemark_fields::FieldWords;
-use tidemark_requests::Case;
 use tidemark_segment::Stopped;
 use tidemark_text::{CaseName, NameWord};
 
@@ -44,7 +43,7 @@ pub(super) struct Titles<'a> {
 }
 
 impl<'a> Titles<'a> {
-    pub fn new(name: &CaseName, fields: &[Option<FieldWords<'a>>]) -> Self {
+    pub fn new(name: &CaseName, least_share: f32, fields: &[Option<FieldWords<'a>>]) -> Self {
         let lists_in = |field: &FieldWords<'a>, word: &NameWord| {
             word.spellings().map(|it| it.split(' ').map(|word| field.list(word)).collect()).collect()
         };
@@ -53,7 +52,6 @@ impl<'a> Titles<'a> {
         };
         let mut words = Vec::from_iter(name.words.iter().map(|word| (word.weight, lists(word))));
         words.sort_by_key(|&(weight, _)| Reverse(weight));
-        let least_share = if name.is_marked { Case::LEAST_LIKENESS } else { 1.0 };
         let least_weight = ((name.weight() as f32 * least_share) as u32).max(1);
         Self { words, read: 0, least_weight, waiting: BinaryHeap::new() }
     }

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | A case that it cites in another form has come or changed | With that case |
 //! | An admin has given a role to another field | By the first search after that |
+//! | A word of its title has become the rarer part of the name | When it came, since any word of the name is enough here |
 //! | A seal or an edit has made room among the few names or citations that a ranking takes | When it came, since all are taken here |
 
 use tidemark_api::ApiError;
@@ -24,7 +25,10 @@ impl LegalAttempt<'_> {
     /// The further matches, and the part of them that is new whatever a filing's age.
     pub async fn further_news(&self, gather: &Gather, since: Commits) -> Result<(Further, Further), Failure> {
         let all = LookUp { most: MAX_CANDIDATES as u32, ..self.by_citation(gather) };
-        let new = LookUp { since: Some(since).filter(|_| !self.has_new_roles), ..all.clone() };
+        let new = LookUp {
+            since: Some(if self.has_new_roles { Commits::default() } else { since }),
+            ..all.clone()
+        };
         let (mut further, mut renewed) = (Further::default(), Further::default());
         let (mut cases, mut left_out) = (Vec::new(), PerIndex::default());
         if all.citations.is_some() {
