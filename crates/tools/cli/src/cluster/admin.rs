@@ -108,9 +108,9 @@ pub async fn run(command: Command) -> Result<()> {
             print(format!(
                 "The surviving log nodes now make up the cluster. It may have lost seals, so it is closed to searches.\n\
                  1. With the writers stopped, repeat the deletes and lifts since {seals}. {WHOLE_AUDIT_LOG}\n\
-                 2. Check `tidemark seals rules`, and run `tidemark seals confirm`.\n\
+                 2. Check `tidemark seals rules`, make any missing rules, and run `tidemark seals confirm`.\n\
                  3. Have the writers deliver again from before {writes}, and run \
-                 `tidemark staleness accept-loss` once they all have. Then make any missing rules.\n\
+                 `tidemark staleness accept-loss` once they all have.\n\
                  4. Run `tidemark open`. Until then /readyz fails, so name a gateway directly, not a load balancer.\n\
                  The runbook \"Opening a closed cluster\" has the details."
             ))
