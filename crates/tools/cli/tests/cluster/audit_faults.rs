@@ -64,6 +64,9 @@ async fn a_log_that_is_moved_away_goes_on_in_a_new_file_and_an_import_misses_no_
     let (desk, live) = (Desk::new(), old.node("gateway-1").log_file.clone());
     for (rank, file) in ["first", "second", "third"].into_iter().enumerate() {
         old.write("keyword", deletes([rank], 1)).await;
+        let has_outcome =
+            async || fs::read_to_string(&live).unwrap().contains("outcome=commit").then_some(());
+        eventually("the outcome is logged", has_outcome).await;
         fs::copy(&live, desk.path().join(file)).unwrap();
         fs::remove_file(&live).unwrap();
     }
