@@ -82,9 +82,12 @@ def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
 
 @pytest.mark.parametrize("order", [{}, {"sort": {"n": "asc"}}])
 @pytest.mark.parametrize(
-    ("sealed", "lacks_group"), [("0", False), ("1", False), ("3", False), ("23", False), ("2", True), ("5", True)]
+    ("sealed", "lacks_group"),
+    [("0", False), ("1", False), ("3", False), ("23", False), ("2", True), ("5", True)],
 )
-def test_a_later_page_warns_only_of_a_lost_group_that_a_new_search_would_show(url, order, sealed, lacks_group):
+def test_a_later_page_warns_only_of_a_lost_group_that_a_new_search_would_show(
+    url, order, sealed, lacks_group
+):
     word = f"laches{sealed}x{len(order)}"
     fields = [{"docket": docket, "n": n} for n, docket in enumerate("abccdeae")]
     load(url, [{"id": f"{word}-{it['n']}", "text": word + " x" * it["n"], "fields": it} for it in fields])

@@ -75,11 +75,18 @@ impl Candidates {
 
 impl Attempt<'_> {
     pub async fn run(&self) -> Result<SearchResponse, Failure> {
+        self.run_in(self.pin.view_of_vectors(0..self.pin.partitions())).await
+    }
+
+    /// All of an answer must come from one view, and asking the pin again may give later seals.
+    pub(super) async fn run_in(
+        &self,
+        view: impl Future<Output = Result<View, Failure>>,
+    ) -> Result<SearchResponse, Failure> {
         let Self { plan, pin, metrics, .. } = self;
         let mut end_step = metrics.search_steps(plan.wanted.arrived);
         end_step("pin");
-        let ((prepared, gather), view) =
-            try_join(self.prepare(), pin.view_of_vectors(0..pin.partitions())).await?;
+        let ((prepared, gather), view) = try_join(self.prepare(), view).await?;
         end_step("prepare");
         let mut evidence = Evidence::new(prepared[0].stamps, view.seals, plan.wanted.tolerate_missing);
         evidence.set_gaps(prepared.iter().map(|reply| &reply.gaps));

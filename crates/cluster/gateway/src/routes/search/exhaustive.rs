@@ -81,7 +81,7 @@ impl Attempt<'_> {
         let total = wanted.total.then(|| replies.iter().map(|reply| reply.total).sum());
         let mut response = match wanted.sort {
             Some(_) => self.sorted_page(view, &filter, (places, listed_in), replies, evidence).await?,
-            None => self.run().await?,
+            None => self.run_in(std::future::ready(Ok(view))).await?,
         };
         (response.total, response.folded) = (total, folded);
         response.warnings.extend(applied.warning.filter(voids_since));
