@@ -8,6 +8,7 @@
 mod courier;
 mod custody;
 mod debts;
+mod early_copies;
 mod handover;
 mod kept;
 mod parcels;
@@ -206,6 +207,9 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> Partition {
 async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) -> Ended {
     if let Err(ended) = ancestry::check(shard, replica).await {
         return ended;
+    }
+    if early_copies::must_be_replaced(shard, replica.partition).await {
+        return Ended::Empty;
     }
     let mut tasks = vec![
         // First, so that the replica has parents before it asks for anything.

@@ -32,9 +32,12 @@ async fn put_old_filings(cluster: &Arc<Cluster>, client: &Client, count: u64) {
         let content = tidemark_keyword::encode_under(Rules::Fifth, &text, "{}");
         Put { key: DocKey::of(&id), id, revision: Revision(1), stamp: PutStamp::ZERO, content }
     };
+    submit(cluster, Submission { puts: numbers.iter().map(put).collect(), ..Submission::default() }).await;
+}
+
+async fn submit(cluster: &Arc<Cluster>, submission: Submission) {
     let map = watch::channel(Arc::new(cluster.map().await.unwrap()));
     let log = LogClient::new(cluster.bed.env("restore:1"), cluster.operator.clone(), map.1);
-    let submission = Submission { puts: numbers.iter().map(put).collect(), ..Submission::default() };
     log.submit(Index::Keyword, submission, Instant::now() + seconds(20)).await.unwrap();
 }
 
@@ -207,5 +210,35 @@ async fn a_split_in_the_middle_of_the_job_keeps_a_holds_bits_and_the_children_fi
     assert_eq!(cluster.until_split_ends().await.unwrap(), 2);
     until_none_is_left(&client).await;
     assert_eq!(client.search(query()).await.unwrap().total, Some(OLD));
+    assert_repeats(&client, &query(), &answer).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn children_that_version_0_4_0_filled_before_its_resplit_are_filled_again() {
+    const OLD: u64 = 300;
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let before = cluster.all();
+    cluster.add_shards_for(2, true).await.unwrap();
+    let spares = Vec::from_iter(cluster.all().into_iter().filter(|it| !before.contains(it)));
+    sleep(seconds(10)).await;
+    // Without this one, the split can't switch.
+    cluster.kill(&spares[0]);
+    cluster.begin_split(2).await.unwrap();
+    let children = until_children_are_ready(&cluster, 3).await;
+    put_old_filings(&cluster, &client, OLD).await;
+    // In postcard: kind 3, slots 0 to 4,096, 300 rows and 1 MiB.
+    let directive = vec![3_u8, 0, 0x80, 0x20, 0xac, 0x02, 0x80, 0x80, 0x40];
+    submit(&cluster, Submission { directives: vec![directive.into()], ..Submission::default() }).await;
+    sleep(seconds(10)).await;
+    let answer = client.search(query()).await.unwrap();
+    assert_eq!(answer.total, Some(OLD));
+    let hold = HoldRequest { at: Some(answer.at()), ttl_seconds: 3600, ..HoldRequest::default() };
+    client.place_hold(hold).await.unwrap();
+
+    cluster.all().iter().for_each(|node| cluster.kill(node));
+    // That version left no such note.
+    children.iter().for_each(|child| cluster.bed.disk(child).remove("store/copied").unwrap());
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    assert_eq!(cluster.until_split_ends().await.unwrap(), 2);
     assert_repeats(&client, &query(), &answer).await;
 }
