@@ -48,6 +48,7 @@ pub(crate) struct State {
     pub waiting_bytes: PerIndex<u64>,
     /// Dense puts must wait for this replica's trainer.
     pub awaits_cells: bool,
+    pub is_vocabulary_full: bool,
     /// Applying pauses above this.
     pub max_unsaved_bytes: PerIndex<u64>,
     closed: bool,
@@ -105,6 +106,7 @@ impl Replica {
             children_start_at: Commit::ZERO,
             waiting_bytes: PerIndex::default(),
             awaits_cells: false,
+            is_vocabulary_full: false,
             max_unsaved_bytes: PerIndex::from_fn(|_| MAX_UNSAVED_BYTES),
             closed: false,
         });

@@ -1,4 +1,4 @@
-//! How much of its disk a shard keeps free, and what it refuses as the disk fills.
+//! How much of its disk and memory a shard keeps free, and what it refuses as they fill.
 
 use tidemark_core::{Index, SLOTS};
 use tidemark_env::{Lane, Space};
@@ -13,6 +13,14 @@ const TOMBSTONE_BYTES: u64 = 32;
 const STORED_PER_BATCH_BYTE: u64 = 3;
 /// A replica that is further behind may be replaying edits, which need no lasting room.
 const MOST_AWAITED_BYTES: u64 = 3 * MAX_UNSAVED_BYTES;
+
+/// Distinct words and names of fields may take one part in this many of the memory. Real text needs a tenth of that, and
+/// the rest is for searches, and for the batches that were saved before puts were refused.
+const VOCABULARY_ONE_IN: u64 = 4;
+
+pub(crate) fn is_vocabulary_full(shard: &Shard, store: &Store) -> bool {
+    shard.config.memory_bytes.is_some_and(|bytes| store.vocabulary_bytes() > bytes / VOCABULARY_ONE_IN)
+}
 
 /// What a store asks of its disk. The default stands for no store.
 #[derive(Clone, Copy, Default)]

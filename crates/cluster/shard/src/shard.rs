@@ -21,6 +21,8 @@ use crate::{erasure::Duty, health::Health, recovery::Debts, replica::Replica, us
 pub struct ShardConfig {
     /// Holds each commit back this long before applying it, to rehearse lag. Its deletes still seal at once.
     pub apply_delay: PerIndex<Duration>,
+    /// The most memory that the process can have, if that is known.
+    pub memory_bytes: Option<u64>,
 }
 
 /// What outlives any one opening of the store.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     health::{self, Task},
     replica::{Ended, Replica},
-    room::room_left,
+    room::{is_vocabulary_full, room_left},
     shard::Shard,
     usage::Work,
 };
@@ -142,6 +142,8 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
         if let Some(room) = room_left(shard, replica).await {
             replica.update(|state| state.room = room);
         }
+        let is_full = is_vocabulary_full(shard, &replica.store);
+        replica.update(|state| state.is_vocabulary_full = is_full);
         replica.loans.expire();
         sleep(2 * POLL).await;
     }

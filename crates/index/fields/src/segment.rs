@@ -167,6 +167,11 @@ impl FieldsSegment {
         })
     }
 
+    /// The memory that its fields take before any filter has used them.
+    pub fn bytes_of_names(&self) -> u64 {
+        (self.fields.len() + self.names.len() + size_of_val(&*self.made)) as u64
+    }
+
     /// The name and size in bytes of each field.
     pub fn sizes(&self) -> impl Iterator<Item = (&[u8], usize)> {
         self.fields().map(|field| {

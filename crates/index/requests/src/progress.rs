@@ -29,6 +29,8 @@ pub struct Progress {
     pub generations: Vec<Generation>,
     /// So many dense rows have no good cell that puts must wait. Only the replica that trains says so.
     pub awaits_cells: bool,
+    /// Distinct words and names of fields take all the memory that they may, so keyword puts are refused.
+    pub is_vocabulary_full: bool,
     pub room: Room,
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that only holds keep.

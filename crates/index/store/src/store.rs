@@ -241,6 +241,13 @@ impl Store {
         progress
     }
 
+    /// The memory that distinct words and names of fields take. None of it can be paged out.
+    pub fn vocabulary_bytes(&self) -> u64 {
+        let snapshot = self.keyword.snapshot();
+        self.tally.bytes_of_words()
+            + snapshot.segments.iter().map(|it| it.format.fields.bytes_of_names()).sum::<u64>()
+    }
+
     pub fn codebook(&self, generation: Generation) -> Option<Bytes> {
         self.dense.snapshot().assignments.codebooks.get(&generation).map(|codebook| codebook.bytes().clone())
     }

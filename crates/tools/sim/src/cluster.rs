@@ -245,6 +245,13 @@ impl Cluster {
         self.boot(shard);
     }
 
+    /// Restarts a shard as on a machine with so much memory.
+    pub fn limit_memory(self: &Arc<Self>, shard: &Address, bytes: u64) {
+        self.kill(shard);
+        self.machines.lock().get_mut(shard).expect("the machine exists").config.memory_bytes = Some(bytes);
+        self.boot(shard);
+    }
+
     /// Retires a shard's machine, and starts its disk at a new address.
     pub fn move_shard(self: &Arc<Self>, shard: &Address, zone: Option<String>) -> Address {
         self.retire(shard);

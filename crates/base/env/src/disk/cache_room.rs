@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::process::{Resource, getrlimit};
+
 /// Where a container sees its own limit, under each version of control groups.
 const LIMITS: [&str; 2] = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
 
@@ -15,6 +17,16 @@ fn machine_bytes(name: &str) -> Option<u64> {
     Some(kibibytes.trim().parse::<u64>().ok()? << 10)
 }
 
+fn container_bytes() -> Option<u64> {
+    LIMITS.iter().find_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok())
+}
+
+/// The least of the machine's memory, a container's limit and the process's own.
+pub fn most_memory_bytes() -> Option<u64> {
+    let own = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
+    [machine_bytes("MemTotal:"), container_bytes()].into_iter().chain(own).flatten().min()
+}
+
 /// The part of the room that the mapped files of all programs can do without.
 pub(super) fn unneeded_bytes() -> u64 {
     let room = bytes().unwrap_or(0);
@@ -24,7 +36,6 @@ pub(super) fn unneeded_bytes() -> u64 {
 /// What is cached now counts as room, unless it is locked. Nothing, where the system does not say.
 pub(super) fn bytes() -> Option<u64> {
     let available = machine_bytes("MemAvailable:")?;
-    let limit = LIMITS.iter().find_map(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok());
     let left = |limit: u64| limit.saturating_sub(crate::usage::process_usage().anonymous_bytes);
-    Some(limit.map_or(available, |limit| left(limit).min(available)))
+    Some(container_bytes().map_or(available, |limit| left(limit).min(available)))
 }

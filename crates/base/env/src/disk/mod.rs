@@ -24,6 +24,7 @@ mod witness;
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+pub use cache_room::most_memory_bytes;
 pub use checksum::{checksum_of, ends_in_checksum};
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;

@@ -166,6 +166,11 @@ impl Survey {
         sound.filter_map(|standing| standing.progress.as_deref()).any(|report| report.awaits_cells)
     }
 
+    /// Every replica applies each put, so one that has no memory for more words is enough.
+    pub fn is_vocabulary_full(&self) -> bool {
+        self.reports().any(|report| report.is_vocabulary_full)
+    }
+
     /// Whether enough disks have room for puts: two of each partition, since the log is trimmed only once
     /// two have the data. One full disk among three holds up nobody.
     pub fn has_room_for_puts(&self) -> bool {

@@ -113,6 +113,12 @@ impl Ingest {
         if !wave.survey.has_room_for_puts() {
             return Some(disks_full());
         }
+        if index == Index::Keyword && wave.survey.is_vocabulary_full() {
+            let message = "distinct words and names of fields take a quarter of a shard's memory, so keyword puts are \
+                 refused. Nothing was saved. Delete the filings that have too many, such as encoded data stored as text, or give \
+                 the shards more memory, or split the partitions. Deletes work if they are sent alone";
+            return Some(ApiError::new(ErrorCode::Overloaded, message));
+        }
         if index == Index::Dense && wave.survey.awaits_cells() {
             let message = "vectors have come faster than the dense index files them in cells, and more would make \
                  searches slow. Nothing was saved. Send the batch again shortly, and its deletes alone at once";

@@ -42,6 +42,7 @@ fn progress(replica: &Replica) -> Progress {
         ready: replica.is_ready(),
         room: state.room,
         awaits_cells: state.awaits_cells,
+        is_vocabulary_full: state.is_vocabulary_full,
         documents_to_resplit: state.documents_to_resplit,
         ..replica.store.progress()
     }

@@ -34,6 +34,9 @@ const WORDS_PER_LOCK: usize = 1024;
 /// Stems that one call of [`Tally::maintain`] counts: some tens of milliseconds.
 const STEMS_AT_ONCE: usize = 64;
 
+/// What a word takes in the table, which is half empty once it has grown, and in the one before while that is copied.
+const WORD_BYTES: u64 = 100;
+
 /// The size of a corpus.
 #[derive(Clone, Copy, Default)]
 struct Totals {
@@ -85,6 +88,11 @@ impl Tally {
         }
         tally.recent.write().end_commit(commit, totals);
         tally
+    }
+
+    /// About the most memory that the newest commit's distinct words take.
+    pub fn bytes_of_words(&self) -> u64 {
+        self.recent.read().distinct_words * WORD_BYTES
     }
 
     fn change(&self, words: &[(WordKey, i32)]) {

@@ -38,6 +38,8 @@ struct Applied {
 #[derive(Default)]
 pub(super) struct Recent {
     pub counts: Counts,
+    /// How many of its words some document has.
+    pub distinct_words: u64,
     /// The entries after number `forgotten`.
     log: VecDeque<Undo>,
     forgotten: u64,
@@ -75,7 +77,9 @@ impl Recent {
                 self.log.push_back(Undo { documents_before: word.documents, previous });
                 word.newest_entry = entry;
             }
+            self.distinct_words -= u64::from(word.documents > 0);
             word.documents = word.documents.saturating_add_signed(change);
+            self.distinct_words += u64::from(word.documents > 0);
         }
     }
 

@@ -226,7 +226,8 @@ impl Args {
 
 impl ShardArgs {
     fn config(self) -> ShardConfig {
-        let mut config = ShardConfig::default();
+        let mut config =
+            ShardConfig { memory_bytes: tidemark_env::disk::most_memory_bytes(), ..ShardConfig::default() };
         for (index, delay) in self.apply_delay {
             config.apply_delay[index] = delay;
         }

@@ -663,3 +663,57 @@ async fn a_search_with_a_session_is_answered_while_another_program_fills_every_d
         sleep(seconds(1)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deletes freed nothing")]
+async fn deletes_free_a_disk_that_another_program_has_filled() {
+    let (cluster, client) = loaded(small(1)).await;
+    for number in IN_LARGE_FILE {
+        put_big(&client, number).await.unwrap();
+    }
+    sleep(seconds(10)).await;
+    let disk = cluster.bed.disk(&cluster.with_role(Role::Shard)[0]);
+    let full_bytes = disk.used_bytes();
+    disk.set_capacity(full_bytes);
+    let deletes = IN_LARGE_FILE.map(|number| Op::delete(filings::id(number), Revision(1)));
+    client.write(Index::Keyword, Vec::from_iter(deletes).into()).await.unwrap();
+    sleep(seconds(90)).await;
+    assert!(disk.used_bytes() < full_bytes - 300_000, "the deletes freed nothing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn distinct_words_or_names_that_fill_their_share_of_memory_stop_keyword_puts_until_they_are_deleted() {
+    let (cluster, client) = loaded(small(1)).await;
+    cluster.limit_memory(&cluster.with_role(Role::Shard)[0], 4 << 20);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    let mut next = FIRST_BIG;
+    for are_names in [false, true] {
+        let put = async |number: u64| {
+            let words = Vec::from_iter((0..1000).map(|word| format!("w{number}x{word}")));
+            let fields = serde_json::Map::from_iter(
+                words.iter().filter(|_| are_names).map(|it| (it.clone(), 1.into())),
+            );
+            let text = if are_names { "denied".into() } else { words.join(" ") };
+            let op = serde_json::json!({"op": "put", "id": filings::id(number), "revision": 1, "text": text, "fields": fields});
+            write(&client, Index::Keyword, serde_json::from_str(&op.to_string()).unwrap()).await
+        };
+        let first = next;
+        let failure = loop {
+            match put(next).await {
+                Ok(_) => next += 1,
+                Err(failure) => break failure,
+            }
+            assert!(next < first + 15, "puts went on past the bound");
+            sleep(seconds(2)).await;
+        };
+        assert!(next > first && failure.to_string().contains("distinct words"), "{failure}");
+        assert_eq!(failure.code(), Some(ErrorCode::Overloaded));
+        write(&client, Index::Dense, filings::put(Index::Dense, first, 1)).await.unwrap();
+        let deletes =
+            Vec::from_iter((first..next).map(|number| Op::delete(filings::id(number), Revision(1))));
+        client.write(Index::Keyword, deletes.into()).await.unwrap();
+        sleep(seconds(30)).await;
+        put(next).await.unwrap();
+        next += 1;
+    }
+}

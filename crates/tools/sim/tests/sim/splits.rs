@@ -504,3 +504,71 @@ fn a_cancel_outlives_a_recovery_from_a_log_that_lacks_it() {
         story.ends_with(2).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "the child was not filled")]
+fn a_child_that_loses_its_disks_after_a_recovery_is_filled_from_a_parent_that_was_away() {
+    block_on(async {
+        let story = Story::begin(one_partition()).await;
+        let cluster = &story.cluster;
+        let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        story.begin_split(2, true).await;
+        let emptied = holders(&story.until_map(has_switched).await, CHILD);
+        sleep(seconds(1)).await;
+        // The children then apply commits that the survivor lacks, so their basis is not the parent's.
+        parents.iter().chain(&logs[..1]).for_each(|node| cluster.kill(node));
+        sleep(seconds(4)).await;
+        logs[1..].iter().for_each(|log| cluster.retire(log));
+        cluster.boot(&logs[0]);
+        story.force(&logs[0]).await;
+        sleep(seconds(7)).await;
+        assert!(
+            has_switched(&cluster.map().await.unwrap())
+                && cluster.map().await.unwrap().splits.other.is_some()
+        );
+        for shard in &emptied {
+            cluster.cut_power(shard);
+            cluster.bed.disk(shard).restore(&Default::default());
+        }
+        emptied.iter().chain(&parents).for_each(|shard| cluster.boot(shard));
+        sleep(seconds(120)).await;
+        assert!(
+            cluster.map().await.unwrap().scattered_ready(CHILD).next().is_some(),
+            "the child was not filled"
+        );
+        within(seconds(120), async || open(&story.client).await).await.unwrap();
+        story.ends_with(2).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the new split was cancelled")]
+fn a_shard_that_slept_through_a_recovery_cancels_no_new_split() {
+    block_on(async {
+        let story = Story::begin(one_partition()).await;
+        let cluster = &story.cluster;
+        let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        cluster.add_shards_for(3, true).await.unwrap();
+        sleep(seconds(3)).await;
+        let spares =
+            Vec::from_iter(cluster.with_role(Role::Shard).into_iter().filter(|it| !parents.contains(it)));
+        let begin_without_parents = async || {
+            parents.iter().for_each(|parent| cluster.kill(parent));
+            cluster.begin_split(2).await.unwrap();
+            sleep(seconds(3)).await;
+        };
+        begin_without_parents().await;
+        cluster.cancel_split(1).await.unwrap();
+        parents.iter().for_each(|parent| cluster.boot(parent));
+        sleep(seconds(10)).await;
+        cluster.kill(&spares[0]);
+        logs[1..].iter().for_each(|log| cluster.retire(log));
+        story.force_recovery(&logs[0]).await;
+        sleep(seconds(10)).await;
+
+        begin_without_parents().await;
+        cluster.boot(&spares[0]);
+        sleep(seconds(10)).await;
+        assert!(cluster.map().await.unwrap().splits.other.is_some(), "the new split was cancelled");
+    });
+}
