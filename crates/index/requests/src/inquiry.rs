@@ -14,10 +14,12 @@
 //! | Drops the rows that are not in the pass's band | Those whose lists now end above the cluster's cut |
 //! | Counts the candidates | All of them for a further band, if later seals have left too few |
 
+use std::collections::BTreeSet;
+
 use tidemark_core::DocKey;
 use tidemark_vector::{Band, Brief, Ruling, Umpire};
 
-use crate::{DenseStage, Gather, Gathered, StageList, best_first};
+use crate::{Candidate, DenseStage, Gather, Gathered, StageList, best_first};
 
 /// A score and a key, which together give a rank.
 type Place = (f32, DocKey);
@@ -31,6 +33,8 @@ pub struct Inquiry<'a> {
     umpire: Umpire,
     step: Step,
     is_first_band: bool,
+    /// By partition: the dense candidates of all the bands, if those were too few.
+    staying: Vec<Vec<Candidate>>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +64,7 @@ impl<'a> Inquiry<'a> {
             umpire: Umpire::new(first.candidates),
             step: Step::CheckDepth,
             is_first_band: true,
+            staying: Vec::new(),
         }
     }
 
@@ -98,8 +103,28 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    pub fn into_replies(self) -> Vec<Gathered> {
+    pub fn into_replies(mut self) -> Vec<Gathered> {
+        if !self.staying.is_empty() {
+            self.fill_free_places();
+        }
         self.replies
+    }
+
+    /// Takes from the exact lists only as many as the bands left room for.
+    fn fill_free_places(&mut self) {
+        let order = |a: &Candidate, b: &Candidate| best_first((a.score, a.key), (b.score, b.key));
+        let staying = BTreeSet::from_iter(self.staying.iter().flatten().map(|it| it.key));
+        let exact = self.replies.iter().flat_map(|reply| &reply.dense.candidates);
+        let mut missed = Vec::from_iter(exact.filter(|it| !staying.contains(&it.key)).copied());
+        missed.sort_unstable_by(order);
+        let free = self.first.candidates as usize - staying.len();
+        let added = BTreeSet::from_iter(missed.iter().take(free).map(|it| it.key));
+        for (reply, staying) in self.replies.iter_mut().zip(&self.staying) {
+            let list = &mut reply.dense.candidates;
+            list.retain(|it| added.contains(&it.key));
+            list.extend(staying);
+            list.sort_unstable_by(order);
+        }
     }
 
     fn check_depth(&mut self) -> Option<Again> {
@@ -160,6 +185,9 @@ impl<'a> Inquiry<'a> {
         }
         self.is_first_band = false;
         // With no band left, only the neighbours that were missed can fill the list.
+        if next_pass.is_none() {
+            self.staying = self.replies.iter().map(|reply| reply.dense.candidates.clone()).collect();
+        }
         self.step = if next_pass.is_some() { Step::DecidePass } else { Step::Done };
         self.ask((0..self.replies.len()).collect(), next_pass)
     }

@@ -3,7 +3,10 @@
 //! Only eligible documents take a candidate's place or raise the threshold, so others never shorten the list,
 //! however many of them score best.
 
-use std::{cmp::Ordering, collections::BinaryHeap};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeSet, BinaryHeap},
+};
 
 use tidemark_core::{DocKey, Index, PerIndex};
 use tidemark_requests::{Gather, LeftOut};
@@ -90,6 +93,8 @@ pub struct Best {
     left_out: PerIndex<Heap>,
     /// If only documents that are left out are still to come: the indexes whose lists they will fill.
     filling: Option<PerIndex<bool>>,
+    /// Fewer candidates than the depth, which no better one displaces.
+    pub staying: Vec<Ranked>,
 }
 
 impl Best {
@@ -103,12 +108,17 @@ impl Best {
             tied: Heap::new(request.candidates.saturating_sub(request.depth)),
             left_out: PerIndex::from_fn(|_| Heap::new(request.candidates)),
             filling: None,
+            staying: Vec::new(),
         }
     }
 
     /// `filling` is the pass's [`fills_left_out`](crate::view::Pass::fills_left_out).
     pub fn begin_pass(&mut self, filling: Option<PerIndex<bool>>) {
         self.filling = filling;
+    }
+
+    pub fn listed(&self) -> Vec<Ranked> {
+        self.best.heap.as_slice().to_vec()
     }
 
     pub fn depth(&self) -> usize {
@@ -189,6 +199,13 @@ impl Best {
         let mut candidates = self.best.heap.into_vec();
         candidates.extend(self.tied.heap);
         candidates.sort_unstable();
+        if !self.staying.is_empty() {
+            let staying = BTreeSet::from_iter(self.staying);
+            candidates.retain(|other| !staying.contains(other));
+            candidates.truncate(self.best.capacity - staying.len());
+            candidates.extend(staying);
+            candidates.sort_unstable();
+        }
         (candidates, left_out.into_iter().copied().collect())
     }
 }

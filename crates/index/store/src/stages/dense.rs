@@ -355,6 +355,10 @@ impl DenseCollector for Dense<'_, '_> {
         self.best.clone_from(&self.before);
     }
 
+    fn keep_listed(&mut self) {
+        self.before.staying = self.best.listed();
+    }
+
     fn check(&mut self) -> Result<(), Stopped> {
         if self.is_stopped { Err(Stopped) } else { check(self.stop) }
     }

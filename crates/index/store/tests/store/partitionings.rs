@@ -348,9 +348,20 @@ fn a_hold_keeps_its_approximate_answers_in_children_that_were_cut_during_a_move(
     assert!(approximate > 0, "every answer was exact");
 }
 
-/// The parent has too many token vectors to search in two passes, and its children have not.
 #[test]
 fn a_hold_counts_what_a_nearly_empty_index_left_out_before_and_after_a_split() {
+    counts_that_a_split_changes(60);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "`left_out` differs across the split")]
+fn a_split_changes_no_count_of_what_was_left_out() {
+    assert_eq!(counts_that_a_split_changes(600), 0, "`left_out` differs across the split");
+}
+
+/// The parent has too many token vectors to search in two passes, and its children have not.
+fn counts_that_a_split_changes(searches: usize) -> usize {
     let random = &mut StdRng::seed_from_u64(3);
     let parent = Cluster::new(1, 100);
     let whole = &parent.0[0].1;
@@ -373,14 +384,61 @@ fn a_hold_counts_what_a_nearly_empty_index_left_out_before_and_after_a_split() {
     compact(whole);
 
     let children = Cluster::on_disks(8, 100, |slots| child_of(whole, slots));
-    let mut with_most_left_out = 0;
-    for _ in 0..60 {
+    let (mut with_most_left_out, mut changed) = (0, 0);
+    for _ in 0..searches {
         let mut request = any_search(whole, held, random);
         let before = parent.search(&request).0;
-        assert!(children.search(&request).0.is_same_but_for_missed_neighbours(&before, &request));
+        let after = children.search(&request).0;
+        assert!(after.is_same_but_for_missed_neighbours(&before, &request));
+        changed += usize::from(after.left_out.token.len() != before.left_out.token.len());
         with_most_left_out += usize::from(2 * before.left_out.token.len() > request.candidates as usize);
         request.dense.as_mut().unwrap().exact = true;
         assert_eq!(children.search(&request).0, parent.search(&request).0);
     }
     assert!(with_most_left_out >= 30, "{with_most_left_out}");
+    changed
+}
+
+#[test]
+fn neighbours_that_a_held_search_missed_take_only_the_places_that_seals_have_freed() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let clusters = [1, 2, 8].map(|partitions| Cluster::new(partitions, 0));
+    let whole = &clusters[0].0[0].1;
+    let mut history = History::new();
+    history.commit_to_all(Vec::from_iter((0..DOCUMENTS).map(|document| put(document, 1, random))));
+    for step in 0..8 {
+        history.directives = directives(whole, step, random).iter().map(Directive::encode).collect();
+        history
+            .directives
+            .push(Directive::Tolerate { generation: whole.assignment().0.newest(), tolerance: 3.0 }.encode());
+        history.commit_to_all([]);
+        clusters.iter().for_each(|cluster| cluster.follow(&history, random));
+    }
+    let listed = |cluster: &Cluster, request: &Gather, exact| {
+        let dense = request.dense.clone().map(|stage| DenseStage { exact, ..stage });
+        let answer = cluster.search(&Gather { dense, depth: request.candidates, ..request.clone() }).0;
+        Vec::from_iter(answer.candidates.iter().map(|it| it.key))
+    };
+    let search = |candidates| Gather { candidates, ..any_search(whole, history.view(), random) };
+    let mut requests = [100, 400, 1000].into_iter().cycle().take(1500).map(search);
+    let lists = |request: &Gather| [false, true].map(|exact| listed(&clusters[0], request, exact));
+    let missed = |[first, best]: [Vec<DocKey>; 2]| best.iter().filter(|it| !first.contains(it)).count();
+    let request = requests.find(|it| missed(lists(it)) > 1).unwrap();
+    let [first, best] = lists(&request);
+
+    // All that is left is the true neighbours, and a hit that is none of them.
+    let left = Vec::from_iter(best.iter().chain(first.last()));
+    let sealed = (0..DOCUMENTS).filter(|&document| !left.contains(&&key(document)));
+    history.commit(Index::Keyword, Vec::from_iter(sealed.map(|document| Op::Delete(document, 1))));
+    let request = Gather { view: View { seals: history.newest(), ..request.view }, ..request };
+    for cluster in &clusters {
+        cluster.follow(&history, random);
+        let replayed = listed(cluster, &request, false);
+        assert_eq!(replayed.len(), first.len());
+        assert!(
+            first.iter().all(|hit| replayed.contains(hit) == left.contains(&hit)),
+            "a hit was pushed out"
+        );
+        assert_eq!(replayed, listed(&clusters[0], &request, false));
+    }
 }

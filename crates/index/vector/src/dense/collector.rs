@@ -39,6 +39,9 @@ pub trait DenseCollector: Shortcuts {
     /// Forgets the rows that this search has offered.
     fn start_over(&mut self);
 
+    /// Says that the rows it has now must stay in its list, even if it starts over and is offered better ones.
+    fn keep_listed(&mut self) {}
+
     /// A search calls this about every 100 µs of work.
     fn check(&mut self) -> Result<(), Stopped>;
 }

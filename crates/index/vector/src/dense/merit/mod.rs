@@ -132,6 +132,7 @@ impl<'a, C: DenseCollector> MeritSearch<'a, C> {
             return Ok(());
         }
         // So much is sealed that only the neighbours that were missed can fill the list.
+        rounds.scan.collector.keep_listed();
         rounds.scan.collector.start_over();
         rounds.scan_all(ALL_SCORES)
     }
