@@ -139,12 +139,48 @@ impl<'a> Field<'a> {
 }
 
 impl FieldsSegment {
-    /// About how much memory it takes to order or count the values of `rows`, at `value_bytes` for each distinct one.
-    pub fn ordering_bytes(&self, name: &str, rows: &FixedBitSet, value_bytes: usize) -> usize {
-        let Some(field) = self.unnoted_field(name) else { return self.rows() * size_of::<u32>() };
+    /// About how many distinct values `rows` have.
+    pub fn values_at_most(&self, name: &str, rows: &FixedBitSet) -> usize {
+        let Some(field) = self.unnoted_field(name) else { return 0 };
         let terms = field.term_count();
-        let values_a_row = field.span(&(0..terms)).len().div_ceil(self.rows().max(1));
-        terms.min(rows.count_ones(..) * values_a_row) * value_bytes + (self.rows() + terms) * size_of::<u32>()
+        terms.min(rows.count_ones(..) * field.span(&(0..terms)).len().div_ceil(self.rows().max(1)))
+    }
+
+    /// The memory that it takes to order or count a field's values, apart from those values.
+    pub fn ordering_bytes(&self, name: &str) -> usize {
+        (self.rows() + self.unnoted_field(name).map_or(0, |field| field.term_count())) * size_of::<u32>()
+    }
+
+    /// Divides `rows` into lots, none of which has over `most` values in any of the fields, unless it is one row.
+    pub fn lots<'r>(
+        &self,
+        names: &[&String],
+        rows: &'r FixedBitSet,
+        most: usize,
+    ) -> impl Iterator<Item = Cow<'r, FixedBitSet>> + use<'r> {
+        let mut sizes = Vec::new();
+        for field in names.iter().filter_map(|name| self.field(name)).filter(|it| it.term_count() > most) {
+            let mut own = vec![0_u16; self.rows()];
+            field.each_value(rows, |row, _| own[row] = own[row].saturating_add(1));
+            own.iter_mut().zip(sizes).for_each(|(own, other)| *own = u16::max(*own, other));
+            sizes = own;
+        }
+        let (mut cuts, mut values) = (vec![0], 0);
+        for (row, size) in sizes.into_iter().map(usize::from).enumerate() {
+            if values > 0 && values + size > most {
+                cuts.push(row);
+                values = 0;
+            }
+            values += size;
+        }
+        cuts.into_iter().chain([rows.len()]).tuple_windows().map(move |(start, end)| {
+            let mut lot = Cow::Borrowed(rows);
+            if end - start < rows.len() {
+                lot.to_mut().remove_range(..start);
+                lot.to_mut().remove_range(end..);
+            }
+            lot
+        })
     }
 
     /// Each value that `rows` have, as filters spell it, with the number of rows that have it; in the order of bytes.

@@ -70,7 +70,7 @@ pub struct Collapse {
 }
 
 /// The documents that have the same values in the fields that a search collapses by. It is a hash, since values may be long.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Group(DocKey);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,11 @@
 //! Looks up the cases that a query cites or names, in the words of their own fields.
 
+use std::{
+    cmp::{Ordering, Reverse},
+    collections::BinaryHeap,
+};
+
 use fixedbitset::FixedBitSet;
-use itertools::Itertools;
 use tidemark_core::PerIndex;
 use tidemark_fields::{FIELD_RULES, Matcher, Sought, values_of};
 use tidemark_requests::{Case, LookUp, LookedUp, ReadError, year_of};
@@ -17,8 +21,8 @@ use crate::{
 
 /// A filing's fields may take 64 KiB, and a reply lists up to 2,000 filings.
 const MOST_CITATION_BYTES: usize = 512;
-/// Sorting so many takes under a millisecond.
-const SORTED_AT_ONCE: usize = 1 << 12;
+/// Twice the most that a reply lists, which is nearly always enough.
+const FIRST_LOT: usize = 1 << 12;
 
 /// A row that the keyword index holds and that passes the filter. Its case lacks what takes longer to read.
 struct Found<'a> {
@@ -26,6 +30,46 @@ struct Found<'a> {
     row: u32,
     case: Case,
     lacking: PerIndex<bool>,
+}
+
+impl Ord for Found<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.case.likeliest_first(&other.case)
+    }
+}
+
+impl PartialOrd for Found<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Found<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Found<'_> {}
+
+/// The likeliest `size` rows that come after an earlier lot's last.
+struct Lot<'a> {
+    best: BinaryHeap<Found<'a>>,
+    size: usize,
+    after: Option<Case>,
+}
+
+impl<'a> Lot<'a> {
+    fn offer(&mut self, found: Found<'a>) {
+        if self.after.as_ref().is_some_and(|after| found.case.likeliest_first(after).is_le()) {
+            return;
+        }
+        if self.best.len() < self.size {
+            self.best.push(found);
+        } else if let Some(mut last) = self.best.peek_mut().filter(|last| found < **last) {
+            *last = found;
+        }
+    }
 }
 
 struct Search<'a> {
@@ -76,27 +120,28 @@ impl Store {
 impl<'a> Search<'a> {
     fn by_citation(&mut self, citations: &Query) -> Result<(), Halt> {
         let LookUp { roles, name, .. } = self.request;
-        let mut rows = Vec::new();
+        let mut values = Vec::new();
         for (place, segment) in self.segments.iter().enumerate() {
-            let Some(words) = segment.format.fields.words(&roles.citation, &|| check(self.stop))? else {
-                continue;
-            };
-            for value in words.matching(citations, &|| check(self.stop))? {
-                rows.extend(words.rows(value).map(|row| (place, row)));
+            if let Some(words) = segment.format.fields.words(&roles.citation, &|| check(self.stop))? {
+                values.push((place, words.matching(citations, &|| check(self.stop))?, words));
             }
         }
-        let mut found = Vec::new();
-        for (place, row) in rows {
-            check(self.stop)?;
-            found.extend(self.find(place, row)?);
-        }
-        for (found, name) in found.iter_mut().zip(name.iter().cycle()) {
-            check(self.stop)?;
-            let [titles] = values_of(found.segment.format.text.fields(found.row), [&roles.title]);
-            let each = titles.iter().map(|title| name.likeness(title, FIELD_RULES));
-            found.case.likeness = each.max_by(|a, b| a.anywhere.total_cmp(&b.anywhere)).unwrap_or_default();
-        }
-        self.list(found)
+        self.list_in_lots(|search, lot| {
+            for (place, values, words) in &values {
+                for row in values.iter().flat_map(|&value| words.rows(value)) {
+                    check(search.stop)?;
+                    let Some(mut found) = search.find(*place, row)? else { continue };
+                    if let Some(name) = name {
+                        let [titles] = values_of(found.segment.format.text.fields(row), [&roles.title]);
+                        let each = titles.iter().map(|title| name.likeness(title, FIELD_RULES));
+                        found.case.likeness =
+                            each.max_by(|a, b| a.anywhere.total_cmp(&b.anywhere)).unwrap_or_default();
+                    }
+                    lot.offer(found);
+                }
+            }
+            Ok(())
+        })
     }
 
     fn by_name(&mut self, name: &CaseName) -> Result<(), Halt> {
@@ -116,19 +161,23 @@ impl<'a> Search<'a> {
         while self.reply.cases.len() < self.request.most as usize
             && let Some(alike) = titles.next_alike(self.stop)?
         {
-            let mut found = Vec::new();
-            for (place, value) in alike {
-                let words = fields[place].as_ref().expect("it has the title");
-                let mut likeness = None;
-                for row in words.rows(value) {
-                    check(self.stop)?;
-                    let Some(mut one) = self.find(place, row)? else { continue };
-                    one.case.likeness =
-                        *likeness.get_or_insert_with(|| name.likeness(&words.value(value), FIELD_RULES));
-                    found.extend(is_like(one.case.likeness).then_some(one));
+            self.list_in_lots(|search, lot| {
+                for &(place, value) in &alike {
+                    let place = place as usize;
+                    let words = fields[place].as_ref().expect("it has the title");
+                    let mut likeness = None;
+                    for row in words.rows(value) {
+                        check(search.stop)?;
+                        let Some(mut one) = search.find(place, row)? else { continue };
+                        one.case.likeness =
+                            *likeness.get_or_insert_with(|| name.likeness(&words.value(value), FIELD_RULES));
+                        if is_like(one.case.likeness) {
+                            lot.offer(one);
+                        }
+                    }
                 }
-            }
-            self.list(found)?;
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -150,18 +199,28 @@ impl<'a> Search<'a> {
         Ok(Some(Found { segment, row, case, lacking }))
     }
 
-    /// Adds the best of them to the reply. They all come after those that it has.
-    fn list(&mut self, all: Vec<Found<'_>>) -> Result<(), Halt> {
-        let LookUp { roles, most, .. } = self.request;
-        let order = |a: &Found<'_>, b: &Found<'_>| a.case.likeliest_first(&b.case);
-        let mut runs = Vec::new();
-        for some in &all.into_iter().chunks(SORTED_AT_ONCE) {
-            check(self.stop)?;
-            runs.push(some.sorted_unstable_by(order));
+    /// Adds the best of the rows that `offer_all` offers to the reply. It is called again if the best lot gives too few.
+    fn list_in_lots(
+        &mut self,
+        offer_all: impl Fn(&mut Self, &mut Lot<'a>) -> Result<(), Halt>,
+    ) -> Result<(), Halt> {
+        let (mut after, mut size) = (None, FIRST_LOT);
+        loop {
+            let mut lot = Lot { best: BinaryHeap::new(), size: size.min(self.store.lot()), after };
+            offer_all(self, &mut lot)?;
+            after = lot.best.peek().filter(|_| lot.best.len() == lot.size).map(|last| last.case.clone());
+            self.list(lot.best.into_iter().map(Reverse).collect())?;
+            if after.is_none() || self.reply.cases.len() == self.request.most as usize {
+                return Ok(());
+            }
+            size = usize::MAX;
         }
-        for Found { segment, row, mut case, lacking } in
-            runs.into_iter().kmerge_by(|a, b| order(a, b).is_lt())
-        {
+    }
+
+    /// They all come after those that the reply has.
+    fn list(&mut self, mut all: BinaryHeap<Reverse<Found<'_>>>) -> Result<(), Halt> {
+        let LookUp { roles, most, .. } = self.request;
+        while let Some(Reverse(Found { segment, row, mut case, lacking })) = all.pop() {
             check(self.stop)?;
             let LookedUp { cases, left_out } = &self.reply;
             let is_eligible = !lacking.values().any(|&lacks| lacks);

@@ -2,19 +2,22 @@
 
 use std::{
     borrow::Cow,
-    collections::{BTreeMap, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::{Condition, DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{
-    Collapse, Count, Counted, FacetPart, FacetWanted, Further, Group, ListGroups, ListedGroups, PageWanted,
-    ReadError, Selection, Since, SortPlace,
+    Count, Counted, FacetPart, FacetWanted, Further, Group, ListGroups, ListedGroups, PageWanted, ReadError,
+    Selection, Since, SortPlace,
 };
 use tidemark_segment::Stopped;
 
-use super::{budget::Room, collapse::Collapsed};
+use super::{
+    budget::Room,
+    collapse::{Collapsed, Shares, each_group, groups_at_most},
+};
 use crate::{
     Store,
     formats::KeywordFormat,
@@ -28,6 +31,8 @@ const VALUE_BYTES: usize = 8;
 const ORDERED_VALUE_BYTES: usize = 200;
 /// The same for a group, which lasts through all the segments.
 const GROUP_BYTES: usize = 250;
+/// A search has so many values or groups at hand that they take one part in this many of the budget, for each field.
+const LOTS_IN_BUDGET: usize = 24;
 /// A search that needs less takes no room, so large ones never shut it out. The few hundred that may wait are bounded by their number.
 const SMALL_BYTES: usize = 1 << 20;
 /// Under a millisecond of work.
@@ -79,16 +84,21 @@ impl Store {
         stop: &dyn Fn() -> bool,
     ) -> Result<ListedGroups, ReadError> {
         check_sizes(&request.selection)?;
-        let collapse = Collapse { grouping: request.grouping.clone(), only: None };
-        let any_order = PageWanted { collapse: Some(collapse.clone()), ..PageWanted::default() };
         self.with_view(request.selection.view, |reader| {
             let selected = reader.select(&request.selection, stop)?;
-            let parts = parts(reader, &selected.rows);
-            let _room = self.room_to_order(&parts, Some(&any_order), &[])?;
-            let Collapsed { firsts, members, .. } = Collapsed::of(&parts, None, &any_order, &collapse, stop)?;
-            let groups =
-                firsts.into_iter().map(|(_, (group, _))| group).filter(|&group| Some(group) > request.after);
-            Ok(ListedGroups { groups: groups.take(request.most as usize).collect(), members })
+            let (parts, lot) = (parts(reader, &selected.rows), self.lot());
+            let _room =
+                self.room(request.grouping.fields.iter().map(|it| field_bytes(&parts, it, lot)).sum())?;
+            let (mut groups, mut members) = (BTreeSet::new(), 0);
+            each_group(&parts, &request.grouping, lot, stop, |_, _, group| {
+                members += 1;
+                let is_full = groups.len() == request.most as usize;
+                let is_wanted = Some(group) > request.after && !(is_full && Some(&group) > groups.last());
+                if is_wanted && groups.insert(group) && is_full {
+                    groups.pop_last();
+                }
+            })?;
+            Ok(ListedGroups { groups: groups.into_iter().collect(), members })
         })
     }
 
@@ -98,10 +108,12 @@ impl Store {
             let selected = reader.select(&request.selection, stop)?;
             let parts = parts(reader, &selected.rows);
             let _room = self.room_to_order(&parts, request.page.as_ref(), &request.facets)?;
-            let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, stop);
+            let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, self.lot(), stop);
             let since = request.selection.since.as_ref();
-            let page =
-                request.page.as_ref().map(|wanted| page_with_groups(reader, &parts, since, wanted, stop));
+            let page = request
+                .page
+                .as_ref()
+                .map(|wanted| page_with_groups(reader, &parts, since, wanted, self.lot(), stop));
             let (page, groups) = page.transpose()?.unwrap_or_default();
             let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
             let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps)?);
@@ -116,33 +128,54 @@ impl Store {
         })?
     }
 
+    /// The most values of one field, and the most groups, that a search has at hand.
+    pub(super) fn lot(&self) -> usize {
+        (self.config.ordering_bytes / LOTS_IN_BUDGET / GROUP_BYTES).max(1)
+    }
+
     fn room_to_order(
         &self,
         parts: &[Part<'_>],
         page: Option<&PageWanted>,
         facets: &[FacetWanted],
     ) -> Result<Option<Room<'_>>, Halt> {
-        let by_part = |field, value_bytes| {
-            parts
-                .iter()
-                .map(move |(segment, rows)| segment.format.fields.ordering_bytes(field, rows, value_bytes))
-        };
-        let in_turn = |field| by_part(field, ORDERED_VALUE_BYTES).max().unwrap_or(0);
+        let in_turn = |field| field_bytes(parts, field, self.lot());
         let page = page.map(|page| {
-            let fields = page.collapse.as_ref().map_or(&[][..], |it| &it.grouping.fields);
-            let groups = match fields {
-                [] => 0,
-                [field] => by_part(field, GROUP_BYTES).sum(),
-                _ => GROUP_BYTES * parts.iter().map(|(_, rows)| rows.count_ones(..)).sum::<usize>(),
-            };
-            in_turn(&page.field) + fields.iter().map(|field| in_turn(field)).sum::<usize>() + groups
+            let to_collapse = page.collapse.as_ref().map_or(0, |it| {
+                let groups = groups_at_most(parts, &it.grouping).min(self.lot());
+                it.grouping.fields.iter().map(|field| in_turn(field)).sum::<usize>() + groups * GROUP_BYTES
+            });
+            in_turn(&page.field) + to_collapse
         });
-        let bytes = facets.iter().map(|facet| in_turn(&facet.field)).chain(page).max().unwrap_or(0);
+        self.room(facets.iter().map(|facet| in_turn(&facet.field)).chain(page).max().unwrap_or(0))
+    }
+
+    fn room(&self, bytes: usize) -> Result<Option<Room<'_>>, Halt> {
         // However large a search is, it can run while no other large one does, and it leaves room for lesser ones.
         let most = self.config.ordering_bytes;
         let room = (bytes >= SMALL_BYTES).then(|| self.orderings.take(bytes.min(most / 4 * 3), most));
         room.transpose().map_err(|_| Halt::Overloaded)
     }
+}
+
+/// What it takes to order or count a field's values, a lot at a time.
+fn field_bytes(parts: &[Part<'_>], field: &str, lot: usize) -> usize {
+    let by_part = parts.iter().map(|(segment, rows)| {
+        let fields = &segment.format.fields;
+        fields.values_at_most(field, rows).min(lot) * ORDERED_VALUE_BYTES + fields.ordering_bytes(field)
+    });
+    by_part.max().unwrap_or(0)
+}
+
+/// Divides each part's rows, so that no more than `lot` values of any of the fields come at once. Gives the part's place too.
+pub(super) fn lots<'a, 'r>(
+    parts: &[(&'a Segment<KeywordFormat>, &'r FixedBitSet)],
+    fields: Vec<&String>,
+    lot: usize,
+) -> impl Iterator<Item = (usize, &'a Segment<KeywordFormat>, Cow<'r, FixedBitSet>)> {
+    parts.iter().enumerate().flat_map(move |(part, &(segment, rows))| {
+        segment.format.fields.lots(&fields, rows, lot).map(move |rows| (part, segment, rows))
+    })
 }
 
 fn check_sizes(Selection { keyword, further, since, .. }: &Selection) -> Result<(), ReadError> {
@@ -164,12 +197,13 @@ fn facet(
     parts: &[Part<'_>],
     wanted: &FacetWanted,
     most_bytes: usize,
+    lot: usize,
     stop: &dyn Fn() -> bool,
 ) -> Result<FacetPart, Stopped> {
     // `next` only ever falls, so each value that is left has been counted in every segment.
     let (mut counts, mut bytes, mut next) = (BTreeMap::<Cow<'_, str>, u64>::new(), 0, None::<Cow<'_, str>>);
-    for (segment, rows) in parts {
-        let values = segment.format.fields.count_values(&wanted.field, rows, &|| check(stop))?;
+    for (_, segment, rows) in lots(parts, vec![&wanted.field], lot) {
+        let values = segment.format.fields.count_values(&wanted.field, &rows, &|| check(stop))?;
         for (value, count) in values.into_iter().skip_while(|(value, _)| **value < *wanted.from) {
             if next.as_ref().is_some_and(|next| value >= *next) {
                 break;
@@ -211,26 +245,36 @@ fn page_with_groups<'a>(
     parts: &[Part<'a>],
     since: Option<&Since>,
     wanted: &PageWanted,
+    lot: usize,
     stop: &dyn Fn() -> bool,
 ) -> Result<(Page<'a>, PageGroups), Stopped> {
-    let Some(collapse) = &wanted.collapse else { return Ok((page(parts, wanted, stop)?, Vec::new())) };
+    let Some(collapse) = &wanted.collapse else { return Ok((page(parts, wanted, lot, stop)?, Vec::new())) };
     let since = since.filter(|since| since.renewed != Further::default());
     let new = since.map(|since| reader.new_since(since.commits, stop)).transpose()?;
-    let collapsed = Collapsed::of(parts, new.as_ref(), wanted, collapse, stop)?;
-    let page = page(&Vec::from_iter(parts.iter().map(|part| part.0).zip(&collapsed.rows)), wanted, stop)?;
-    let groups = collapsed.groups_of(page.iter().map(|place| place.1));
-    Ok((page, groups))
+    let mut best = Vec::new();
+    for share in Shares::of(parts, collapse, lot, stop)?.rows(parts) {
+        let segments = || parts.iter().map(|part| part.0);
+        let share = Vec::from_iter(segments().zip(&share));
+        let collapsed = Collapsed::of(&share, new.as_ref(), wanted, collapse, lot, stop)?;
+        let page = page(&Vec::from_iter(segments().zip(&collapsed.rows)), wanted, lot, stop)?;
+        let groups = collapsed.groups_of(page.iter().map(|place| place.1));
+        best.extend(page.into_iter().zip(groups));
+        best.sort();
+        best.truncate(wanted.limit as usize);
+    }
+    Ok(best.into_iter().unzip())
 }
 
 fn page<'a>(
     parts: &[(&'a Segment<KeywordFormat>, &FixedBitSet)],
     wanted: &PageWanted,
+    lot: usize,
     stop: &dyn Fn() -> bool,
 ) -> Result<Page<'a>, Stopped> {
     let (mut page, limit) = (Vec::new(), wanted.limit as usize);
-    for (segment, rows) in parts {
+    for (_, segment, rows) in lots(parts, vec![&wanted.field], lot) {
         let Ranks { keys, of_row } =
-            segment.format.fields.ranks(&wanted.field, wanted.is_descending, rows, &|| check(stop))?;
+            segment.format.fields.ranks(&wanted.field, wanted.is_descending, &rows, &|| check(stop))?;
         // The first rank that is wanted, and the last key that was given if the previous page ended within it.
         let find = |value: &[u8]| keys.binary_search_by(|other| other.bytes().as_ref().cmp(value));
         let start = wanted.after.as_ref().map_or((0, None), |(value, key)| match find(value) {

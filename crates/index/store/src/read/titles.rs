@@ -3,7 +3,7 @@
 //! The words' lists are read from the heaviest on. A title that is in none of those read so far has at most the weight of the
 //! rest. So the long lists of words such as `united` are read only if the rare words give too few titles.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use tidemark_fields::FieldWords;
 use tidemark_segment::Stopped;
@@ -15,7 +15,7 @@ use crate::view::check;
 const TITLES_BETWEEN_CHECKS: usize = 1 << 11;
 
 /// A segment's place, and that of a value in its field.
-type Title = (usize, u32);
+type Title = (u32, u32);
 
 /// For each spelling of a name's word, the lists of its own words in one segment.
 type Spellings<'a> = Vec<Vec<&'a [u32]>>;
@@ -38,8 +38,8 @@ pub(super) struct Titles<'a> {
     /// How many of the words' lists have been read.
     read: usize,
     least_weight: u32,
-    /// Those that have been read and not yet listed, each with the weight of its words.
-    waiting: BinaryHeap<(u32, Title)>,
+    /// Those that have been read and not yet listed, by the weight of their words.
+    waiting: BTreeMap<u32, Vec<Title>>,
 }
 
 impl<'a> Titles<'a> {
@@ -53,23 +53,16 @@ impl<'a> Titles<'a> {
         let mut words = Vec::from_iter(name.words.iter().map(|word| (word.weight, lists(word))));
         words.sort_by_key(|&(weight, _)| Reverse(weight));
         let least_weight = ((name.weight() as f32 * least_share) as u32).max(1);
-        Self { words, read: 0, least_weight, waiting: BinaryHeap::new() }
+        Self { words, read: 0, least_weight, waiting: BTreeMap::new() }
     }
 
     /// All the titles that have the next most weight.
     pub fn next_alike(&mut self, stop: &dyn Fn() -> bool) -> Result<Option<Vec<Title>>, Stopped> {
         loop {
             let unread: u32 = self.words[self.read..].iter().map(|(weight, _)| weight).sum();
-            let best = self.waiting.peek().map(|&(weight, _)| weight);
+            let best = self.waiting.last_key_value().map(|(&weight, _)| weight);
             if unread < best.unwrap_or(self.least_weight) {
-                let mut alike = Vec::new();
-                while self.waiting.peek().is_some_and(|&(weight, _)| Some(weight) == best) {
-                    if alike.len() % TITLES_BETWEEN_CHECKS == 0 {
-                        check(stop)?;
-                    }
-                    alike.extend(self.waiting.pop().map(|(_, title)| title));
-                }
-                return Ok(best.map(|_| alike));
+                return Ok(self.waiting.pop_last().map(|(_, alike)| alike));
             }
             self.read_next_list(stop)?;
         }
@@ -86,7 +79,7 @@ impl<'a> Titles<'a> {
                 let weight =
                     later[0].0 + later[1..].iter().filter(has).map(|(weight, _)| weight).sum::<u32>();
                 if weight >= self.least_weight && !earlier.iter().any(|word| has(&word)) {
-                    self.waiting.push((weight, (segment, value)));
+                    self.waiting.entry(weight).or_default().push((segment as u32, value));
                 }
             }
         }

@@ -60,20 +60,19 @@ fn counts_at_once(store: &Store, count: &Count, checks: usize, most: usize) -> u
 
 #[test]
 fn collapsed_searches_share_a_budget_and_one_that_is_over_it_runs_alone() {
-    assert_eq!([1 << 20, 8 << 20].map(collapses_at_once), [[1; 2], [3; 2]]);
+    assert_eq!([1 << 20, 8 << 20].map(|bytes| collapses_at_once(bytes, 23_000, 4)), [[1; 2], [3; 2]]);
 }
 
-/// A known issue. A collapse keeps every group of the partition, however short its page.
 #[test]
-#[should_panic(expected = "ten first pages of ten groups do not fit")]
-fn a_collapse_takes_memory_for_its_page_alone() {
-    assert_eq!(collapses_at_once(8 << 20), [10; 2], "ten first pages of ten groups do not fit");
+fn a_collapse_takes_memory_for_only_some_of_its_groups_at_once() {
+    assert_eq!(collapses_at_once(8 << 20, 4000, 1), [10; 2], "ten first pages of ten groups do not fit");
 }
 
 /// How many of ten fit in a budget, twice over.
-fn collapses_at_once(ordering_bytes: usize) -> [usize; 2] {
+fn collapses_at_once(ordering_bytes: usize, filings: u32, fields: usize) -> [usize; 2] {
     let mut history = History::new();
-    history.commit_to_all((0..4000).map(|it| Op::Put(it, 1, Filing { court: it, ..Filing::from_seed(0) })));
+    history
+        .commit_to_all((0..filings).map(|it| Op::Put(it, 1, Filing { court: it, ..Filing::from_seed(0) })));
     let selection = Selection {
         view: history.view(),
         keyword: None,
@@ -82,7 +81,7 @@ fn collapses_at_once(ordering_bytes: usize) -> [usize; 2] {
         same_revision: false,
         since: None,
     };
-    let grouping = Grouping { fields: vec!["court".into()], groups_blanks: false };
+    let grouping = Grouping { fields: vec!["court".into(); fields], groups_blanks: false };
     let collapse = Some(Collapse { grouping, only: None });
     let page =
         Some(PageWanted { field: "court".into(), is_descending: false, after: None, limit: 10, collapse });
