@@ -19,8 +19,20 @@ veils of 0.4.0, imported ones, and marks that a recovery lost.
 
 The first version took a successor whose row had been merged away for other content, and sealed a public vector that had only moved to a new codebook. The simulated stories found that.
 
-**What stays.** A vector that a public text has used for a whole revision is public. A hold from between a correction's text and its vectors looks like that if those vectors are replaced by a
-higher revision, and expire, before any request names a view of their partition.
+**Found later.**
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| A hold gave a draft's vectors that writers had delivered again (a tester, a model) | All vectors after the correction counted as its own | Vector rows carry their revision's earlier digests, as texts do. Only one that is unlike them counts, and only in the cluster that made the veil |
+| A hold's staleness rose once its vectors were sealed (`sealed_vectors_make_a_hold_stale`) | The filing counted as missing | It does not, in a view from before their replacement |
+
+**What stays.** The first two have tests in `vector_marks` that are expected to fail.
+
+- A correction's vectors are replaced by a higher revision's, and expire before any request names a view of their partition. The draft's vectors then look like those of a correction of the docket alone,
+  and a hold that has them gives them. Sealing both would take a public filing from holds at its next edit: that was tried for corrections that raise the revision, and two seeds of the simulated stories failed at once.
+  Marking on a timer misses a seal that comes after the expiry. The cure is for every vector row to carry that history, at a cost to each edit.
+- A correction's vectors that came before its text are withheld from past views once others of that revision replace them. A second draft's vectors would come in the same order, and withholding is the safe side.
+- A draft's vectors that the index has never held count as the correction's if they come after its text. So do those that a model has made again with other rounding.
 
 **Tests.** `veiled_vectors::no_view_has_a_drafts_vectors_once_they_are_replaced_whenever_the_seal_came`, and the store's `vector_marks` and random histories.
 

@@ -1,4 +1,4 @@
-"""Writers without `stamp` abandon a draft and send its correction 25 to 300 ms later, while gateways and voters are
+"""Writers abandon a draft without `stamp` and send its correction 25 to 300 ms later, while gateways and voters are
 paused. An acknowledged correction loses. --control: nothing is paused. $RUN_SECONDS lengthens the run."""
 
 import json
@@ -44,6 +44,21 @@ def finish_draft(link: socket.socket, body: bytes, stall: float) -> None:
         link.recv(1)
 
 
+def correct(pair: Pair) -> None:
+    """Takes a stamp only when an answer calls for one, and stops at the first plain 200."""
+    correction = {"ops": [cluster.put("keyword", pair.id, text="corrected")]}
+    while True:
+        code, answer = cluster.call("POST", PATH, correction, pair.gateways[1])
+        if code == 200 and not {"superseded", "unchecked"} & answer.keys():
+            return
+        pair.refusals += 1
+        time.sleep(0.05)
+        if code == 409 or (code == 200 and "lost" in answer):
+            code, answer = cluster.call("POST", PATH, {"ops": []}, pair.gateways[1])
+            if code == 200:
+                correction["stamp"] = answer["commit"]
+
+
 def write(writer: int) -> None:
     chance = random.Random(writer)
     while time.monotonic() < end:
@@ -56,10 +71,7 @@ def write(writer: int) -> None:
         draft.start()
         drafts.append(draft)
         time.sleep(gap)
-        correction = {"ops": [cluster.put("keyword", id, text="corrected")]}
-        while cluster.call("POST", PATH, correction, gateways[1])[0] != 200:
-            pair.refusals += 1
-            time.sleep(0.05)
+        correct(pair)
         pairs.append(pair)
 
 

@@ -18,12 +18,13 @@ for n in range(6):
     address = c.must("GET", "/v1/status")["indexes"]["keyword"]["leader"]
     leader = next(it for it in c.logs if it.address == address)
     time.sleep(0.3)
-    c.write("keyword", [c.put("keyword", f"a{n}", text="draft")])
+    stamp = c.write("keyword", [c.put("keyword", f"a{n}", text="draft")])["commit"]
     if "--control" not in sys.argv:
         leader.kill()
-    code, answer = c.call("POST", PATH, {"ops": [c.put("keyword", f"a{n}", text="corrected")]}, 1)
+    correction = {"ops": [c.put("keyword", f"a{n}", text="corrected")], "stamp": stamp}
+    code, answer = c.call("POST", PATH, correction, 1)
     print(code, answer)
-    refused += "other content" in str(answer)
+    refused += "other content" in str(answer) or "superseded" in answer
     if "--control" not in sys.argv:
         leader.start()
     c.ready(20)

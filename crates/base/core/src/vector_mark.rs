@@ -27,4 +27,6 @@ pub enum MarkKind {
     Corrected,
     /// The vectors that were born before these commits are a draft's, and no public text uses them. They are sealed for good.
     Replaced,
+    /// As [`Self::Veiled`], for another cluster's veil. This cluster need not have had the draft's vectors.
+    Imported,
 }

@@ -26,6 +26,7 @@ struct State {
     is_overloaded: bool,
     held_back: Vec<Waker>,
     cpu_time: Duration,
+    search_time: Duration,
     disk_time: Duration,
 }
 
@@ -50,6 +51,11 @@ impl Speed {
         self.state.lock().cpu_time = longest;
     }
 
+    /// The same for searches and look-ups alone.
+    pub fn set_search_time(&self, longest: Duration) {
+        self.state.lock().search_time = longest;
+    }
+
     /// Each job that waits for the disk takes a random time, up to this.
     pub fn set_disk_time(&self, longest: Duration) {
         self.state.lock().disk_time = longest;
@@ -68,6 +74,8 @@ impl Speed {
         let state = self.state.lock();
         if matches!(lane, Lane::Io(_) | Lane::Raft | Lane::Compact(_)) {
             state.disk_time
+        } else if matches!(lane, Lane::Search) {
+            state.cpu_time.max(state.search_time)
         } else {
             state.cpu_time
         }

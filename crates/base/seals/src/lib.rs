@@ -27,6 +27,7 @@ mod puts;
 mod screen;
 mod traces;
 mod transfer;
+pub mod unstored;
 mod verdict;
 
 pub use book::{Kinship, Moment, OrderBook, OrderChange, Refused, RulesVersion};

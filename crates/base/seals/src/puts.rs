@@ -123,8 +123,14 @@ impl Orders {
     fn other_doubts(&self, row: &Row, filing: Filing, digest: Digest) -> Vec<Doubt> {
         let mut doubts = Vec::new();
         let was_public = filing.settled.iter().any(|it| it.public == Some(digest));
+        let revision = row.version.revision;
+        let has_unstored = filing.settled.contains(&crate::unstored::note(row.key, revision));
         let may_hide_it = |veil: &&Veil| {
-            veil.may_have_draft(row.version.revision, digest) && (veil.drafts.is_some() || !was_public)
+            (veil.may_have_draft(revision, digest) && (veil.drafts.is_some() || !was_public))
+                || (has_unstored
+                    && !was_public
+                    && veil.rests_on_stamps()
+                    && veil.version.revision == revision)
         };
         if let Some(veil) = filing.seals.veils.iter().find(may_hide_it) {
             // This covers the put by its stamp, and leaves a later correction.

@@ -21,6 +21,8 @@ pub struct SealedFound {
     pub deletes: PerIndex<Vec<Delete>>,
     /// The live rows that only veils seal. A correction may yet save the vectors among them.
     pub veiled: PerIndex<Vec<Removal>>,
+    /// Whether other such vectors are left for the next erasure.
+    pub spares_vectors: bool,
     /// For each hold, whether its scores rest on a sealed row.
     pub keeping: Vec<bool>,
     /// The dense commits that use a codebook whose centroids may copy a sealed row.

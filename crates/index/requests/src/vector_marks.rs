@@ -1,7 +1,7 @@
 //! Requests about the vectors of a partition's veiled filings.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Commits, VectorMark, View};
+use tidemark_core::{Commit, VectorMark, View};
 
 /// Asks for the marks that follow from the puts through `view`, and that the keyword index has yet to save.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct DueMarks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSpared {
     pub view: View,
-    /// Later veils and vectors don't count.
-    pub through: Commits,
+    /// Veils from after this keyword commit don't count. Later vectors do, since a shard may have given them back.
+    pub through: Commit,
     pub limit: u32,
 }

@@ -130,12 +130,13 @@ impl Store {
         // Even a correction that is not published yet spares the vectors.
         let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == version.born());
         // So does one that may be on its way, until they have been through one erasure.
-        let mark = document.veiled_mark().filter(|_| F::INDEX != Index::Keyword);
+        // Any vector may have come after a veil that has no mark.
+        let mark = document.veiled_mark().unwrap_or_default();
         let may_precede_text =
-            mark.is_some_and(|at| segment.written(row) > at.merge(self.erased())[F::INDEX]);
-        let must_go = is_held
-            && !may_precede_text
-            && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
+            F::INDEX != Index::Keyword && segment.written(row) > mark.merge(self.erased())[F::INDEX];
+        let is_unused = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
+        let must_go = is_unused && !may_precede_text;
+        found.spares_vectors |= is_unused && may_precede_text;
         let is_a_drafts =
             version.born() < self.drafts_end(&document, segment.ordinal(row), F::INDEX, self.applied());
         if must_go && found.veiled[F::INDEX].len() < request.limit as usize {

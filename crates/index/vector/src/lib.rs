@@ -23,7 +23,7 @@ pub use crew::Crew;
 pub use dense::{
     ANY_TAG, Band, Brief, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Explored,
     Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Standing, Subset, Survey,
-    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, encode_dense, is_same_dense,
+    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens, encode_tokens_in, reduce_tokens};

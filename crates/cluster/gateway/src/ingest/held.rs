@@ -30,7 +30,7 @@ pub enum Held {
     /// Its vectors but for rounding, as when a writer runs its model again for a retry.
     NearlySame,
     Other,
-    /// A veil stands for a put of its revision that is no longer stored, or never was.
+    /// A veil stands for a later put of its revision, which need not be stored.
     Veil,
 }
 
@@ -82,7 +82,8 @@ pub async fn look_up(
             held.insert(put.key, Held::Nothing);
         } else if now.held[index] == Some(put.revision) && now.stamps[index] >= stamp {
             to_compare.push(put);
-            behind_veils.extend(is_behind_veil(now.stamps[index]).then_some(put.key));
+            behind_veils.extend(is_behind_veil(now.stamps[index]).then_some((put.key, Held::Same)));
+            behind_veils.extend((is_stamped && is_behind_veil(stamp)).then_some((put.key, Held::Other)));
         } else {
             held.insert(put.key, if is_behind_veil(stamp) { Held::Veil } else { Held::Nothing });
         }
@@ -95,9 +96,9 @@ pub async fn look_up(
         held.extend(services.views.pinned(&wanted, attempt).await.unwrap_or_default());
     }
     // A copy of the held row has lost too, if a later put has left only its veil.
-    for key in behind_veils {
-        if let Some(same @ Held::Same) = held.get_mut(&key) {
-            *same = Held::Veil;
+    for (key, likeness) in behind_veils {
+        if let Some(found) = held.get_mut(&key).filter(|found| **found == likeness) {
+            *found = Held::Veil;
         }
     }
     Some(Found { at, held })

@@ -19,7 +19,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, DocKey, Index, PutStamp, record::Put};
+use tidemark_core::{Commit, DocKey, FilingFact, Index, PutStamp, Revision, record::Put};
+use tidemark_seals::unstored;
 use tidemark_wire::log::{Findings, PutCheck, PutMark};
 
 use super::{
@@ -42,6 +43,8 @@ pub struct Precedence {
     /// Each document's last put of its highest revision, with its place among the batch's ops.
     contenders: Vec<(Put, usize)>,
     fates: BTreeMap<DocKey, Fate>,
+    /// The revisions of the puts that other content has beaten, in this batch or an earlier one.
+    unstored: BTreeSet<(DocKey, Revision)>,
     known_through: Commit,
 }
 
@@ -54,14 +57,15 @@ impl Precedence {
         puts: &mut Vec<Put>,
         places: &[usize],
     ) -> Result<Self, ApiError> {
-        let mut contenders = apply_stamp(puts, stamp.value);
+        let (mut contenders, drafts) = apply_stamp(puts, stamp.value);
+        let unstored = drafts.iter().map(|put| (put.key, put.revision)).collect();
         contenders.iter_mut().for_each(|(_, place)| *place = places[*place]);
         // Such a batch has asked to lose to any put of its own revision.
         if stamp.value == PutStamp::ZERO {
             contenders.clear();
         }
         let known_through = stamp.beats_through;
-        let mut this = Self { index, stamp, contenders, fates: BTreeMap::new(), known_through };
+        let mut this = Self { index, stamp, contenders, fates: BTreeMap::new(), unstored, known_through };
         let forgotten_through = services.ingest.look_ups[index].forgotten_through();
         if !this.contenders.is_empty() && known_through < forgotten_through {
             let expected = Findings { forgotten_through, through: forgotten_through, ..Findings::default() };
@@ -121,11 +125,21 @@ impl Precedence {
                 _ => continue,
             };
             self.fates.insert(put.key, fate);
+            // Screening adds a put that is behind a veil to that veil's drafts.
+            if fate == Fate::Lost && held.get(&put.key) != Some(&Held::Veil) {
+                self.unstored.insert((put.key, put.revision));
+            }
         }
         for put in puts.iter_mut().filter(|put| put.stamp != PutStamp::ZERO) {
             put.stamp = self.stamp_of(put.key);
         }
         Ok(())
+    }
+
+    /// What must be saved with the batch, so that none of its lost texts can later pass a veil.
+    pub fn notes(&self) -> Vec<FilingFact> {
+        let texts = self.unstored.iter().filter(|_| self.index == Index::Keyword);
+        texts.map(|&(key, revision)| unstored::note(key, revision).into()).collect()
     }
 
     /// The documents whose puts are known to lose to other content of their revisions.

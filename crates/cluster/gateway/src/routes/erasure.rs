@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, HoldList, HoldsToErase};
-use tidemark_core::Commits;
+use tidemark_core::Commit;
 use tidemark_log::LogClient;
 use tidemark_wire::{
     Refusal,
@@ -67,7 +67,7 @@ async fn doubted_holds(log: &LogClient, replies: &[Option<Cleanness>]) -> Result
     Ok(holds)
 }
 
-async fn spared(views: &Views, through: Commits) -> Result<Vec<String>, ApiError> {
+async fn spared(views: &Views, through: Commit) -> Result<Vec<String>, ApiError> {
     let wanted = Wanted::for_write(TIMEOUT);
     let lists = views.pinned(&wanted, |pin| async move {
         pin.ask_all(&ListSpared { view: pin.view().await?, through, limit: MOST_SPARED }).await
@@ -158,10 +158,8 @@ impl Gateway {
         };
         let spared = match latest.phase {
             // A partition that can't answer has a shard that is named as away, or has yet to finish.
-            Phase::Finished(goal, _)
-                if map.serving().partitions().all(|it| map.scattered_ready(it).len() > 0) =>
-            {
-                spared(views, Commits { keyword: latest.seals.keyword, ..goal.cut }).await?
+            Phase::Finished(..) if map.serving().partitions().all(|it| map.scattered_ready(it).len() > 0) => {
+                spared(views, latest.seals.keyword).await?
             }
             _ => Vec::new(),
         };

@@ -143,7 +143,8 @@ async fn save_in_order(
     deletes: DeleteList,
 ) -> Result<(CommitStamp, Screened), ApiError> {
     for attempt in 1.. {
-        Arc::make_mut(batch).checks = Vec::from_iter(precedence.check());
+        let Submission { checks, facts, .. } = Arc::make_mut(batch);
+        (*checks, *facts) = (Vec::from_iter(precedence.check()), precedence.notes());
         let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
             services.save_screened(batch, &deletes).await
         } else {

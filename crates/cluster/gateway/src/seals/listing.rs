@@ -5,9 +5,12 @@
 //! Pages go by key at the newest readable commit, so a long listing never expires, and sealing one page
 //! moves nothing in the next.
 
+use std::time::Duration;
+
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
 use tidemark_core::{Commit, DocKey, Filter, Index};
 use tidemark_wire::shard::{Doubted, List, Listed};
+use tokio::time::Instant;
 
 use super::soon;
 use crate::{
@@ -21,6 +24,8 @@ use crate::{
 
 /// Each partition may send this many ids, of up to 512 bytes.
 const PAGE: usize = 2000;
+/// For a shard's pass over all of a filter's matches. Clients wait 45 s for an answer, and a commit is readable for 60.
+const LONG_PASS: Duration = Duration::from_secs(35);
 
 #[derive(Clone, Copy)]
 pub struct Listing<'a> {
@@ -106,8 +111,25 @@ impl Services {
     }
 
     pub(super) async fn list(&self, listing: Listing<'_>, after: Option<DocKey>) -> Result<Page, ApiError> {
+        let began = Instant::now();
+        let page = self.list_within(READ_TIMEOUT, listing, after).await;
+        let wave = self.views.waves.latest();
+        // An outage or a lag is reported at once. Shards that are only slow would fail again in the same time.
+        let are_shards_ready = wave.survey.complete && wave.survey.watermark.keyword >= listing.least;
+        if page.is_err() && began.elapsed() > READ_TIMEOUT / 2 && are_shards_ready {
+            return self.list_within(LONG_PASS, listing, after).await;
+        }
+        page
+    }
+
+    async fn list_within(
+        &self,
+        timeout: Duration,
+        listing: Listing<'_>,
+        after: Option<DocKey>,
+    ) -> Result<Page, ApiError> {
         let Listing { filter, past_revisions, in_doubt, doubted, least } = listing;
-        let mut wanted = Wanted::within(READ_TIMEOUT);
+        let mut wanted = Wanted::within(timeout);
         wanted.session.keyword = least;
         let pages = self.views.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;

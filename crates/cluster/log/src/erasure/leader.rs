@@ -234,6 +234,10 @@ impl Leader {
                         sleep(PAUSE).await;
                     }
                 }
+                // Vectors are spared only once, and that must not be used up while their texts can't come.
+                if found.spares_vectors {
+                    self.check_corrections_are_in()?;
+                }
                 if found.veiled.values().any(|rows| !rows.is_empty()) {
                     has_more |= self.remove_veiled(partition, &mut applied, &request).await?;
                 }

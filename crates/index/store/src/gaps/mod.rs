@@ -282,6 +282,12 @@ impl Gaps {
                 until
             });
         }
+        for ordinal in table.unusual.parted_by_doubts.members() {
+            let since = table.lock(ordinal).lacked_since(lacking, &view);
+            if let Some(since) = since.filter(|since| (from..=until).contains(since)) {
+                until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
+            }
+        }
 
         // Only now, as the floor may have passed a held commit while the logs were read.
         let Some(complete) = self.horizon.read().complete_through(&view, times) else { return };
@@ -292,7 +298,7 @@ impl Gaps {
             } else if table.sight(ordinal, &view).born[lacking].is_some() {
                 continue;
             }
-            let since = table.lock(ordinal).missing_since(lacking, &view);
+            let since = table.lock(ordinal).lacked_since(lacking, &view);
             if let Some(since) = since.filter(|&since| since > complete && (from..=until).contains(&since)) {
                 until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
             }

@@ -5,7 +5,7 @@
 //! includes the event may newly find the document missing. Each gets an open gap if it is real now, and otherwise closed ones.
 //! Views without the event keep the leads that they had.
 //!
-//! Doubts play no part here. They make no document missing, so they only leave surplus leads.
+//! Doubts play no part here. They mostly leave surplus leads, and the few documents that one makes missing are visited apart.
 
 use itertools::Itertools;
 use smallvec::{SmallVec, smallvec};

@@ -119,7 +119,7 @@ impl Outcome {
                 let record = steps[self.place_of(winner.version.born())].record;
                 row.drafts = drafts;
                 if !winner.is_move && !F::is_same(&content, &row.put.content) {
-                    row.drafts.add(&content);
+                    row.drafts.add::<F>(&content);
                 } else if winner.is_move || !record.is_of_earlier_release {
                     row.written = written;
                     if F::INDEX == Index::Keyword {
@@ -128,7 +128,7 @@ impl Outcome {
                 }
             }
             for &put in self.beaten.get(&place).into_iter().flatten() {
-                row.drafts.add(&steps[self.place_of(winner.version.born())].puts[put].content);
+                row.drafts.add::<F>(&steps[self.place_of(winner.version.born())].puts[put].content);
             }
             rows.push(row);
         }

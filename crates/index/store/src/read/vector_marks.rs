@@ -1,12 +1,16 @@
 //! Finding the [vector marks](crate::table) that are due, and the vectors that an erasure has spared.
 
+use std::sync::Arc;
+
 use tidemark_core::{Commit, Commits, Index, MarkKind, VectorMark};
 use tidemark_requests::{DueMarks, GetDueMarks, ListSpared, ReadError};
 
 use crate::{
-    Store, segment,
+    Store,
+    formats::IndexFormat,
+    segment::{self, Segment},
     store::with_index,
-    table::{Document, Ordinal},
+    table::{Document, Ordinal, Version},
     view::{Reader, check},
 };
 
@@ -45,12 +49,11 @@ impl Store {
             for ordinal in table.unusual.veiled.members() {
                 check(stop)?;
                 let document = table.lock(ordinal);
-                let (kept, veiled) =
-                    (document.kept(&reader.view), document.veiled_through(through.keyword).vectors);
+                let (kept, veiled) = (document.kept(&reader.view), document.veiled_through(through).vectors);
                 let spared = [Index::Dense, Index::Token].into_iter().find_map(|index| {
                     let held = document.held(index, view.at[index]).filter(|_| kept[index].is_none())?;
                     let is_only_veiled = document.all_sealed() < held.revision() && held.revision() <= veiled;
-                    (is_only_veiled && held.born() <= through[index]).then(|| (index, held.born()))
+                    is_only_veiled.then(|| (index, held.born()))
                 });
                 drop(document);
                 if let Some((index, born)) = spared {
@@ -77,13 +80,24 @@ impl Store {
         if index == Index::Keyword {
             return Commit::ZERO;
         }
-        let end = document.drafts_end(index, at, |version| {
-            with_index!(self, index, |store| {
-                let segments = &store.snapshot().segments;
-                segment::locate(segments, ordinal, version.born())
-                    .map(|it| segments[it.segment].written(it.row))
-            })
-        });
-        end.unwrap_or_default()
+        with_index!(self, index, |store| drafts_end_in(&store.snapshot().segments, document, ordinal, at))
     }
+}
+
+fn drafts_end_in<F: IndexFormat>(
+    segments: &[Arc<Segment<F>>],
+    document: &Document,
+    ordinal: Ordinal,
+    at: Commits,
+) -> Commit {
+    let row = |version: &Version| {
+        segment::locate(segments, ordinal, version.born()).map(|it| (&segments[it.segment], it.row))
+    };
+    let written = |version: &Version| row(version).map(|(segment, row)| segment.written(row));
+    let is_new = |version: &Version| {
+        row(version).is_some_and(|(segment, row)| {
+            segment.catalog.drafts.get(row).all_differ_from(F::digest(&segment.format.encode(row)))
+        })
+    };
+    document.drafts_end(F::INDEX, at, written, is_new).unwrap_or_default()
 }

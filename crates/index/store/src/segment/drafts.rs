@@ -1,14 +1,15 @@
-//! The digests of each keyword row's *drafts*: the other contents that its revision had before it.
+//! The digests of each row's *drafts*: the other contents that its revision had before it.
 //!
 //! A veil lists them, so that a draft which is sent again is not taken for a correction. Each row carries them on, because
-//! the drafts' own rows expire.
+//! the drafts' own rows expire. Those of vectors serve their [marks](crate::table).
 
 use std::io;
 
-use tidemark_core::Digest;
+use tidemark_core::{Digest, Index};
 use tidemark_segment::{Paged, SectionWriter, Sections, undecodable};
 
 use super::columns;
+use crate::formats::IndexFormat;
 
 /// One of the [`columns`]. For each row it has twice the place at which its digests end, and one more if they are unknown.
 const ENDS: &str = "s.dends";
@@ -17,21 +18,30 @@ const DIGESTS: &str = "s.drafts";
 /// Bounds a row's size, and a veil's, for a writer that never raises its revisions.
 const MAX_DRAFTS: usize = 16;
 
-/// Unknown for a vector, for a row of 0.4.0 or earlier, and past [`MAX_DRAFTS`].
+/// Unknown for a row of 0.4.0 or earlier, and for a text past [`MAX_DRAFTS`]. So are those of vectors that have none, which saves the column.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Drafts(pub Option<Vec<Digest>>);
 
 impl Drafts {
     pub const NONE: Self = Self(Some(Vec::new()));
 
-    /// Adds a keyword put's content.
-    pub fn add(&mut self, content: &[u8]) {
+    pub fn add<F: IndexFormat>(&mut self, content: &[u8]) {
+        if F::INDEX != Index::Keyword {
+            self.0.get_or_insert_default();
+        }
         let Some(known) = &mut self.0 else { return };
-        match tidemark_keyword::digest_of(content) {
-            Ok(digest) if known.contains(&digest) => {}
-            Ok(digest) if known.len() < MAX_DRAFTS => known.push(digest),
+        match F::digest(content) {
+            Some(digest) if known.contains(&digest) => {}
+            Some(digest) if known.len() < MAX_DRAFTS => known.push(digest),
+            _ if F::INDEX != Index::Keyword => {}
             _ => self.0 = None,
         }
+    }
+
+    /// Whether their row has replaced other content, and is known to be no return to any.
+    pub fn all_differ_from(&self, row: Option<Digest>) -> bool {
+        (self.0.as_ref().zip(row))
+            .is_some_and(|(known, row)| (1..MAX_DRAFTS).contains(&known.len()) && !known.contains(&row))
     }
 }
 

@@ -204,13 +204,31 @@ impl Document {
         })
     }
 
-    /// If `index` lacks the document and another has it: since when. It is not missing while a doubt hides any of it.
+    /// Those of [`Self::awaiting_others`] that no doubt hides, if `index` shows no version.
+    pub fn awaiting(&self, index: Index, view: &View) -> PerIndex<Option<(&Version, Revision)>> {
+        let doubted = self.doubted(view);
+        let own_cut = match self.kept(view)[index] {
+            Some(own) if own.revision() > doubted => return PerIndex::default(),
+            Some(_) => doubted,
+            None => Revision(0),
+        };
+        self.awaiting_others(view).map(|other| {
+            other.filter(|(it, _)| it.revision() > doubted).map(|(it, cut)| (it, cut.max(own_cut)))
+        })
+    }
+
+    /// If `index` shows no version of the document and another does: since when.
+    pub fn lacked_since(&self, index: Index, view: &View) -> Option<Timestamp> {
+        self.awaiting(index, view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
+    }
+
+    /// The same, unless the view has a draft's vectors, and only their later replacement has sealed them.
     pub fn missing_since(&self, index: Index, view: &View) -> Option<Timestamp> {
-        let (kept, doubted) = (self.kept(view), self.doubted(view));
-        if kept[index].is_some() || kept.values().flatten().any(|version| version.revision() <= doubted) {
-            return None;
-        }
-        self.awaiting_others(view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
+        let is_replaced = view.at[index] < self.sealed_before(index, view.seals.keyword)
+            && self
+                .unremoved_at(index, view.at[index])
+                .is_some_and(|it| it.revision() > self.sealed(&view.seals));
+        self.lacked_since(index, view).filter(|_| !is_replaced)
     }
 
     /// Applies a put, unless it is deleted or its version is no higher than a held or removed one. The commit's deletes must have been

@@ -121,6 +121,18 @@ impl Document {
         self.raised().iter().map(|it| it.doubt.through).max().unwrap_or_default()
     }
 
+    /// Whether some view may show it in one index, while a doubt hides it in another.
+    pub(super) fn is_parted_by_a_doubt(&self) -> bool {
+        let lowest = |index| self.versions_above(index, Revision(0)).next();
+        self.raised().iter().map(|it| it.doubt.through).any(|through| {
+            Index::ALL.into_iter().filter_map(lowest).any(|it| it.revision() <= through)
+                && Index::ALL
+                    .into_iter()
+                    .filter_map(|index| self.latest(index))
+                    .any(|it| it.revision() > through)
+        })
+    }
+
     /// Whether it awaits an admin's word, by all that has been noted.
     pub(super) fn is_undecided(&self) -> bool {
         self.raised().iter().any(|it| it.settled_at == Commit::NEVER && it.doubt.through > self.all_sealed())

@@ -27,6 +27,8 @@ pub struct Unusual {
     last_veiling: AtomicU64,
     /// Those that a doubt hides in some view.
     pub doubted: OrdinalSet,
+    /// Those of which a doubt hides some remembered versions, but not all.
+    pub parted_by_doubts: OrdinalSet,
     /// Those that await an admin's word, and their number.
     undecided: (OrdinalSet, AtomicU64),
     has_had_seals: AtomicBool,
@@ -54,6 +56,7 @@ impl Unusual {
         self.veiled.set(ordinal, document.has_veils());
         self.unmarked.set(ordinal, document.may_lack_marks());
         self.doubted.set(ordinal, document.ever_doubted() > Revision(0));
+        self.parted_by_doubts.set(ordinal, document.is_parted_by_a_doubt());
         let ((undecided, count), is_undecided) = (&self.undecided, document.is_undecided());
         if undecided.contains(ordinal) != is_undecided {
             undecided.set(ordinal, is_undecided);

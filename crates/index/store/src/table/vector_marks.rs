@@ -3,7 +3,8 @@
 //! While a public text uses a veiled revision's vector, anyone may read it. Once the vector has been replaced it is taken for
 //! the draft's, and sealed for good, unless it is known to be the correction's. That is so if:
 //!
-//! - it was put under the correction's revision, after the correction; or
+//! - it was put under the correction's revision, after the correction, and is unlike all that this revision had before. That counts
+//!   only in the cluster that made the veil, since another need not have had the draft's; or
 //! - it lasted until a revision above the correction's, which thus had no other.
 
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,9 @@ impl Document {
     pub fn add_mark(&mut self, commit: Commit, &VectorMark { kind, at, .. }: &VectorMark) -> bool {
         let Some(veiled) = self.needed_veils(commit).last().map(|noted| noted.commit) else { return false };
         let is_new = match kind {
-            MarkKind::Veiled => veiled == commit && self.marks(kind).all(|it| it.commit < commit),
+            MarkKind::Veiled | MarkKind::Imported => {
+                veiled == commit && self.marks(kind).all(|it| it.commit < commit)
+            }
             MarkKind::Corrected => veiled <= at.keyword && self.marks(kind).all(|it| it.at.keyword < veiled),
             MarkKind::Replaced => VECTOR_INDEXES.iter().any(|&it| at[it] > self.sealed_before(it, commit)),
         };
@@ -61,10 +64,11 @@ impl Document {
 
     /// How far the indexes had come at its last veil, if that is known.
     pub fn veiled_mark(&self) -> Option<Commits> {
-        self.marks(MarkKind::Veiled)
-            .next_back()
-            .filter(|it| Some(it.commit) == self.last_veil())
-            .map(|it| it.at)
+        self.mark_of_last_veil(MarkKind::Veiled).or_else(|| self.mark_of_last_veil(MarkKind::Imported))
+    }
+
+    fn mark_of_last_veil(&self, kind: MarkKind) -> Option<Commits> {
+        self.marks(kind).next_back().filter(|it| Some(it.commit) == self.last_veil()).map(|it| it.at)
     }
 
     fn corrected_mark(&self) -> Option<Commits> {
@@ -111,12 +115,14 @@ impl Document {
     }
 
     /// If the puts through `at` show more of its vectors to be a draft's: the commit before which those were born.
-    /// `written` gives the commit since which the index has held a version's revision with its content.
+    /// `written` gives the commit since which the index has held a version's revision with its content, and `is_new` says
+    /// whether that content has replaced others of its revision, and is like none of them.
     pub fn drafts_end(
         &self,
         index: Index,
         at: Commits,
         written: impl Fn(&Version) -> Option<Commit>,
+        is_new: impl Fn(&Version) -> bool,
     ) -> Option<Commit> {
         // Without a public text, the veil itself hides them in every view.
         let first = self.correction(at.keyword)?.revision();
@@ -125,7 +131,10 @@ impl Document {
         // The table may remember a version that can't be read any more, and has no row.
         let is_a_drafts = |&(version, end): &(&Version, Commit)| {
             let Some(since) = written(version) else { return false };
-            let came_after = version.revision() == corrected && mark.is_some_and(|at| since > at[index]);
+            let came_after = version.revision() == corrected
+                && mark.is_some_and(|at| since > at[index])
+                && self.mark_of_last_veil(MarkKind::Veiled).is_some()
+                && is_new(version);
             let mut successors = (self.versions_above(index, Revision(version.revision().0 - 1)))
                 .take_while(|it| it.born() <= at[index] && it.revision() <= corrected)
                 .filter(|it| it.put_version() > version.put_version());

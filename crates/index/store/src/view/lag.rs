@@ -92,7 +92,7 @@ impl Reader<'_> {
     /// waiver may be what made the document missing, unless the index had no revision for it to take.
     pub fn is_waived(&self, document: &Document, lacking: Index, waiver: Option<Waiver>) -> bool {
         waiver.is_some_and(|Waiver { through, granted_at }| {
-            let versions = document.awaiting_others(&self.view);
+            let versions = document.awaiting(lacking, &self.view);
             let came_in_time =
                 versions.values().flatten().any(|&(it, cut)| it.since_at_the_latest(cut) <= through);
             let is_veiled_since = lacking == Index::Keyword

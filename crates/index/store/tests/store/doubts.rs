@@ -3,7 +3,7 @@
 use tidemark_core::{
     Cause, Doubt, Index, PerIndex, PutStamp, Revision, Sealing, Settled, limits::MAX_REVISION,
 };
-use tidemark_requests::{FindSealed, SealedFound};
+use tidemark_requests::{FindSealed, Missing, SealedFound};
 
 use crate::{
     erasure::{erase, files_with},
@@ -80,16 +80,6 @@ fn no_erasure_takes_a_doubted_text_or_the_veiled_vectors_that_it_would_use() {
 }
 
 #[test]
-fn vectors_under_a_doubt_leave_no_index_stale() {
-    let (mut history, _, store) = loaded(3);
-    history.commit_to_all([put(FILING, 1)]);
-    history.commit(Index::Keyword, [doubt(FILING, 1), put(FILING, 2)]);
-    history.feed(&store);
-    assert!(!finds(&store, history.view(), FILING));
-    assert_eq!(Search::default().run(&store, history.view()).gaps, PerIndex::default());
-}
-
-#[test]
 fn a_settlement_outlasts_its_filings_rows_until_that_is_deleted_for_ever() {
     let (mut history, disk, mut store) = loaded(3);
     history.commit(Index::Keyword, [settle(FILING)]);
@@ -128,4 +118,20 @@ fn an_erasure_leaves_an_id_only_in_an_open_doubt() {
     erase(&store, cut);
     assert_eq!(ids.map(|id| files_with(&disk, id.as_bytes()).len()), [0, 0, 0, 1]);
     assert_eq!(restart(store, &disk).progress().doubts, 1);
+}
+
+#[test]
+fn a_revision_above_a_doubt_is_missing_from_the_indexes_that_have_only_doubted_ones() {
+    let (mut history, _, store) = loaded(0);
+    history.commit_to_all([put(FILING, 1)]);
+    history.commit(Index::Keyword, [doubt(FILING, 1)]);
+    history.now = history.now.plus_millis(10_000);
+    let edited = history.commit(Index::Keyword, [put(FILING, 2)]);
+    history.feed(&store);
+    assert!(!finds(&store, history.view(), FILING));
+    let since = PerIndex::from_fn(|index| {
+        let request = Missing { view: history.view(), index, waiver: None, after: None, limit: 1 };
+        store.missing(&request).unwrap().pop().map(|it| it.since)
+    });
+    assert_eq!(since, PerIndex { keyword: None, dense: Some(edited.time), token: Some(edited.time) });
 }

@@ -235,11 +235,19 @@ impl Model {
     fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {
         let missing = |document| {
             let has = self.unsealed(view, document);
-            if has.map(Option::is_some) != self.unsealed_above(view, document, 0).map(Option::is_some) {
+            let doubted = self.doubts(view, document).iter().map(|it| it.through.0).max();
+            let doubted = doubted.filter(|_| self.unsealed_above(view, document, 0)[index].is_some());
+            let marks = &self.states.keyword[view.seals.keyword.0 as usize].marks;
+            let mut own = marks.iter().filter(|it| it.kind == MarkKind::Replaced && it.key == key(document));
+            let held = self.at(view, index).held.get(&document);
+            if index != Index::Keyword
+                && held.is_some_and(|it| it.revision > self.sealed(view, document))
+                && own.any(|mark| view.at[index] < mark.at[index])
+            {
                 return None;
             }
             let since = |holder| {
-                let cut = self.undated_through(view, document, holder);
+                let cut = self.undated_through(view, document, holder).max(doubted.unwrap_or(0));
                 Some(has[holder]?.arrivals.iter().find(|arrival| arrival.0 > cut)?.1)
             };
             let since = Index::ALL.into_iter().filter_map(since).min().filter(|_| has[index].is_none())?;

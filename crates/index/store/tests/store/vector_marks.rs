@@ -108,6 +108,42 @@ fn a_drafts_vectors_stay_its_own_if_they_come_late_or_are_sent_again() {
 }
 
 #[test]
+fn a_drafts_vectors_stay_its_own_if_they_are_delivered_again_after_the_corrections() {
+    let corrected = Story::veiled().text(1, PUBLIC_COURT).marked().vectors(1, 1);
+    assert_eq!(corrected.vectors(1, 0).vectors(1, 1).shown(), [false, false, false, true]);
+}
+
+/// The correction's own vectors are replaced, and expire, before anyone asks for marks.
+fn is_draft_shown_after_expiry(revision: u64) -> bool {
+    let mut story = Story::veiled().text(revision, PUBLIC_COURT);
+    story.history.hold(story.history.newest());
+    story.history.commit_to_all([]);
+    for index in [Index::Dense, Index::Token] {
+        story.history.commit(index, [Op::Put(FILING, revision, Filing::from_seed(1))]);
+    }
+    let mut story = story.text(3, PUBLIC_COURT).vectors(3, 2);
+    story.history.expire();
+    story.history.feed(&story.store);
+    compact(&story.store);
+    story.shown()[0]
+}
+
+/// A known issue. See journal/bugs/hold-gives-veiled-vectors.md.
+#[test]
+#[should_panic(expected = "the draft's vectors are shown")]
+fn a_drafts_vectors_are_sealed_though_those_of_the_correction_have_expired() {
+    assert!(![1, 2].into_iter().any(is_draft_shown_after_expiry), "the draft's vectors are shown");
+}
+
+/// A known issue, which has the same entry.
+#[test]
+#[should_panic(expected = "the correction's vectors are sealed")]
+fn a_corrections_vectors_that_came_before_its_text_outlast_later_edits() {
+    let story = Story::veiled().vectors(1, 1).text(1, PUBLIC_COURT).marked().vectors(1, 2);
+    assert!(story.shown()[1], "the correction's vectors are sealed");
+}
+
+#[test]
 fn a_corrections_vectors_outlast_later_edits() {
     let corrected = || Story::veiled().text(1, PUBLIC_COURT).marked();
     assert_eq!(corrected().vectors(1, 0).shown(), [true, true]);
@@ -158,4 +194,12 @@ fn vectors_that_came_after_the_veil_outlast_one_erasure() {
     compact(&story.store);
     erase(&story.store, cut);
     assert_eq!(taken(&story), [1, 1, 1]);
+}
+
+#[test]
+fn a_veil_without_a_mark_spares_all_vectors_once() {
+    let mut story = Story::veiled().text(2, SEALED_COURT).vectors(2, 1);
+    let stamp = PutStamp::after(story.history.newest().keyword);
+    story.history.commit(Index::Keyword, [Op::Veil(veil(FILING, 2, stamp, SEALED_COURT))]);
+    assert_eq!(Vec::from_iter(story.survey().veiled.values().map(Vec::len)), [1, 0, 0]);
 }

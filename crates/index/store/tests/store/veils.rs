@@ -1,6 +1,8 @@
 //! A veil hides a filing at once and in every view, and leaves its public correction.
 
-use tidemark_core::{Commit, Index, PerIndex, PutStamp, Revision, Timestamp, Veil, View, Waiver};
+use tidemark_core::{
+    Commit, Index, MarkKind, PerIndex, PutStamp, Revision, Timestamp, VectorMark, Veil, View, Waiver,
+};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{FindSealed, GetDueMarks, Held, Missing, MissingDocument};
 use tidemark_store::Store;
@@ -15,6 +17,12 @@ use crate::{
 const SEALED_COURT: u32 = 8;
 const PUBLIC_COURT: u32 = 9;
 const FILING: u32 = 777;
+
+/// As a gateway saves it, so that an erasure takes the vectors from before it.
+fn veil_with_mark(history: &mut History, veil: Veil) {
+    let mark = VectorMark { key: veil.key, kind: MarkKind::Veiled, at: history.newest() };
+    history.commit(Index::Keyword, [Op::Veil(veil), Op::Mark(mark)]);
+}
 
 fn in_court(revision: u64, court: u32) -> Op {
     Op::Put(FILING, revision, Filing { court, ..Filing::from_seed(revision) })
@@ -303,7 +311,8 @@ fn an_erasure_removes_a_veiled_filing_and_leaves_its_revision_to_a_correction() 
         let (mut history, disk, store) = loaded(20);
         let unaffected = history.newest();
         indexes.iter().for_each(|&index| _ = history.commit(index, [in_court(1, SEALED_COURT)]));
-        veil_all(&mut history, [FILING], 1);
+        let stamp = PutStamp::after(history.newest().keyword);
+        veil_with_mark(&mut history, veil(FILING, 1, stamp, SEALED_COURT));
         history.feed(&store);
         compact(&store);
         assert_eq!(files_with(&disk, id(FILING).as_bytes()).len(), indexes.len());
@@ -336,7 +345,7 @@ fn a_put_that_had_lost_to_an_erased_row_still_loses() {
     let (mut history, disk, store) = loaded(3);
     history.commit_to_all([in_court(2, SEALED_COURT)]);
     let sparing = Veil { spares_earlier: true, ..Veil::whole(key(FILING), Revision(2)) };
-    history.commit(Index::Keyword, [Op::Veil(sparing)]);
+    veil_with_mark(&mut history, sparing);
     history.feed(&store);
     erase_all(&mut history, &store);
     let store = restart(store, &disk);

@@ -30,7 +30,7 @@ pub use matching::{Matching, Part, Subset};
 pub(crate) use merit::Goal;
 pub use merit::{Band, Brief, Explored, Ruling, Survey, Trail, Umpire};
 pub(crate) use row::{Place, Row, row_width};
-pub use row::{encode_dense, is_same_dense};
+pub use row::{dense_digest, encode_dense, is_same_dense};
 pub use scorer::Hopeful;
 pub use search::DenseSearch;
 pub use segment::DenseSegment;

@@ -102,11 +102,18 @@ pub(crate) struct Header {
 
 /// Whether two encoded rows have one vector, whichever cells they are filed under.
 pub fn is_same_dense(one: &[u8], other: &[u8]) -> bool {
-    let after_places = std::mem::offset_of!(Header, dims);
-    let (Some(one), Some(other)) = (Row::read(one), Row::read(other)) else { return false };
-    // A sketch depends on the cell, so it takes no part.
-    one.header.as_bytes()[after_places..] == other.header.as_bytes()[after_places..]
-        && (one.coarse, one.fine) == (other.coarse, other.fine)
+    vector_parts(one).is_some_and(|one| Some(one) == vector_parts(other))
+}
+
+/// Equal for rows that are [the same](is_same_dense).
+pub fn dense_digest(content: &[u8]) -> tidemark_core::Digest {
+    tidemark_core::Digest::of_vectors(vector_parts(content).unwrap_or_default())
+}
+
+/// A sketch depends on the cell, so it is not among them.
+fn vector_parts(content: &[u8]) -> Option<[&[u8]; 3]> {
+    let row = Row::read(content)?;
+    Some([&content[std::mem::offset_of!(Header, dims)..size_of::<Header>()], row.coarse, row.fine])
 }
 
 #[derive(Clone, Copy)]

@@ -265,7 +265,11 @@ async fn an_import_resumes_at_the_first_filing_that_has_changed_since_it_stopped
     ] {
         import_while_a_file_goes_away(&cluster, &desk, numbered(2000)).await;
         cluster.write(index, json!([put])).await;
-        assert_eq!(desk.json(&cluster, "import first.jsonl second.jsonl").await["resumed_after"], unchanged);
+        let resumed =
+            desk.command(&cluster, "import first.jsonl second.jsonl --json").output().await.unwrap();
+        let report: Value = serde_json::from_slice(&resumed.stdout).unwrap();
+        assert_eq!(report["resumed_after"], unchanged);
+        assert_eq!((resumed.status.code(), &report["lost"]), (Some(1), &json!([put["id"]])));
         assert_eq!(desk.json(&cluster, "import first.jsonl second.jsonl").await["resumed_after"], 0);
         assert_eq!(text_of(&cluster, "700").await, "right");
     }

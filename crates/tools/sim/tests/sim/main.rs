@@ -33,6 +33,7 @@ mod returning;
 mod seeds;
 mod since;
 mod slow_leader;
+mod slow_listings;
 mod splits;
 mod staleness;
 mod strays;

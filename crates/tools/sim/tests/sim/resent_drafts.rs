@@ -100,3 +100,21 @@ fn a_veil_neither_waits_for_a_draft_that_a_lagging_index_has_yet_to_apply_nor_le
         assert!(!is_shown(&client, "a").await);
     });
 }
+
+#[test]
+fn a_draft_that_was_never_stored_does_not_pass_a_later_veil() {
+    block_on(async {
+        let (_cluster, client) = loaded(Shape::default()).await;
+        let early = stamp(&client).await;
+        put(&client, "late", "second").await;
+        send(&client, "late", &["first"], early).await;
+        send(&client, "batched", &["first", "second"], early).await;
+        send(&client, "repeated", &["second", "second"], early).await;
+        seal(&client).await;
+        for id in ["late", "batched", "repeated"] {
+            put(&client, id, "sealed").await;
+            put(&client, id, "first").await;
+            assert_eq!(is_shown(&client, id).await, id == "repeated", "{id}");
+        }
+    });
+}

@@ -137,3 +137,29 @@ fn an_erasure_keeps_the_vectors_of_a_correction_whose_text_is_late() {
         });
     }
 }
+
+#[test]
+fn an_erasure_names_a_filing_whose_veiled_vectors_came_back_while_it_ran() {
+    block_on(async {
+        let (_cluster, client) = loaded(Shape { partitions: 1, ..Shape::default() }).await;
+        put_text(&client, 1, "unassigned").await;
+        seal(&client).await;
+        put_text(&client, 1, "sealed").await;
+        let until = async |phase| {
+            let reached = async || {
+                let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
+                if erasure.phase == phase { Ok(erasure) } else { Err(erasure.phase) }
+            };
+            within(seconds(600), reached).await.unwrap()
+        };
+        client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+        until(ErasurePhase::Expiring).await;
+        put_vectors(&client, 1, 1).await;
+        assert_eq!(until(ErasurePhase::Finished).await.spared, [filings::id(NUMBER)]);
+        // The first erasure that begins after they came leaves them too.
+        for spared in [1, 0] {
+            client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+            assert_eq!(until(ErasurePhase::Finished).await.spared.len(), spared);
+        }
+    });
+}

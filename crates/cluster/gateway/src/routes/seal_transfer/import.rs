@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use tidemark_api::{ApiError, SealImport};
 use tidemark_core::{
-    Commit, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Sealing, Settled, limits::MAX_BATCH_OPS,
+    Commit, DocKey, Doubt, Index, MarkKind, PerIndex, PutStamp, PutVersion, Sealing, Settled,
+    limits::MAX_BATCH_OPS,
 };
 use tidemark_log::Submission;
 use tidemark_seals::{Additions, ExportedFact, ExportedVeil, Fact, Kinship, OwnFiling};
@@ -170,6 +171,7 @@ async fn unite(
             }
         }
     }
+    mark_veils(services, &mut plain.keyword.0).await?;
     let saves = Index::ALL.map(|index| (index, std::mem::take(&mut plain[index])));
     let saves =
         saves.into_iter().filter(|(_, (it, _))| it.deletes.len() + it.veils.len() + it.facts.len() > 0);
@@ -214,6 +216,7 @@ async fn save_judged(
             if look.filings.is_empty() {
                 break;
             }
+            mark_veils(services, &mut submission).await?;
             match services
                 .ingest
                 .save(Index::Keyword, Submission { look: Some(look), ..submission }, listed)
@@ -250,5 +253,14 @@ async fn unite_orders(
         }
         services.log.unite_orders(standing, ended, kinship, deadline()).await.map_err(from_log)?;
     }
+    Ok(())
+}
+
+/// Tells an erasure which vectors came after these veils, and so may be a correction's.
+async fn mark_veils(services: &Services, to: &mut Submission) -> Result<(), ApiError> {
+    if !to.veils.is_empty() {
+        services.views.pass_within(crate::ingest::SUBMIT_TIMEOUT).await?;
+    }
+    to.facts.extend(to.veils.iter().map(|veil| services.views.mark_now(veil.key, MarkKind::Imported)));
     Ok(())
 }
