@@ -15,7 +15,8 @@ def case():
     wait_for_expiry(old, at)
     for cluster in [old, new] if CONTROL else [old]:
         cluster.client("seal", "--where", "docket=24-1138", "--through", 1, "--yes")
-    return carry_seals(old, new) and bool(shown(new, "informant", at=hold["at"]))
+    assert carry_seals(old, new)
+    return bool(shown(new, "informant", at=hold["at"]))
 
 
 main(case)

@@ -14,7 +14,7 @@ def case():
     c.seal("docket=24-1138")
     for docket in ("1", "24-1138", "1"):
         c.everywhere(*[(i, 1, "secret", docket) for i in ids])
-    looks, pool = c.doubts(), ThreadPoolExecutor(1)
+    looks, pool, changed = c.doubts(), ThreadPoolExecutor(1), []
     for n, id in enumerate(ids):
         body = {
             "ops": [c.put("keyword", id, 1, "secret", {"docket": "1"})],
@@ -28,9 +28,11 @@ def case():
             {"finding": "sealed", "looks": [looks[id]["look"]]},
             gateway=1,
         )
-        settling.result() if CONTROL else time.sleep(n * 0.0007)
+        # On a busy machine the put may win every race, so the last one waits.
+        settling.result() if CONTROL or id == ids[-1] else time.sleep(n * 0.0007)
         c.must("POST", "/v1/indexes/keyword/write", body)
-        settling.result()
+        changed += settling.result()["changed"]
+    assert len(changed) <= (0 if CONTROL else len(ids) - 1), f"{len(changed)} filings were not settled"
     return shown(c, "secret")
 
 

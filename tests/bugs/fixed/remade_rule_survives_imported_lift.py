@@ -15,9 +15,14 @@ def case():
     if not CONTROL:
         new.client(*SEAL)
     old.client("seals", "lift", old.must("GET", "/v1/seal-rules")["rules"][0]["id"])
-    if not carry_seals(old, new):
+    old.client("seals", "export", old.folder + "/lift.jsonl")
+    done = new.client("seals", "import", old.folder + "/lift.jsonl", check=False)
+    if done.returncode:
         assert not CONTROL
-        return False
+        [rule] = new.must("GET", "/v1/seal-rules")["rules"]
+        assert done.returncode == 1 and rule["id"] in done.stderr
+        new.client("seals", "lift", rule["id"])
+        assert carry_seals(old, new)
     new.client("staleness", "accept-backup")
     new.client("open")
     for cluster in old, new:

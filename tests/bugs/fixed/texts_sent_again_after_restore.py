@@ -50,6 +50,8 @@ def seal(c):
 def texts(c, source):
     for text in re.findall(r" part 1/1 (\S+)", open(source.gateways[0].log).read()):
         c.must("POST", "/v1/seals", {"seals": [], "past_seals": [text]})
+    while c.must("POST", "/v1/seal-orders/sweep", {})["unswept"]:
+        pass
 
 
 def main():
@@ -61,10 +63,12 @@ def main():
         seal(old)
     texts(new, old)
     run("open", *url(new))
+    run("seals", "caught-up", *url(new))
     time.sleep(0.5)
     new.load([doc("public", "D")])
     receipt = new.must("POST", "/v1/search", dict(text="filing", receipt=True))["receipt"]
     new.load([doc("public", "D", 2)])
+    assert cited(new, receipt)
     run("backup", "create", new.folder + "/b", "--join", new.join)
     run("restore", new.folder + "/b", "--join", third.join, "--seals-from", new.join)
     run("open", *url(third))
