@@ -102,7 +102,7 @@ def restored(old, *options):
     """A new cluster from the old one's backup, which is made now unless there is one."""
     if not os.path.exists(old.folder + "/backup"):
         old.admin("backup", "create", old.folder + "/backup", quiet=True)
-    new = Cluster()
+    new = type(old)()
     new.admin("restore", old.folder + "/backup", *(options or ("--seals-from", old.join)), quiet=True)
     return new
 

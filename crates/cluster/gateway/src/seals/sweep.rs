@@ -289,7 +289,13 @@ impl Services {
         at: Commit,
         swept: &mut Swept,
     ) -> Result<(), Unsaved> {
-        let is_refilling = self.orders_of(order.order.rule()).await?.standing.is_refilling;
+        let alike = self.orders_of(order.order.rule()).await?.standing;
+        let is_refilling = alike.is_refilling;
+        let edited =
+            match order.is_own && order.order.is_rule() && alike.iter().any(StandingOrder::may_be_lifted) {
+                true => self.edited_under_rule(found, at).await?,
+                false => BTreeSet::new(),
+            };
         let deleted = self.deleted_through(order, found).await?;
         let (mut seals, mut audited, mut filings) =
             (Submission::default(), DeleteList::default(), BTreeMap::new());
@@ -299,8 +305,8 @@ impl Services {
                 drafts: listed.drafts.clone(),
                 ..Veil::new(listed.key, version, matched.clone())
             });
-            let mut verdicts =
-                Vec::from_iter(veils.map(|veil| order.sweep(veil, !listed.replaced, is_refilling)));
+            let is_latest = !listed.replaced && !edited.contains(&listed.key);
+            let mut verdicts = Vec::from_iter(veils.map(|veil| order.sweep(veil, is_latest, is_refilling)));
             verdicts.dedup();
             for verdict in verdicts {
                 // A later put can only turn a delete or a doubt into a veil.
@@ -319,7 +325,9 @@ impl Services {
         };
         swept.commits.keyword = Some(commit);
         let is_doubted = is_refilling || order.may_be_lifted();
-        swept.documents.extend(found.iter().map(|listed| described(listed.clone(), is_doubted)));
+        swept.documents.extend(
+            found.iter().map(|listed| described(listed.clone(), is_doubted || edited.contains(&listed.key))),
+        );
         if !seals.deletes.is_empty() {
             let audited = audited.without_veils();
             let drop_vectors = async |index| {
@@ -332,6 +340,16 @@ impl Services {
                 join(drop_vectors(Index::Dense), drop_vectors(Index::Token)).await;
         }
         Ok(())
+    }
+
+    /// The filings that an imported rule has doubted in place of a veil. Making it this cluster's own must not delete them.
+    async fn edited_under_rule(&self, found: &[Listed], at: Commit) -> Result<BTreeSet<DocKey>, ApiError> {
+        let standings = self.standings_from(at, &Vec::from_iter(found.iter().map(|it| it.key))).await?;
+        let edited = found.iter().zip(standings).filter(|(listed, standing)| {
+            let of_rules = standing.doubts.iter().filter(|doubt| matches!(doubt.cause, Cause::Rule(_)));
+            of_rules.map(|doubt| doubt.through).max() == Some(listed.revision)
+        });
+        Ok(edited.map(|(listed, _)| listed.key).collect())
     }
 
     /// The filings that are listed for a revision above the order's, and are deleted through that already.
