@@ -277,9 +277,8 @@ impl Serialize for AsJson<'_> {
                 Condition::Any(filters) => {
                     entries.serialize_entry(name, &Vec::from_iter(filters.iter().map(AsJson)))
                 }
-                Condition::Words(_) => {
-                    unreachable!("a gateway makes these of a search's text, and sends them only to shards")
-                }
+                // No request has these, but 0.4.0 imported rules unchecked, and an admin must see one to lift it.
+                Condition::Words(words) => entries.serialize_entry(name, &json!({"words": words})),
             }?;
         }
         entries.end()
@@ -303,5 +302,16 @@ fn scalar_json(scalar: &Scalar) -> Value {
         Scalar::Integer(value) => Number::from_i128(*value).map_or((*value as f64).into(), Value::Number),
         Scalar::Float(value) => (*value).into(),
         Scalar::Text(text) => text.as_str().into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rule_that_no_request_could_make_can_be_listed() {
+        let filter = SearchFilter(Filter(vec![("title".into(), Condition::Words("roe".into()))]));
+        assert_eq!(json!(filter), json!({"title": {"words": "roe"}}));
     }
 }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Filter, Timestamp, record::Delete};
+use tidemark_core::{Commit, DocKey, Filter, Timestamp, ValueHash, record::Delete};
 
 use crate::{
     Conversions, Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, Screen, SealOrder,
@@ -22,6 +22,10 @@ const MAX_STANDING_BYTES: usize = 8 << 20;
 const SPARE_PART: usize = 10;
 /// Room for about 600,000 ended orders of one docket each.
 const MAX_ENDED_BYTES: usize = 32 << 20;
+/// Rules are taken beyond that, while there is this much room for all ends, theirs included. So none is ever too large to lift.
+const ROOM_WITH_RULES: usize = 48 << 20;
+/// A restore or an import has room for all that a full cluster holds.
+const ROOM_WITH_IMPORTS: usize = 64 << 20;
 
 /// Names the set of filters that puts must be tested against. It depends only on that set and on the random ids of
 /// imports and of erasures' reservations, so it keeps its meaning even if a forced recovery takes the log back. The default is that of no orders.
@@ -74,6 +78,8 @@ pub struct Moment {
     pub edition: Edition,
     /// How far the slowest keyword writer has come, unless the cluster is closed or no writer sends watermarks.
     pub shown_through: Option<Timestamp>,
+    /// A release before 0.5.0 made the commit, so its limits hold.
+    pub is_earlier: bool,
 }
 
 /// A union that is refused keeps what it had added until then.
@@ -103,6 +109,12 @@ pub struct OrderBook {
 
 fn encoded_size(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("it is plain data")
+}
+
+/// About what an order with this filter takes once it has ended.
+fn bytes_of_end(filter: &Filter) -> usize {
+    let values = filter.0.iter().map(|(_, condition)| condition.values()).sum::<usize>();
+    (values + 3) * size_of::<ValueHash>()
 }
 
 impl OrderChange {
@@ -168,7 +180,7 @@ impl OrderBook {
     }
 
     pub fn orders(&self) -> Orders {
-        Screen { book: self, refilling_since: None }.orders()
+        Screen { book: self, refilling_since: None, was_recovered: false }.orders()
     }
 
     pub fn change(&mut self, change: &OrderChange, now: Moment) -> Result<(), Refused> {
@@ -238,15 +250,19 @@ impl OrderBook {
         {
             return Ok(());
         }
-        if !order.is_rule() {
-            self.check_room_for_ends()?;
+        match order.is_rule() {
+            true if now.is_earlier => {}
+            true => self.check_room_for_ends(ROOM_WITH_RULES, now)?,
+            false => self.check_room_for_ends(MAX_ENDED_BYTES, now)?,
         }
         self.insert_standing(StandingOrder { is_own: true, ..StandingOrder::foreign(order) }, now)
     }
 
     fn lift(&mut self, ends: Vec<EndedOrder>, now: Moment) -> Result<(), Refused> {
         ends.first().ok_or(Refused::NoSuchRule)?;
-        self.check_room_for_ends()?;
+        if now.is_earlier {
+            self.check_room_for_ends(MAX_ENDED_BYTES, now)?;
+        }
         ends.into_iter().for_each(|end| self.insert_ended(end, now));
         Ok(())
     }
@@ -290,6 +306,9 @@ impl OrderBook {
         if self.ended_of(theirs.order.rule()).any(ends_it) {
             return Ok(());
         }
+        if !now.is_earlier {
+            self.check_room_for_ends(ROOM_WITH_IMPORTS, now)?;
+        }
         let created = if is_restored { theirs.order.created.min(now.time) } else { now.time };
         let order = SealOrder { created, ..theirs.order.clone() };
         let is_swept_by_ancestor = swept_at.is_some();
@@ -304,7 +323,9 @@ impl OrderBook {
         if self.ended.get(&theirs.id).is_some_and(adds_nothing) || self.has_joined_earlier(theirs) {
             return Ok(());
         }
-        self.check_room_for_ends()?;
+        if now.is_earlier || !self.standing.contains_key(&theirs.id) {
+            self.check_room_for_ends(ROOM_WITH_IMPORTS, now)?;
+        }
         // An order that has been swept here has hidden every match since.
         if let Some(own) = self.standing.get(&theirs.id).filter(|own| own.swept_at.is_some()) {
             self.insert_ended(own.ended(), now);
@@ -371,10 +392,12 @@ impl OrderBook {
         self.ended.insert(order.id, order);
     }
 
-    fn check_room_for_ends(&self) -> Result<(), Refused> {
-        match self.ended_bytes < MAX_ENDED_BYTES {
+    fn check_room_for_ends(&self, room: usize, now: Moment) -> Result<(), Refused> {
+        let room = if now.is_earlier { MAX_ENDED_BYTES } else { room };
+        let reserved = || self.standing().map(|it| bytes_of_end(&it.order.filter)).sum::<usize>();
+        match self.ended_bytes < MAX_ENDED_BYTES || self.ended_bytes + reserved() < room {
             true => Ok(()),
-            false => Err(Refused::TooManyEnded { bytes: MAX_ENDED_BYTES as u32 }),
+            false => Err(Refused::TooManyEnded { bytes: room as u32 }),
         }
     }
 
@@ -403,7 +426,8 @@ mod tests {
     use super::*;
     use crate::{Delivery, Filing, Row, Source};
 
-    const NOW: Moment = Moment { commit: Commit(1), time: Timestamp(0), edition: 1, shown_through: None };
+    const NOW: Moment =
+        Moment { commit: Commit(1), time: Timestamp(0), edition: 1, shown_through: None, is_earlier: false };
 
     fn place(book: &mut OrderBook, docket: usize, extent: Extent) -> Result<(), Refused> {
         let condition = Condition::AnyOf(vec![Scalar::Text(format!("d{docket}"))]);

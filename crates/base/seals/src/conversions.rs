@@ -67,7 +67,13 @@ mod tests {
     #[test]
     fn a_former_leader_converts_nothing_once_its_reservation_is_replaced_or_ended() {
         let mut book = OrderBook::default();
-        let now = Moment { commit: Commit(1), time: Timestamp(1), edition: 1, shown_through: None };
+        let now = Moment {
+            commit: Commit(1),
+            time: Timestamp(1),
+            edition: 1,
+            shown_through: None,
+            is_earlier: false,
+        };
         for reservation in [7, 8] {
             let version = book.version();
             book.change(&OrderChange::Reserve { reservation, keys: vec![delete(0).key] }, now).unwrap();

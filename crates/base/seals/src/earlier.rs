@@ -176,8 +176,13 @@ impl OrderBook {
         imported: &BTreeSet<RuleId>,
         restored: &BTreeMap<RuleId, Commit>,
     ) -> Self {
-        let now =
-            Moment { commit: Commit::NEVER, time: Timestamp(0), edition: book.edition, shown_through: None };
+        let now = Moment {
+            commit: Commit::NEVER,
+            time: Timestamp(0),
+            edition: book.edition,
+            shown_through: None,
+            is_earlier: true,
+        };
         let mut orders = Self::default();
         for (id, rule) in book.rules {
             let mut standing = StandingOrder::from(rule);

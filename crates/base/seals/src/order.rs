@@ -51,7 +51,7 @@ impl FromStr for RuleId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OrderId {
     pub rule: RuleId,
-    /// Random, except for what earlier releases made.
+    /// As good as random, except for what earlier releases made.
     pub nonce: u64,
 }
 

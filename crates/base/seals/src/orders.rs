@@ -7,12 +7,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidemark_core::{Filter, Revision, Scalar, Settled, ValueHash};
+use tidemark_core::{Commit, Filter, Revision, Scalar, Settled, ValueHash};
 
 use crate::{
-    Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, Row, RulesVersion, StandingOrder,
+    Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, Row, RuleId, RulesVersion, StandingOrder,
     doubt_index::DoubtIndex,
     filter_index::FilterIndex,
+    order::short_hash,
     traces::{self, Traced},
 };
 
@@ -43,6 +44,13 @@ impl Orders {
         }
     }
 
+    /// What stands for chance in a new order's nonce. All copies of one call get the same, until an order with its filter ends.
+    /// `history` is the cluster and its log's last step, so that no order takes the name of one that was lost.
+    pub fn next_name(&self, rule: RuleId, extent: Extent, history: (u128, Commit)) -> u64 {
+        let ended = Vec::from_iter(self.ended.iter().map(|it| it.id).filter(|id| id.rule == rule));
+        short_hash(&(rule, extent, history, ended))
+    }
+
     pub fn facts(&self) -> impl Iterator<Item = Fact> {
         let standing = self.standing.iter().cloned().map(Fact::Standing);
         standing.chain(self.ended.iter().cloned().map(Fact::Ended))
@@ -55,7 +63,7 @@ pub struct StandingOrders {
     pub edition: Edition,
     /// See [`Screen`](crate::Screen).
     pub is_refilling: bool,
-    /// Some order has ended, and may have left veils or doubts.
+    /// Some order has ended or may be lost, and may have left veils or doubts.
     pub(crate) has_ended: bool,
     /// Puts are tested against these too.
     pub conversions: Arc<Conversions>,

@@ -16,6 +16,8 @@ use crate::{
 pub struct Screen<'a> {
     pub book: &'a OrderBook,
     pub refilling_since: Option<Timestamp>,
+    /// A forced recovery may have lost every order, while the shards still have their veils and doubts.
+    pub was_recovered: bool,
 }
 
 impl Screen<'_> {
@@ -53,7 +55,7 @@ impl Screen<'_> {
     }
 
     fn has_ended(self) -> bool {
-        !self.book.ended.is_empty()
+        !self.book.ended.is_empty() || self.was_recovered
     }
 
     fn edition(self) -> Edition {

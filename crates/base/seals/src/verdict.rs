@@ -1,7 +1,7 @@
 //! What the orders make of one keyword row. No other code decides what a filter covers.
 
 use tidemark_core::{
-    Cause, Commit, CommitStamp, Digest, DocKey, Doubt, PutVersion, Revision, Sealing, Settled,
+    Cause, CommitStamp, Digest, DocKey, Doubt, PutStamp, PutVersion, Revision, Sealing, Settled,
     limits::MAX_REVISION, record::Delete,
 };
 
@@ -46,9 +46,8 @@ pub struct Citation<'a> {
     pub seals: Seals<'a>,
     /// The row that a search would show now. It can only clear a hit, so it need be looked up only for those withheld.
     pub shown: Option<Row<'a>>,
-    /// This cluster's first commit, if an ancestor gave the receipt after the backup. Sweeps from then on ran on a history
-    /// that may never have had the cited row.
-    pub parted_at: Option<Commit>,
+    /// An ancestor gave the receipt after the backup, so this cluster may never have had the cited row.
+    pub is_after_backup: bool,
 }
 
 /// What the cluster that was backed up has made of a backup's row.
@@ -206,15 +205,19 @@ impl Orders {
     }
 
     /// An order also covers a cited revision that no index has any more, which its sweep could not find.
-    fn withholds(&self, row: &Row, Citation { at, seals, shown, parted_at }: Citation) -> bool {
+    fn withholds(&self, row: &Row, Citation { at, seals, shown, is_after_backup }: Citation) -> bool {
         let revision = row.version.revision;
         let is_cleared = |order: &EndedOrder| {
-            shown
-                .is_some_and(|shown| order.is_cleared_by(row, &shown, order.has_swept_history(at, parted_at)))
+            shown.is_some_and(|shown| order.is_cleared_by(row, &shown, order.may_have_swept_after(at)))
+        };
+        // A put with stamp 0 says nothing of its order, and its veil knows only this cluster's drafts.
+        let may_be_draft = |veil: &Veil| {
+            veil.rests_on_stamps() && veil.version == PutVersion { revision, stamp: PutStamp::ZERO }
         };
         let binds =
             |order: &EndedOrder| revision <= order.through && order.binds_receipt(at) && !is_cleared(order);
         seals.covers(row.version, || row.fields)
+            || (is_after_backup && seals.veils.iter().any(may_be_draft))
             || self.standing.matching(row.fields).iter().any(|it| revision <= it.order.extent.through())
             || self.ended.matching(row.fields).iter().any(|(order, _)| binds(order))
     }
@@ -260,12 +263,9 @@ impl EndedOrder {
             }
     }
 
-    /// Whether its sweep may have come after a receipt, in a history that had the receipt's rows.
-    fn has_swept_history(&self, at: CommitStamp, parted_at: Option<Commit>) -> bool {
+    fn may_have_swept_after(&self, at: CommitStamp) -> bool {
         match self.end {
-            End::Swept(swept) | End::Imported(Some(swept)) => {
-                at.commit < swept && parted_at.is_none_or(|parted_at| swept < parted_at)
-            }
+            End::Swept(swept) | End::Imported(Some(swept)) => at.commit < swept,
             End::Withdrawn | End::Unswept | End::Imported(None) => false,
             End::Earlier(_) | End::Recorded => true,
         }
@@ -273,16 +273,16 @@ impl EndedOrder {
 
     /// Whether the row that searches show proves that a cited match is public.
     ///
-    /// If a sweep passed over the cited row, the filing had left the docket by then, and a later match is a return. Any
-    /// other filing that still matches is taken to have stayed, and to have been filed after the order.
-    fn is_cleared_by(&self, cited: &Row, shown: &Row, has_seen_row: bool) -> bool {
+    /// If a later sweep did not find the cited row, a later match may be its redaction. Any other filing that still matches is
+    /// taken to have stayed, and to have been filed after the order.
+    fn is_cleared_by(&self, cited: &Row, shown: &Row, has_swept_since: bool) -> bool {
         // A later put may have the same revision and fields, and a redacted text.
         let is_cited = shown.version.revision == cited.version.revision
             && shown.version.stamp <= cited.version.stamp
             && shown.fields == cited.fields;
         let is_edit =
             shown.version.revision >= cited.version.revision && self.filter.matches_json(shown.fields);
-        is_cited || (is_edit && !has_seen_row)
+        is_cited || (is_edit && !has_swept_since)
     }
 
     fn binds_backup(&self, at: CommitStamp, old_cluster: OldCluster) -> bool {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidemark_core::{
-    Commit, CommitStamp, Condition, DocKey, Filter, HashedFilter, PutVersion, Revision, Scalar, Timestamp,
+    Commit, CommitStamp, Condition, DocKey, Filter, HashedFilter, PutStamp, PutVersion, Revision, Scalar,
+    Timestamp,
 };
 use tidemark_seals::{earlier::*, *};
 
@@ -12,7 +13,13 @@ fn docket(number: u64) -> Arc<Filter> {
 }
 
 fn at(commit: u64) -> Moment {
-    Moment { commit: Commit(commit), time: Timestamp(commit as i64), edition: commit, shown_through: None }
+    Moment {
+        commit: Commit(commit),
+        time: Timestamp(commit as i64),
+        edition: commit,
+        shown_through: None,
+        is_earlier: false,
+    }
 }
 
 fn place(number: u64, extent: Extent, nonce: u64) -> OrderChange {
@@ -30,7 +37,7 @@ fn shows(book: &OrderBook, commit: u64, time: i64) -> bool {
     let row =
         Row { key: DocKey::of("a"), version: PutVersion::whole(Revision(1)), fields: r#"{"docket": 1}"# };
     let at = CommitStamp { commit: Commit(commit), time: Timestamp(time), ..CommitStamp::default() };
-    let citation = Citation { at, seals: Seals::default(), shown: None, parted_at: None };
+    let citation = Citation { at, seals: Seals::default(), shown: None, is_after_backup: false };
     book.orders().judge(&row, Source::Receipt(citation)).admits
 }
 
@@ -127,4 +134,54 @@ fn an_imported_end_binds_at_once_and_awaits_one_sweep() {
     book.change(&OrderChange::NoteSwept(vec![theirs[0].id]), at(11)).unwrap();
     import(&mut book, &[], &theirs, 12);
     assert!(!awaits_sweep(&book) && !shows(&book, 9, 9) && shows(&book, 10, 10));
+}
+
+#[test]
+fn a_book_that_is_full_of_ends_still_makes_and_lifts_rules_and_can_be_restored() {
+    let long = |number: u64, extent| {
+        let dockets = (0..10_000).map(|it| Scalar::Integer((number * 10_000 + it).into())).collect();
+        let filter = Arc::new(Filter(vec![("docket".into(), Condition::AnyOf(dockets))]));
+        (OrderId { rule: RuleId::of(&filter), nonce: 1 }, OrderChange::Place { filter, extent, nonce: 1 })
+    };
+    let (mut book, mut numbers) = (OrderBook::default(), 0..1000);
+    let mut fill = |extent, end: fn(Vec<OrderId>) -> OrderChange| {
+        let is_taken = |(id, order): &(OrderId, OrderChange)| {
+            book.change(order, at(1)).map(|()| book.change(&end(vec![*id]), at(2)).unwrap()).is_ok()
+        };
+        numbers.by_ref().map(|number| long(number, extent)).take_while(is_taken).count()
+    };
+    assert_eq!(fill(Extent::Through(Revision(1)), OrderChange::NoteSwept), 210);
+    assert_eq!(fill(Extent::Forever, OrderChange::LiftOrders), 105);
+    let mut restored = OrderBook::default();
+    import(&mut restored, &[], &Vec::from_iter(book.orders().ended.iter().cloned()), 3);
+    assert_eq!(restored.counts(), book.counts());
+}
+
+#[test]
+fn an_ancestors_later_receipt_passes_no_veil_that_has_no_stamp() {
+    let (key, version) =
+        (DocKey::of("a"), |stamp| PutVersion { revision: Revision(1), stamp: PutStamp(stamp) });
+    let shows = |veiled, is_after_backup| {
+        let veils = [Veil::new(key, version(veiled), MatchedValues::of(&docket(1), r#"{"docket": 1}"#))];
+        let seals = Seals { veils: &veils, ..Seals::default() };
+        let citation = Citation { at: CommitStamp::default(), seals, shown: None, is_after_backup };
+        Orders::default()
+            .judge(&Row { key, version: version(9), fields: "{}" }, Source::Receipt(citation))
+            .admits
+    };
+    assert_eq!([shows(0, true), shows(0, false), shows(5, true)], [false, true, true]);
+}
+
+#[test]
+fn a_copy_that_was_named_before_a_lift_makes_no_rule() {
+    let (mut book, rule) = (OrderBook::default(), RuleId::of(&docket(1)));
+    let name = |book: &OrderBook, step| book.orders().next_name(rule, Extent::Forever, (7, Commit(step)));
+    let (stalled, retry) = (name(&book, 0), name(&book, 0));
+    assert_ne!(name(&book, 5), retry, "a recovery may have lost that order, and its lift");
+    book.change(&place(1, Extent::Forever, retry), at(1)).unwrap();
+    book.change(&OrderChange::LiftOrders(vec![OrderId { rule, nonce: retry }]), at(2)).unwrap();
+    for (nonce, standing) in [(stalled, 0), (name(&book, 0), 1)] {
+        book.change(&place(1, Extent::Forever, nonce), at(3)).unwrap();
+        assert_eq!(book.standing().len(), standing);
+    }
 }

@@ -91,6 +91,7 @@ impl Cluster {
             time: Timestamp(0),
             edition: self.commit,
             shown_through: None,
+            is_earlier: false,
         };
         self.book.change(&change, now).unwrap();
     }
@@ -101,7 +102,12 @@ impl Cluster {
     }
 
     fn orders(&self) -> Orders {
-        Screen { book: &self.book, refilling_since: self.is_refilling.then_some(Timestamp(0)) }.orders()
+        Screen {
+            book: &self.book,
+            refilling_since: self.is_refilling.then_some(Timestamp(0)),
+            was_recovered: false,
+        }
+        .orders()
     }
 
     pub fn doubts(&self, key: DocKey) -> &[Doubt] {
@@ -232,7 +238,7 @@ impl Cluster {
             at: *at,
             seals: self.seals(text.key),
             shown: self.hit(text.key, &self.held).map(Text::row),
-            parted_at: is_after_backup.then_some(Commit(self.first_commit)),
+            is_after_backup,
         };
         !self.is_doubted(text) && self.book.orders().judge(&text.row(), Source::Receipt(citation)).admits
     }

@@ -258,8 +258,8 @@ impl Gateway {
 
     /// Returns the operator's order, unless it has ended already.
     async fn place(&self, filter: Arc<Filter>, extent: Extent) -> Result<Option<StandingOrder>, ApiError> {
-        let nonce = OrderId::new_nonce(self.env().random_id() as u64);
-        let change = OrderChange::Place { filter: filter.clone(), extent, nonce };
+        let change =
+            |name| OrderChange::Place { filter: filter.clone(), extent, nonce: OrderId::new_nonce(name) };
         self.add_order(&filter, extent, change, |it| it.is_own).await
     }
 
@@ -274,28 +274,31 @@ impl Gateway {
         {
             return Ok(Some(rule.clone()));
         }
-        // The sequencer dates it.
-        let order = SealOrder::new(
-            filter.clone(),
-            Extent::Forever,
-            Default::default(),
-            OrderId::veiling_nonce(self.env().random_id() as u64),
-        );
-        let (standing, ended, kinship) = (vec![StandingOrder::foreign(order)], Vec::new(), Kinship::Stranger);
-        let change = match is_import {
-            true => OrderChange::Unite { standing, ended, kinship },
-            false => OrderChange::Record { standing, ended, kinship },
+        let change = |name| {
+            // The sequencer dates it.
+            let order = SealOrder::new(
+                filter.clone(),
+                Extent::Forever,
+                Default::default(),
+                OrderId::veiling_nonce(name),
+            );
+            let (standing, ended, kinship) =
+                (vec![StandingOrder::foreign(order)], Vec::new(), Kinship::Stranger);
+            match is_import {
+                true => OrderChange::Unite { standing, ended, kinship },
+                false => OrderChange::Record { standing, ended, kinship },
+            }
         };
         self.add_order(&filter, Extent::Forever, change, |_| true).await
     }
 
     /// Makes a change that adds an order, and finds that order. Only a rule's filter goes into the audit log, which no
-    /// erasure touches.
+    /// erasure touches. `change` gets the order's [name](Orders::next_name), so a copy that lands after its end adds nothing.
     async fn add_order(
         &self,
         filter: &Filter,
         extent: Extent,
-        change: OrderChange,
+        change: impl FnOnce(u64) -> OrderChange,
         is_meant: fn(&StandingOrder) -> bool,
     ) -> Result<Option<StandingOrder>, ApiError> {
         let services = self.services()?;
@@ -304,13 +307,10 @@ impl Gateway {
             let standing = services.orders_of(id).await?.standing;
             Ok(standing.iter().find(|it| it.order.extent == extent && is_meant(it)).cloned())
         };
-        let harm = async {
-            let Orders { standing, ended, .. } = services.orders_of(id).await?;
-            let was_lifted = ended.iter().any(|it| it.through == extent.through());
-            Ok((was_lifted && rules(standing.iter()).is_empty())
-                .then_some("make a rule again that has been lifted"))
-        };
-        let gateway = if extent == Extent::Forever { &self.unless_late_copy(harm).await? } else { self };
+        let known = services.orders_of(id).await?;
+        let gateway = self.unless_late_copy(Box::pin(services.harm_of_copy(filter, extent, &known))).await?;
+        let step = gateway.last_commit().map(|(_, last)| last.known_step).unwrap_or_default();
+        let change = change(known.next_name(id, extent, (services.cluster, step)));
         if extent != Extent::Forever || find().await?.is_some() {
             let audit = Audit::begin("place seal order", format!("{id} through {}", extent.through()));
             audit.around(gateway.change_orders(change), |()| "done".into()).await?;
@@ -392,6 +392,24 @@ impl Gateway {
 }
 
 impl Services {
+    /// What an order would do if it were a late copy of one of the `known` ones.
+    async fn harm_of_copy(
+        &self,
+        filter: &Filter,
+        extent: Extent,
+        known: &Orders,
+    ) -> Result<Option<&'static str>, ApiError> {
+        let has_ended = known.ended.iter().any(|it| it.through == extent.through());
+        if !has_ended || known.standing.iter().any(|it| it.order.extent == extent) {
+            return Ok(None);
+        }
+        let Extent::Through(through) = extent else {
+            return Ok(Some("make a rule again that has been lifted"));
+        };
+        let is_shown = self.shows_a_match(filter, through, self.views.acknowledged().await?.keyword).await?;
+        Ok(is_shown.then_some("seal filings that were put after the same seal had ended"))
+    }
+
     /// A caller that goes on with a sweep says nothing of whether the rule was lifted since, in a lost commit.
     fn check_confirmed(&self, it: &StandingOrder) -> Result<(), ApiError> {
         if self.awaits_confirmation(it) { Err(unavailable(RULES_IN_DOUBT)) } else { Ok(()) }

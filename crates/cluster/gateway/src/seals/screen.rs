@@ -316,7 +316,10 @@ impl Services {
             listed.push_fact(&ExportedFact::new(Fact::Doubt(doubt.clone()), Some(self.cluster)));
             to.facts.push(doubt.into());
         }
-        to.facts.extend(verdict.traces.into_iter().map(Into::into));
+        for trace in verdict.traces {
+            listed.push_fact(&ExportedFact::new(Fact::Note(trace), Some(self.cluster)));
+            to.facts.push(trace.into());
+        }
     }
 
     /// The look-up is at the keyword commit `least` or a later one.

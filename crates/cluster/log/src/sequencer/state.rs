@@ -193,7 +193,7 @@ impl State {
         };
         let commit = record.stamp.commit;
         if tick.rules >= Rules::Format4 {
-            self.seal_orders.date_earlier_sweeps(self.moment(&record));
+            self.seal_orders.date_earlier_sweeps(self.moment(tick.rules, &record));
         } else {
             self.last_earlier_commit = commit;
         }
@@ -358,11 +358,11 @@ impl State {
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => {
-                self.change_orders(record, true, |book, now| book.replay(change, now))
+                self.change_orders(rules, record, true, |book, now| book.replay(change, now))
             }
             Action::ChangeOrders(change) => {
                 let may_import = !matches!(change, OrderChange::Record { .. });
-                self.change_orders(record, may_import, |book, now| book.change(change, now))?;
+                self.change_orders(rules, record, may_import, |book, now| book.change(change, now))?;
                 record.deletes.extend(change.deletes());
                 Ok(())
             }
@@ -457,7 +457,7 @@ impl State {
     fn offset_commits(&mut self, offsets: PerIndex<u64>, record: &Record) {
         if self.provenance.offsets.keyword == 0 {
             self.provenance.offsets = offsets;
-            self.seal_orders.offset_by(offsets.keyword, self.moment(record).edition);
+            self.seal_orders.offset_by(offsets.keyword, seals::edition_of(record));
         }
     }
 

@@ -198,7 +198,23 @@ impl Case<'_> {
     }
 
     pub fn may_be_hidden(&self, put: &Put, by: Tick) -> bool {
-        put.revision <= self.may_be_deleted_through(by) || self.may_be_veiled(put, by)
+        put.revision <= self.may_be_deleted_through(by)
+            || self.may_be_veiled(put, by)
+            || self.may_be_doubted(by)
+    }
+
+    /// A seal through a revision has deleted the filing, and its next text meets a rule for the same docket.
+    fn may_be_doubted(&self, by: Tick) -> bool {
+        let rules = self.orders.iter().filter(|rule| rule.through == EVERY_REVISION && rule.begun < by);
+        let deletes = self
+            .possible_matches(by)
+            .filter(|(put, seal)| put.revision <= seal.through && !self.is_replaced(put, seal.begun));
+        deletes.flat_map(|(_, seal)| rules.clone().map(move |rule| (seal, rule))).any(|(seal, rule)| {
+            let later = || self.texts().filter(|next| next.revision > seal.through);
+            rule.docket == seal.docket
+                && later().any(|next| next.sent < by.min(rule.gone))
+                && later().all(|next| next.saved > rule.begun.max(seal.begun))
+        })
     }
 
     /// Whether its revision is above those of all the earlier puts.

@@ -272,6 +272,20 @@ async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the draft is shown")]
+async fn a_draft_that_comes_before_its_veil_returns_is_withheld() {
+    let story = Story::begin(1, 1).await;
+    story.first_recovery().await;
+    story.save("a", "draft").await;
+    story.add_rule().await;
+    story.save("a", "sealed").await;
+    story.second_recovery(&story.shards).await;
+    story.save("a", "draft").await;
+    story.boot(&story.shards).await;
+    assert_eq!(story.text_of("a").await, None, "the draft is shown");
+}
+
 /// Two puts of a filing are stamped while its shard is away, so the partition lifts both. Returns the second, which is unsent.
 async fn delay_across_a_lift(text: &str) -> (Story, WriteRequest) {
     let story = Story::begin(1, 1).await;

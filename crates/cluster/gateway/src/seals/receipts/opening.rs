@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
-use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil,
-};
+use tidemark_core::{Commit, CommitStamp, DocKey, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil};
 use tidemark_seals::{Citation, Orders, Row, Seals, Source};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
@@ -33,7 +31,7 @@ struct Case {
     orders: Orders,
     /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
     kept_through: PerIndex<Option<Timestamp>>,
-    parted_at: Option<Commit>,
+    is_after_backup: bool,
     origin: Origin,
 }
 
@@ -81,7 +79,7 @@ impl Case {
                 version: PutVersion { revision: it.revisions.keyword, stamp: it.stamp },
                 fields: &it.fields,
             }),
-            parted_at: self.parted_at,
+            is_after_backup: self.is_after_backup,
         };
         self.is_surely_undeleted(place) && self.orders.judge(&cited, Source::Receipt(citation)).admits
     }
@@ -125,14 +123,13 @@ impl Gateway {
         let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
         let is_after_backup =
             key.losses.backup().is_some_and(|backup| backup.keyword < stages.keyword.commit_time);
-        let parted_at = is_after_backup.then(|| views.numbering().outer(Index::Keyword, Commit(1)));
         let origin = Origin {
             commit: stages.keyword.commit,
             offset: views.numbering().offsets.keyword,
             is_inherited: key.losses.backup().is_some(),
         };
         let case =
-            Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, parted_at, origin });
+            Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, is_after_backup, origin });
 
         let judged = case.clone();
         let judge = move || {

@@ -165,6 +165,13 @@ impl RecoveryBook {
         is_first
     }
 
+    /// Whether there has been a recovery, and some shard has come through the last one with its files.
+    pub fn has_survivor(&self) -> bool {
+        let has_passed =
+            |last: &Recovery| self.bases.values().any(|it| it.resumed[last.index] >= last.lost.end);
+        self.past.last().is_some_and(has_passed)
+    }
+
     pub fn of_partition(&self, partition: Partition, loss: &Loss, lifts: PerIndex<Lifts>) -> Recoveries {
         let hidden = self.gaps.iter().filter(|gap| !loss.was_named(gap.commits.start, gap.whole));
         let skipped = hidden.map(|gap| gap.commits.clone()).collect();

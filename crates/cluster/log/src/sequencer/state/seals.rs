@@ -1,10 +1,15 @@
 //! The sequencer's side of seals by filter. Only the keyword index has any orders.
 
 use tidemark_core::{Index, PutStamp, record::Record};
-use tidemark_seals::{Moment, OrderBook, Refused, Screen};
+use tidemark_seals::{Edition, Moment, OrderBook, Refused, Screen};
 use tidemark_wire::log::{Rejection, Write};
 
 use super::{Rules, State};
+
+/// That of the orders which the commit of this record changes.
+pub(super) fn edition_of(record: &Record) -> Edition {
+    record.previous_hash.max(1)
+}
 
 impl State {
     pub fn seal_orders(&self) -> &OrderBook {
@@ -12,7 +17,11 @@ impl State {
     }
 
     pub fn screen(&self) -> Screen<'_> {
-        Screen { book: &self.seal_orders, refilling_since: self.provenance.door.refilled_since }
+        Screen {
+            book: &self.seal_orders,
+            refilling_since: self.provenance.door.refilled_since,
+            was_recovered: self.recoveries.has_survivor(),
+        }
     }
 
     /// A write lands only under the orders that it was tested against. Deletes by id need no test.
@@ -31,19 +40,21 @@ impl State {
     }
 
     /// `record` is that of the commit which is being made.
-    pub(super) fn moment(&self, record: &Record) -> Moment {
+    pub(super) fn moment(&self, rules: Rules, record: &Record) -> Moment {
         let lead_ms = self.clocks.allowances.lead_ms(record.stamp.commit);
         let slowest = self.writers.values().min().map(|watermark| watermark.minus_millis(lead_ms));
         Moment {
             shown_through: slowest.filter(|_| self.provenance.closure().is_none()),
             commit: self.numbering().outer(Index::Keyword, record.stamp.commit),
             time: record.stamp.time,
-            edition: record.previous_hash.max(1),
+            edition: edition_of(record),
+            is_earlier: rules < Rules::Format6,
         }
     }
 
     pub(super) fn change_orders(
         &mut self,
+        rules: Rules,
         record: &Record,
         may_import: bool,
         change: impl FnOnce(&mut OrderBook, Moment) -> Result<(), Refused>,
@@ -51,7 +62,7 @@ impl State {
         let foreign = |book: &OrderBook| book.standing().filter(|order| !order.is_own).count();
         let (foreign_before, (ended_before, all_before)) =
             (foreign(&self.seal_orders), self.seal_orders.counts());
-        let now = self.moment(record);
+        let now = self.moment(rules, record);
         let outcome = change(&mut self.seal_orders, now);
         let (ended, all) = self.seal_orders.counts();
         // The end of an order that stood here only moves it from one list to the other.

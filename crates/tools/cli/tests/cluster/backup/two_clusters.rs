@@ -178,7 +178,7 @@ async fn a_filing_that_passes_through_a_sealed_docket_is_withheld_with_its_recei
 }
 
 #[tokio::test]
-async fn a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_receipts() {
+async fn a_seal_by_filter_on_a_restored_cluster_binds_the_old_clusters_later_receipts() {
     let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
     let (place, desk) = (Place::folder(folder.path()), Desk::new());
     source.load(&[in_docket(1, 1, "reopened")]).await;
@@ -194,7 +194,7 @@ async fn a_seal_by_filter_on_a_restored_cluster_leaves_the_old_clusters_later_re
     target.load(&[in_docket(0, 1, "reopened")]).await;
     target.search(json!({"session": target.load(&[in_docket(0, 2, "reopened")]).await})).await;
     let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
-    assert_eq!(ids(&opened), names([0]), "the seal withholds a public hit from a later receipt");
+    assert_eq!(opened["withheld"], json!([1]), "revision 2 may be the redaction of the cited one");
 }
 
 #[tokio::test]
