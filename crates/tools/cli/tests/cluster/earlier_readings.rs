@@ -37,6 +37,11 @@ async fn a_hold_of_0_3_0_keeps_that_versions_reading_of_a_query() {
         }
     }
 
+    for text in ["\"[w]arrant\"", "warrant AND 2 How. 210", "T. V. A."] {
+        let answer = search(text, json!({"at": at})).await;
+        assert!(answer["warnings"].to_string().contains("may_differ"), "{text}");
+    }
+
     let dims = cluster.get("/v1/status").await.unwrap()["dense_dims"].as_u64().unwrap();
     for (exact, code) in [(false, json!("may_differ")), (true, Value::Null)] {
         let answer =

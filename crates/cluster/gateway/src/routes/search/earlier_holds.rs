@@ -56,6 +56,21 @@ pub(super) fn vectors_may_differ(last: &LastCommits, plan: &Plan) -> Option<Warn
     })
 }
 
+/// The log can't tell the commits of 0.3.0 from earlier ones, and that version began to read some texts in another way.
+/// Each of those has a number, a sign, a letter beyond ASCII or the initial `V.`
+pub(super) fn text_may_differ(release: Option<Release>, request: &SearchRequest) -> Option<Warning> {
+    let text = request.text.as_deref().filter(|_| release == Some(Release::Third))?;
+    let is_reread = |it: char| !it.is_ascii() || it.is_ascii_digit() || "&+-[]".contains(it);
+    let message = "These commits are from before version 0.4.0. If they are also from before 0.3.0, this query may not repeat \
+                   the answer that it had then, since 0.3.0 changed how citations, sections and signs are read. A receipt has \
+                   the answer as it was given.";
+    (text.contains(is_reread) || text.contains("V.")).then(|| Warning {
+        code: WarningCode::MayDiffer,
+        field: None,
+        message: message.into(),
+    })
+}
+
 /// The earlier release whose reading of the text applies, if `at` names a commit from before the upgrade.
 pub(super) async fn release_that_reads(
     services: &Services,

@@ -82,6 +82,7 @@ impl Gateway {
         let is_unsigned = request.cursor.as_mut().is_some_and(|cursor| !signer.strip(cursor));
         let last = earlier_holds::last_commits(services, deadline).await?;
         let release = earlier_holds::release_that_reads(services, &request, deadline).await?;
+        let text_may_differ = earlier_holds::text_may_differ(release, &request);
         let wants_forms = request.forms;
         let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
@@ -115,6 +116,7 @@ impl Gateway {
             metrics.note_stages(&response.stages);
         }
         response.warnings.extend(plan.warning.clone());
+        response.warnings.extend(text_may_differ);
         response.warnings.extend(earlier_holds::vectors_may_differ(last, plan));
         if let Some(cursor) = &mut response.cursor {
             signer.sign(cursor);
