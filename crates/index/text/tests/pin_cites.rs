@@ -53,6 +53,21 @@ fn a_cited_star_page_is_not_the_opinions() {
 }
 
 #[test]
+fn a_cited_page_with_the_next_number_is_not_the_last_page() {
+    for cited in [
+        "Smith, 2019 WL 123456, at *4 n.2 (S.D.N.Y. 2019).",
+        "Smith, 2019 WL 123456, at *2 n.1, *4 (D. Mass. 2019).",
+        "Smith, 2019 WL 123456 (S.D.N.Y.), *4 (holding so).",
+        "Smith, slip op. *4 (D. Mass. 2019).",
+        "See 4 Blackstone, Commentaries *4 (1769).",
+        "Id. at *4 says so.",
+    ] {
+        assert_pages(&[(&format!("*1 ~ *2 ~ *3 ~ {cited} ~ Laches."), None)]);
+    }
+    assert_pages(&[("*3 ~ See Roe, 410 U.S. 113 *4 (1973). ~ Laches. ~ *5 ~", Some("4"))]);
+}
+
+#[test]
 fn a_page_may_end_anywhere() {
     assert_pages(&[
         ("one *691 two [*692] ~ Laches.", Some("692")),
@@ -124,6 +139,7 @@ fn the_paragraph_that_the_first_mark_interrupts_begins_a_page_earlier() {
     assert_pages(&[
         ("Laches. ~ *560 ~ *561 ~", Some("559")),
         ("517 U.S. 550\n\n~ Laches. ~ *560 ~ *561 ~", Some("559")),
+        ("517 U.S. 559 (1996)\n\nLaches. ~\n\n*560 ~", Some("559")),
         ("Laches. ~\n\n~ *560 ~ *561 ~", None),
         ("Laches. ~\n\n*560 ~ *561 ~", None),
         ("517 U.S. 550. Laches. ~ *560 ~ *561 ~", None),

@@ -127,38 +127,49 @@ fn is_quoted(text: &str, at: usize) -> bool {
 fn is_set_as_a_page(text: &str, mark: &StarMark<'_>) -> bool {
     let before = paragraph_before(text, mark.at);
     let after = &text[mark.at + 1 + mark.label.len()..];
-    let is_cited = |words: &[&str]| {
-        let page = words[1].trim_end_matches(',').parse::<u32>();
-        words[0].starts_with(char::is_uppercase)
-            && words[0].ends_with('.')
-            && words[0] != "No."
-            && page.is_ok_and(|page| matches!(mark.order.0.checked_sub(page), Some(0 | 1)))
-    };
-    let caption =
-        Vec::from_iter(text[..text.floor_char_boundary(CAPTION_BYTES.min(mark.at))].split_whitespace());
     let last_word = before.split_whitespace().next_back().unwrap_or_default();
     let is_after_sentence = last_word.starts_with(char::is_lowercase) && last_word.ends_with('.');
     let is_set_apart = before.trim().is_empty()
         || (is_after_sentence && after.trim_start().starts_with(char::is_uppercase))
         || text[mark.at..].starts_with('[')
         || (before.ends_with(char::is_alphabetic) && after.starts_with(char::is_alphabetic));
-    (is_set_apart && !is_quoted(text, mark.at)) || caption.windows(2).any(is_cited)
+    (is_set_apart && !is_quoted(text, mark.at))
+        || [0, 1].iter().any(|&back| {
+            mark.order.0.checked_sub(back).is_some_and(|page| caption_cites(&text[..mark.at], page))
+        })
 }
 
-/// The start of the paragraph that the first mark interrupts. Earlier text may be from any page, since a syllabus is often
-/// left out. So may a caption that no blank line ends, which is known by its numbers.
+/// Whether the text begins with a caption that has a citation of this first page, as `517 U.S. 559` is.
+fn caption_cites(text: &str, page: u32) -> bool {
+    let is_citation = |words: &[&str]| {
+        words[0].starts_with(char::is_uppercase)
+            && words[0].contains('.')
+            && words[0] != "No."
+            && words[1].parse() == Ok(page)
+    };
+    // A line of prose may cite any case.
+    let is_prose = |word: &str| word.len() > 3 && word.starts_with(char::is_lowercase);
+    let lines = text[..text.floor_char_boundary(CAPTION_BYTES)].lines();
+    let mut caption = lines.take_while(|line| !line.split_whitespace().any(is_prose));
+    caption.any(|line| Vec::from_iter(line.split_whitespace()).windows(2).any(is_citation))
+}
+
+/// All before the first mark if the caption cites that page, and otherwise the start of the paragraph that the mark
+/// interrupts. Earlier text may then be from any page, since a syllabus is often left out. So may a caption that no blank
+/// line ends, which is known by its numbers.
 fn page_before(text: &str, own: &[StarMark<'_>]) -> Option<Page<'static>> {
-    let [first, second, ..] = own else { return None };
+    let first = own.first().filter(|it| matches!(it.order, (2.., None)) && it.look == Look::Own)?;
+    let from = |start| Page { bytes: start..first.at, label: (first.order.0 - 1).to_string().into() };
+    if first.at <= PAGE_BYTES && caption_cites(&text[..first.at], first.order.0 - 1) {
+        return Some(from(0));
+    }
     let before = paragraph_before(text, first.at);
     let may_have_caption = before.len() == first.at && before.contains(|it: char| it.is_ascii_digit());
     let is_prose =
         before.split_whitespace().filter(|word| word.starts_with(char::is_lowercase)).nth(2).is_some();
     let is_whole = before.len() < PAGE_BYTES / 2;
-    (second.follows(first) && matches!(first.order, (2.., None)) && is_prose && is_whole && !may_have_caption)
-        .then(|| Page {
-            bytes: first.at - before.len()..first.at,
-            label: (first.order.0 - 1).to_string().into(),
-        })
+    (own.get(1)?.follows(first) && is_prose && is_whole && !may_have_caption)
+        .then(|| from(first.at - before.len()))
 }
 
 #[derive(Clone, Copy)]
@@ -174,8 +185,10 @@ struct StarMark<'a> {
 #[derive(Clone, Copy, PartialEq)]
 enum Look {
     Own,
-    /// As in `Commentaries *137 (1769)`. A page can end there too.
+    /// As in `Commentaries *137 says`. A page can end there too.
     Either,
+    /// As in `Commentaries *137 (1769)` or `Venn, at *4 n.2`. Only the next page's mark shows that a page ended there.
+    LikelyCited,
     /// As in `id., at *4.`
     Cited,
 }
@@ -228,10 +241,19 @@ fn look(before: &str, after: &str) -> Look {
     let is_led = is_in_list
         || ["WL", "LEXIS"].iter().any(|service| service.eq_ignore_ascii_case(second_last))
         || LEADS.iter().any(|lead| lead.eq_ignore_ascii_case(bare));
+    let is_like_a_pin = ["(", "n.", "nn.", "& n"].iter().any(|it| after.trim_start().starts_with(it))
+        || (is_led && second_last.ends_with([',', '.']));
+    let either = if is_like_a_pin { Look::LikelyCited } else { Look::Either };
     match is_led {
-        true if after.trim_start().starts_with(char::is_alphanumeric) => Look::Either,
+        true if after.trim_start().starts_with(char::is_alphanumeric) => either,
         true => Look::Cited,
-        false if bare.starts_with(|first: char| !first.is_lowercase()) || last.ends_with('(') => Look::Either,
+        false
+            if bare.starts_with(|first: char| !first.is_lowercase())
+                || last.ends_with('(')
+                || last == "op." =>
+        {
+            either
+        }
         false => Look::Own,
     }
 }
@@ -245,7 +267,13 @@ fn own_marks<'a>(all: &[StarMark<'a>]) -> Vec<StarMark<'a>> {
     for is_forward in [true, false] {
         let mut last: Option<StarMark<'_>> = None;
         for mark in &mut own {
-            let is_next = |last| if is_forward { mark.follows(&last) } else { last.follows(mark) };
+            let is_next = |last| {
+                if is_forward {
+                    mark.follows(&last) && mark.look != Look::LikelyCited
+                } else {
+                    last.follows(mark)
+                }
+            };
             if last.is_some_and(is_next) && sure.binary_search(&mark.order).is_err() {
                 mark.look = Look::Own;
             }
