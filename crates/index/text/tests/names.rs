@@ -166,3 +166,21 @@ fn a_field_with_only_an_exclusion_is_taken() {
     let fielded = Fielded::of("ju(brennan) NOT privacy").unwrap().unwrap();
     Query::parse(&fielded.rest, Syntax::Legal).unwrap();
 }
+
+#[test]
+fn an_operator_that_would_pass_for_prose_is_refused() {
+    assert_corrected(&[
+        ("\"search warrant\"%car", Err(Problem::UnknownOperator)),
+        ("(search OR arrest)&car", Err(Problem::UnknownOperator)),
+        ("\"search warrant\" and/or \"arrest warrant\"", Err(Problem::UnknownOperator)),
+        ("search /s warrant AND/OR consent", Err(Problem::UnknownOperator)),
+        ("fraud NOT Fourth and Fifth Amendments", Err(Problem::PartlyExcluded)),
+        ("fraud NOT Bank of the West", Err(Problem::PartlyExcluded)),
+        ("42 U.S.C. § 2000e!", Err(Problem::UnreadCitation)),
+        ("bias AND 42 usc 2000e*", Err(Problem::UnreadCitation)),
+    ]);
+    for text in ["fine and/or prison", "bias AND § 2000e!", "bias 2000e!", "fraud NOT Enron and lien"] {
+        assert!(understood(text, None).is_ok(), "{text}");
+    }
+    assert!(Query::parse("\"42 U.S.C. § 2000e!\"", Syntax::Legal).unwrap().matches("42 U.S.C. § 2000e-2"));
+}

@@ -243,7 +243,8 @@ impl<'a> Lexer<'a> {
         let head =
             rest.find(|character| ends(character) || matches!(character, '(' | ')')).unwrap_or(rest.len());
         let context = Context { before: &self.text[..start], chunk: &rest[..head], after: &rest[head..] };
-        if let Some(problem) = operator::near_field(context).filter(|_| self.terms.release.is_none()) {
+        let problem = operator::near_field(context).or_else(|| operator::near_operator(context));
+        if let Some(problem) = problem.filter(|_| self.terms.release.is_none()) {
             return Err(self.error(start, problem));
         }
         if let Some((token, width)) = operator::read(context).map_err(|problem| self.error(start, problem))? {

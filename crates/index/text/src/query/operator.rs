@@ -307,6 +307,31 @@ pub(super) fn near_field(context: Context<'_>) -> Option<Problem> {
     (value.is_empty() && is_field && !after.trim_start().is_empty()).then_some(Problem::SpacedField)
 }
 
+/// Why the chunk is refused, if it is meant as an operator and would pass for prose: `"a b"%c`, `"a b" AND/OR c`, or a root
+/// that makes loose words of `42 U.S.C. § 2000e!`.
+pub(super) fn near_operator(context: Context<'_>) -> Option<Problem> {
+    let Context { before, chunk, after } = context;
+    let is_tight = before.ends_with(|last| last == ')' || is_quote(last))
+        && chunk.strip_prefix(['%', '&', '!']).is_some_and(|rest| rest.starts_with(char::is_alphanumeric));
+    let is_either = chunk.eq_ignore_ascii_case("and/or")
+        && (before.trim_end().ends_with(is_quote)
+            || after.trim_start().starts_with(is_quote)
+            || (chunk == "AND/OR" && context.previous().contains(char::is_lowercase)));
+    if is_tight || is_either {
+        return Some(Problem::UnknownOperator);
+    }
+    let is_number = chunk.trim_start_matches('§').starts_with(|first: char| first.is_ascii_digit());
+    let follows_name = || {
+        let lead = before.trim_end_matches(|it: char| it.is_whitespace() || it == '§');
+        let name = last_stretch(lead);
+        let is_signed = chunk.starts_with('§') || before[lead.len()..].contains('§');
+        let is_title =
+            is_signed && name.starts_with(char::is_uppercase) && !is_any_of(name, &["and", "or", "not"]);
+        is_title || name.ends_with('.') || is_any_of(name, &["usc", "cfr"])
+    };
+    (is_number && chunk.ends_with(['!', '*']) && follows_name()).then_some(Problem::UnreadCitation)
+}
+
 /// Whether the chunk names a field or a function, whose parenthesis follows: `ju(scalia)`, `sy,di(lien)`, `atleast5(lien)`.
 fn is_function(Context { chunk, after, .. }: Context<'_>) -> bool {
     let Some(inside) = after.strip_prefix('(').or_else(|| after.strip_prefix(" (")) else { return false };

@@ -115,14 +115,21 @@ impl Reading {
             word.starts_with(|first: char| first.is_uppercase() || first.is_ascii_digit())
                 && !word.contains(' ')
         };
-        self.tokens.windows(3).find_map(|tokens| {
-            let [(_, Token::Not), (at, Token::Bare(first, _)), (_, next)] = tokens else { return None };
-            let next = match next {
-                Token::Bare(phrase, _) => &phrase.place,
-                Token::Cited(cited) => &cited.place,
-                _ => return None,
-            };
-            let gap = text.get(first.place.end..next.start)?;
+        let is_link = |(_, token): &&(usize, Token)| {
+            matches!(token, Token::Bare(it, _) if ["and", "of", "or", "the"].contains(&&text[it.place.clone()]))
+                && self.terms.release.is_none()
+        };
+        let place = |(_, token): &(usize, Token)| match token {
+            Token::Bare(phrase, _) => Some(phrase.place.clone()),
+            Token::Cited(cited) => Some(cited.place.clone()),
+            _ => None,
+        };
+        (0..self.tokens.len()).find_map(|start| {
+            let [(_, Token::Not), words @ ..] = &self.tokens[start..] else { return None };
+            let [(at, Token::Bare(first, _)), rest @ ..] = words else { return None };
+            let links = rest.iter().take_while(is_link).count();
+            let next = &place(rest.get(links)?)?;
+            let gap = text.get(place(&words[links])?.end..next.start)?;
             let is_joined = gap.chars().all(|sign| sign.is_whitespace() || ".]".contains(sign));
             (is_joined && [&first.place, next].into_iter().all(|place| may_be_in_name(&text[place.clone()])))
                 .then_some(*at)
