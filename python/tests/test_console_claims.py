@@ -105,3 +105,9 @@ def test_an_entry_that_leaves_nothing_out_says_so(url, page, entry, said):
     option(page, "Leave out").fill(entry)
     search(page, "escheat")
     expect(page.locator("#notices .notice")).to_contain_text(said)
+
+
+def test_leaving_out_a_value_hides_no_warning_about_another_of_its_field(url, page):
+    load(url, [{"id": "lease", "text": "lease", "fields": {"judges": ["Arden", "Bell"]}}])
+    page.goto(f"{url}/#search?q=lease&count=on&field=judges%3Darden&except=judges%3DBell")
+    expect(page.locator("#notices")).to_contain_text("takes one exact value")

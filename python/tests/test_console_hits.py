@@ -81,3 +81,32 @@ def test_a_filing_keeps_its_title_in_view_on_a_phone(url, browser):
         expect(page.locator("article mark")).to_be_in_viewport()
         expect(page.locator(".stepper").get_by_text("Hale v. Moss")).to_be_in_viewport(ratio=1)
         picture(page, "phone-title")
+
+
+@pytest.mark.parametrize(("word", "label"), [("trover", "At 508:"), ("detinue", "No page:")])
+def test_a_cited_page_is_no_pin_and_a_footnote_has_none(url, page, word, label):
+    text = "*507 ~ It is so.[1] *508 See 2000 WL 1801383, at *1 (CA9). ~ Trover. ~ *509 ~\n\nNOTES\n\n[1] Detinue."
+    load(url, [{"id": "pinned", "text": text.replace("~", FILLER[:800])}])
+    page.goto(f"{url}/#search?q={word}&passages=on")
+    expect(page.locator(".snippet small")).to_have_text(label)
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Green v. United States", "At&t Corp. v. Iowa", "Jennings v. Coal Ridge Improvement & Coal Co."],
+)
+@pytest.mark.parametrize("typed", [str, str.lower])
+def test_the_filing_with_just_the_title_is_first(url, page, title, typed):
+    longer = {"id": f"Central {title}", "text": f"{title} {FILLER}", "fields": {"title": f"Central {title}"}}
+    load(url, [longer, {"id": title, "text": "Affirmed.", "fields": {"title": title}}])
+    search(page, typed(title))
+    expect(titles(page).first).to_have_text(title)
+    expect(page.locator("#understood")).not_to_contain_text("AND")
+
+
+def test_three_passages_show_each_required_word(url, page):
+    text = f"A capias for the wagon. {FILLER}" * 4 + f"He gave assent. {FILLER}"
+    load(url, [{"id": "required", "text": text}])
+    page.goto(f"{url}/#search?q=capias+AND+wagon+AND+assent&passages=on")
+    for word in ["capias", "wagon", "assent"]:
+        expect(page.locator(".snippet mark", has_text=word).first).to_be_visible()

@@ -65,6 +65,7 @@ class Search {
   /** The newest page's answer. */
   #last;
   #counts;
+  #maskedWarnings = [];
 
   constructor(listing, params, request, caption) {
     this.#listing = listing;
@@ -80,6 +81,7 @@ class Search {
     try {
       checkFormShows(this.#params);
       this.#request ??= await this.#waitFor(notices, requestOf(this.#params));
+      this.#maskedWarnings = await this.#waitFor(notices, this.#warningsBesideExclusions());
       const items = this.#addFirst(await this.#askFirst(notices));
       await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
       await this.#noteIdleExclusions();
@@ -134,12 +136,20 @@ class Search {
     if (answer.understood) this.#listing.part("understood").append("Understood as: ", element("code", {}, answer.understood));
     // What is left out is sought in several spellings, and gets advice of its own for each entry as it was typed.
     const all = (answer.warnings ?? []).filter(({ field }) => !Object.hasOwn(this.#request.filter.$not ?? {}, field));
+    all.push(...this.#maskedWarnings);
     // So do the courts, with a list to choose from.
     const warnings = all.filter(({ field }) => field !== "court" || !this.#params.has("court"));
     this.#listing.part("notices").append(...warnings.map((warning) => this.#warning(warning)));
     // Beside a warning, "0 filings match" would pass for a finding.
     if (this.#params.has("count") && (answer.hits.length || !all.length)) this.#counts = new Counts(this.#listing, this.#params, this.#request, answer);
     return items;
+  }
+
+  /** An answer has one warning for a field, and does not say whether it is of the value that is sought or of one left out. */
+  async #warningsBesideExclusions() {
+    const { $not = {}, ...sought } = this.#request.filter;
+    const shared = Object.entries(sought).filter(([field]) => Object.hasOwn($not, field));
+    return (shared.length && (await countFilings({ filter: Object.fromEntries(shared) })).warnings) || [];
   }
 
   #warning({ code, field, message }) {
