@@ -85,7 +85,7 @@ def test_a_filing_keeps_its_title_in_view_on_a_phone(url, browser):
 
 @pytest.mark.parametrize(("word", "label"), [("trover", "At 508:"), ("detinue", "No page:")])
 def test_a_cited_page_is_no_pin_and_a_footnote_has_none(url, page, word, label):
-    text = "*507 ~ It is so.[1] *508 See 2000 WL 1801383, at *1 (CA9). ~ Trover. ~ *509 ~\n\nNOTES\n\n[1] Detinue."
+    text = "*507 ~ So.[1] *508 See 2000 WL 1801383, at *1 (CA9). ~ Trover. ~ *509 ~\n\nNOTES\n\n[1] Detinue."
     load(url, [{"id": "pinned", "text": text.replace("~", FILLER[:800])}])
     page.goto(f"{url}/#search?q={word}&passages=on")
     expect(page.locator(".snippet small")).to_have_text(label)

@@ -250,7 +250,8 @@ fn look(before: &str, after: &str) -> Look {
         false
             if bare.starts_with(|first: char| !first.is_lowercase())
                 || last.ends_with('(')
-                || last == "op." =>
+                || last == "op."
+                || bare.ends_with(char::is_numeric) =>
         {
             either
         }
