@@ -243,7 +243,7 @@ pub enum WarningCode {
     EarlierReading,
     /// The release that made the commits in `at` had no legal ranking, so the hits are in the order of the stages.
     EarlierRanking,
-    /// An earlier release made the commits in `at`, and this search by vectors may not repeat its answer there.
+    /// An earlier release made the commits in `at`, and this search may not repeat its answer there.
     MayDiffer,
     /// `since` is from before a restore or a change of the searched field, or names commits that were lost, so every match is listed.
     UnknownSince,
