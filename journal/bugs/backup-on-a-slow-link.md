@@ -16,7 +16,7 @@ Pages take turns. One that needs over half its time removes a turn, and one that
 `window::tests::a_slow_link_is_kept_busy_with_pages_that_arrive`.
 
 ## Cost
-The first twelve pages still time out once. Below about 2 Mbit/s even one page is too slow.
+None. Links below 2 Mbit/s needed [another fix](backup-on-a-thin-link.md).
 
 ## What failed
 Longer deadlines were rejected: a silent replica would then use up the whole timeout.

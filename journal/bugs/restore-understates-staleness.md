@@ -27,4 +27,4 @@ Backups have format 3. More restores need `staleness accept-backup`.
 
 ## What failed
 Dating the backup rightly was not enough. A restored filing is missing only since the restore, so the first watermark would have
-brought the understatement back. Backups of formats 1 and 2 hold neither the leads nor the times, so they are still dated by their stamps.
+brought the understatement back. Backups of formats 1 and 2 hold neither the leads nor the times, so they [count as of any age](old-backups-understate-staleness.md).

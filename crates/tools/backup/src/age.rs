@@ -1,7 +1,5 @@
 //! How fresh a backup's indexes were and who wrote to them, so that a restored index never claims to be fresher.
 
-use std::collections::BTreeSet;
-
 use futures::future::try_join_all;
 use tidemark_core::{CommitStamp, Index, PerIndex, SlotRange, Timestamp};
 use tidemark_wire::{
@@ -112,11 +110,11 @@ impl Backup {
 
     /// Closes `cluster`, and makes each index count as no fresher than this backup until its writers are back.
     pub(crate) async fn begin_restore(&self, cluster: &Cluster, offsets: PerIndex<u64>) -> Result<()> {
-        let at = self.manifest.at;
-        let awaited = self.seals.writers.clone().unwrap_or_else(|| {
-            at.map(|stamp| stamp.source_time.map_or(Awaited::Writers(BTreeSet::new()), |_| Awaited::Admin))
-        });
-        for (index, &complete_through) in self.complete_through().iter() {
+        // Formats 1 and 2 have neither the writers' leads nor the times of missing filings, so they may be of any age.
+        let of_any_age = || (PerIndex::default(), PerIndex::from_fn(|_| Awaited::Admin));
+        let (complete_through, awaited) =
+            self.seals.complete_through.zip(self.seals.writers.clone()).unwrap_or_else(of_any_age);
+        for (index, &complete_through) in complete_through.iter() {
             let backup = self.manifest.id.clone();
             let ancestors = self.manifest.ancestors.iter().copied().chain([self.manifest.cluster]).collect();
             let terms = RestoreTerms {

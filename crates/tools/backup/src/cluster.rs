@@ -29,7 +29,7 @@ use crate::{
     window::Window,
 };
 
-/// Far longer than any one page takes. After it, a silent node is given up for another.
+/// Far longer than any one page takes to make. After it, a node that sends nothing is given up for another.
 const ATTEMPT_TIME: Duration = Duration::from_secs(20);
 /// For the calls that a node answers at once.
 const GLANCE_TIME: Duration = Duration::from_secs(2);
@@ -241,7 +241,7 @@ impl Cluster {
         deadline: Instant,
     ) -> Result<C::Reply, Failure> {
         let reply = async {
-            let answer = self.rpc.call(replica, request, deadline).await?.answers.pop();
+            let answer = self.rpc.transfer(replica, request, deadline).await?.answers.pop();
             let reply = answer.ok_or(LinkError::Malformed)?.1?;
             Ok(shard::decode(&reply).ok_or(LinkError::Malformed)?)
         };

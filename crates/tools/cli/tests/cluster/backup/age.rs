@@ -177,3 +177,19 @@ async fn a_restore_tells_the_writers_to_go_back_to_the_slowest_watermark_and_not
     let said = place.run("restore --accept-missing-seals", Some(&target)).await.unwrap();
     assert!(said.contains("deliver again from 2020-06-15"), "{said}");
 }
+
+/// It has neither its writers' leads nor the times of its missing filings.
+#[tokio::test]
+async fn a_backup_of_format_1_passes_no_limit_until_an_admin_accepts_it() {
+    let (folder, target) = (tempfile::tempdir().unwrap(), Cluster::start().await);
+    let archive = zstd::Decoder::new(&include_bytes!("format-1.tar.zst")[..]).unwrap();
+    tar::Archive::new(archive).unpack(&folder).unwrap();
+    Place::folder(folder.path()).run("restore --accept-missing-seals", Some(&target)).await.unwrap();
+    const TEN_YEARS_MS: u64 = 10 * 365 * 86_400_000;
+    for index in INDEXES {
+        send_watermark(&target, index, "fleet").await;
+        assert!(staleness_ms(&target, index).await > TEN_YEARS_MS);
+    }
+    staleness_command(&target, "accept-backup").await.unwrap();
+    assert!(staleness_ms(&target, "keyword").await < 3_600_000);
+}
