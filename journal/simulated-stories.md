@@ -95,13 +95,13 @@ A search of a hold from between the veil and the correction then put the vector 
 Noting a veil now also notes any later text of its filing. In one build, the three seeds fail without that and pass with it. The test is
 `a_search_of_an_old_view_after_a_restart_hides_no_correction_from_later_views` in the store.
 
-## Open: catching up over a thin link
+## Catching up over a thin link
 In seed 910358 a restarted shard had to get the crowd over 1.5 Mbit/s. Its peers received about 3 MB in all, or 16 s of that link. It took 62 s, and the limit is 60. No answer was wrong.
 
 It received 3.4 MB of batches where its peers needed 2.0. For most of that minute no answer to a heartbeat came in time, and it made 7,000 `Ask` calls, where a peer made 10.
 So the link seems to fill with second copies and with replies to abandoned calls. Which of the two starts it was not traced.
 
-`a_restarted_shard_gets_many_batches_from_five_log_nodes` in `thin_links` is expected to fail. It has the same symptom, and is presumed to have the same cause. With six batches, one run each:
+`a_restarted_shard_gets_many_batches_from_five_log_nodes` in `thin_links` had the same symptom until [its fix](bugs/hedges-fill-a-thin-link.md). With six batches, one run each:
 
 | Link | Batches in all | The link's time | Ready after |
 | --- | --- | --- | --- |

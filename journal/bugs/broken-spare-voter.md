@@ -13,8 +13,6 @@ Any log node that sent heartbeats was a spare, and only silence got a newcomer s
 A log node reports when its Raft writes fail or hang. Such a node is not chosen, and during a change it is swapped after 20 s. Among spares
 of equally crowded zones, a ready one comes first.
 
-A spare that no voter can call, though its own calls work, is still chosen and waited for. Draining it lets another in.
-
 ## Test
 `voter_changes::a_spare_whose_disk_takes_no_writes_gives_way_to_a_sound_one`.
 

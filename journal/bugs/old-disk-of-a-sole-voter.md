@@ -22,8 +22,7 @@ A roll call asks the members of the replica's roster and whoever has called. For
   have settled on, and remind those voters while the map has no leader. A sole voter that lacks such a roster stops and waits.
   A restarted gateway settles on no earlier roster either, so it acknowledges nothing even before the reminder arrives.
 
-One case is left, and no fix exists for it: every node that has seen the later voters is silent, and the gateway is new or has an empty folder.
-The running nodes are then exactly those of a cluster that never grew, which must be able to restart.
+[A later fix](new-gateway-follows-old-disk.md) covers a new gateway while every node that has seen the later voters is silent.
 
 ## Test
 `one_log::a_voter_whose_disk_is_from_when_it_was_alone_does_not_go_on_alone`, which fails with the fix taken out, and

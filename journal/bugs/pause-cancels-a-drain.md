@@ -23,7 +23,7 @@ batches stays on the map until it has been silent for 30 s, which covers a resta
 
 ## Cost
 
-A draining log node that is stopped for over 30 s and then started again joins as a new spare.
+None. A stop of over 30 s needed [another fix](long-stop-cancels-a-drain.md).
 
 ## What failed
 

@@ -371,6 +371,8 @@ pub enum Owner {
 pub struct GetRecords {
     pub index: Index,
     pub after: Commit,
+    /// How many forced recoveries the caller has followed. A voter that has had more refuses.
+    pub era: u64,
 }
 
 impl Call for GetRecords {

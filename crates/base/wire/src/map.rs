@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, Models, Partition, Partitioning, PerIndex, SlotRange, TokenBits};
+use tidemark_core::{Commits, Models, Partition, Partitioning, PerIndex, SlotRange, Timestamp, TokenBits};
 
 use crate::{
     Address, Call,
@@ -238,6 +238,8 @@ pub struct Allegiance {
     /// The voters of a forced log that the node takes for old disks, since it has seen later ones. If their leader answers
     /// all the same, an operator has adopted the node.
     pub doubted: Vec<Address>,
+    /// When the node last knew that log to work. A log node has none until it has opened its files.
+    pub last_served: Option<Timestamp>,
     /// The last commits that this process has seen of that log.
     pub commits: Commits,
 }

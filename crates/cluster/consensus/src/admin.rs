@@ -165,9 +165,8 @@ impl<'a> ForcedRecovery<'a> {
 
     pub async fn finish(self, deadline: Instant) -> Result<(), AdminError> {
         let Self { rpc, survivors, sequencers, .. } = self;
-        for (group, node, force) in sequencers {
-            insist(rpc, &node, group, force, deadline).await?;
-        }
+        let restart = async |(group, node, force)| insist::<Force>(rpc, &node, group, force, deadline).await;
+        try_join_all(sequencers.into_iter().map(restart)).await?;
         try_join_all(GroupId::ALL.map(|group| change_voters(rpc, group, survivors, survivors, deadline)))
             .await
             .map(drop)

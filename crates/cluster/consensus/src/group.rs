@@ -34,7 +34,11 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
     /// The command that a forced recovery appends to the surviving log, before any leader can add to it.
-    fn after_forced_recovery(_group: GroupId, _survivors: &BTreeSet<Address>) -> Option<Self::Command> {
+    fn after_forced_recovery(
+        _group: GroupId,
+        _survivors: &BTreeSet<Address>,
+        _now: Timestamp,
+    ) -> Option<Self::Command> {
         None
     }
 

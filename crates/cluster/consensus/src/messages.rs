@@ -241,6 +241,8 @@ pub(crate) struct Ask;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Answer {
+    /// Of the voter's map.
+    pub era: u64,
     pub clock: Timestamp,
     /// Of the voters.
     pub claims: Known,

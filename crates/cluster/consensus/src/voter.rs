@@ -8,15 +8,15 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::RwLock;
-use tidemark_core::Index;
+use tidemark_core::{Index, Timestamp};
 use tidemark_env::Env;
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{Address, Refusal};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    AddressTaken, AdminError, Barrier, Group, GroupId, OpenError, Retention, SeenRosters, StateMachine,
-    admin,
+    AddressTaken, AdminError, Barrier, FollowedEra, Group, GroupId, OpenError, Retention, SeenRosters,
+    StateMachine, admin,
     claims::Claims,
     clock::{self, Clocks},
     messages::{Answer, Ask, Greet, Greeting, Hail, Remind},
@@ -55,8 +55,10 @@ impl Voter {
             retention,
             acquaintances: Arc::default(),
             possible_voters: Arc::default(),
+            possible_arbiters: Arc::default(),
             forgotten: Arc::default(),
             consent: Arc::default(),
+            followed: Arc::default(),
             is_routed: watch::Sender::new(false),
         };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
@@ -99,7 +101,7 @@ impl Voter {
         });
         let voter = self.clone();
         router.route(move |Ask, _| {
-            let mut answer = Answer { clock: voter.0.host.env.now(), ..Answer::default() };
+            let mut answer = Answer { era: voter.era(), clock: voter.0.host.env.now(), ..Answer::default() };
             for index in Index::ALL {
                 let Some(replica) = voter.replica(GroupId::Sequencer(index)) else { continue };
                 let Some((known, allowances)) = replica.knowledge() else { continue };
@@ -124,12 +126,31 @@ impl Voter {
         *self.0.host.possible_voters.lock() = nodes;
     }
 
+    /// Names the nodes that [`crate::arbitrate`], the most suitable first.
+    pub fn set_possible_arbiters(&self, nodes: Vec<Address>) {
+        *self.0.host.possible_arbiters.lock() = nodes;
+    }
+
     /// Has a recovery that is forced on this node wait for `consent`, which is given the deadline. Call it once.
     pub fn force_only_with<F>(&self, consent: impl Fn(Instant) -> F + Send + Sync + 'static)
     where
         F: Future<Output = Result<(), Refusal>> + Send + 'static,
     {
         self.0.host.consent.get_or_init(|| Box::new(move |deadline| Box::pin(consent(deadline))));
+    }
+
+    /// Keeps this node's logs on meeting a later era than `era`, unless that one's leader has made the node a member.
+    pub fn follow(&self, era: FollowedEra) {
+        *self.0.host.followed.lock() = era;
+    }
+
+    /// How many recoveries have been forced on this node's log of the map.
+    pub fn era(&self) -> u64 {
+        self.replica(GroupId::Map).and_then(|map| map.lineage()).map_or(0, |lineage| lineage.era)
+    }
+
+    pub fn last_commit_time(&self) -> Timestamp {
+        self.replicas().iter().map(|replica| replica.holding().last_time).max().unwrap_or_default()
     }
 
     /// The wall clocks of one group's voters, or `None` unless a quorum of them has been heard lately.

@@ -93,9 +93,11 @@ impl LogNode {
         let (keyword, dense, token) =
             tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
         voter.routes(router);
+        map.note_served(voter.last_commit_time());
 
         let erasure_interval = watch::Sender::new(DEFAULT_ERASURE_INTERVAL);
         let barrier = Barrier::start(rpc.clone(), map.log_nodes());
+        barrier.follow(map.followed_era());
         let node = Self { env: env.clone(), map, voter, barrier, erasure_interval };
         // The map can show the state from before a restart for as long as its own group is slow.
         let asked = node.clone();
@@ -135,7 +137,7 @@ impl LogNode {
         });
         let stores = opened.map(|opened| opened.store.clone());
         let (archive_room_sender, archive_room) = watch::channel(0);
-        route_data(&router, &sequencers, &stores);
+        route_data(&router, self.voter.clone(), &sequencers, &stores);
         let parts = PerIndex::from_fn(|index| (sequencers[index].clone(), opened[index].group.clone()));
         LeaderRoutes { router: &router, rpc: &rpc, parts }.add_all(archive_room);
 
@@ -144,6 +146,7 @@ impl LogNode {
         let mut readiness = Readiness::start(&self.env, self.barrier.clone(), self.map.clone());
         let parked_files_are_safe = parking::start(&self.env, me.clone(), rpc.clone(), &router, map.clone());
         let client = LogClient::new(self.env.clone(), rpc, map.clone());
+        client.barrier().follow(self.map.followed_era());
         let caretakers = PerIndex::from_fn(|index| {
             let driver = Driver {
                 env: self.env.clone(),
@@ -239,7 +242,12 @@ impl LogNode {
     }
 }
 
-fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerIndex<BatchStore>) {
+fn route_data(
+    router: &Router,
+    voter: Voter,
+    sequencers: &PerIndex<Sequencer>,
+    stores: &PerIndex<BatchStore>,
+) {
     route(
         router,
         stores,
@@ -252,12 +260,20 @@ fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerInd
         |call: &FetchBatches| call.index,
         |it, call| async move { Ok(it.fetch(&call.batches, call.slots, call.commits).await) },
     );
-    route(
-        router,
-        sequencers,
-        |call: &GetRecords| call.index,
-        |it, call| async move { it.records(call.after).await },
-    );
+    let sequencers = sequencers.clone();
+    router.route(move |GetRecords { index, after, era }, _| {
+        let (voter, sequencer) = (voter.clone(), sequencers[index].clone());
+        async move {
+            let records = sequencer.records(after).await;
+            // Only now, since a recovery may have been forced during the wait.
+            if voter.era() > era {
+                return Err(Refusal::NotReady(
+                    "the caller has not followed this node's forced recovery".into(),
+                ));
+            }
+            records
+        }
+    });
 }
 
 /// The calls that only an index's leader answers.

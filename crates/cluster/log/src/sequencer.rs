@@ -83,7 +83,7 @@ impl StateMachine for State {
         .map(Self::with_earlier_readings)
     }
 
-    fn after_forced_recovery(group: GroupId, survivors: &BTreeSet<Address>) -> Option<Tick> {
+    fn after_forced_recovery(group: GroupId, survivors: &BTreeSet<Address>, _: Timestamp) -> Option<Tick> {
         match group {
             GroupId::Sequencer(index) => Some(Tick::interruption(index, survivors.clone())),
             GroupId::Map => None,

@@ -213,8 +213,8 @@ pub async fn force_recovery(
     }
 }
 
-/// Whether the leader among `voters` hears from every shard on its map that answers, and from every gateway. Those can't
-/// be called.
+/// Whether the leader among `voters` hears from every shard and log node on its map that answers, and from every gateway.
+/// Those can't be called.
 async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], deadline: Instant) -> Result<bool, AdminError> {
     let map = current_map(rpc, voters, deadline).await?;
     let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
@@ -222,8 +222,9 @@ async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], deadline: Instant) ->
     let following = BTreeSet::from_iter(replies.into_iter().flatten().flat_map(|callers| callers.following));
     let absent = |role| map.with_role(role).filter(|node| !following.contains(&node.address));
     let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
-    let shards = join_all(absent(Role::Shard).map(|shard| rpc.call(&shard.address, &WhichStart, soon))).await;
-    Ok(shards.iter().all(Result::is_err) && absent(Role::Gateway).next().is_none())
+    let callable = absent(Role::Shard).chain(absent(Role::Log));
+    let answers = join_all(callable.map(|node| rpc.call(&node.address, &WhichStart, soon))).await;
+    Ok(answers.iter().all(Result::is_err) && absent(Role::Gateway).next().is_none())
 }
 
 /// Lets the nodes that are looking for a leader follow the forced log of `log_nodes`, though they had other voters.

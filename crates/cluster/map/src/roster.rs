@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::{FormatError, GroupId, StateMachine};
+use tidemark_core::Timestamp;
 use tidemark_core::stored::or_default;
 use tidemark_wire::{
     Address,
@@ -167,7 +168,7 @@ pub(crate) enum Command {
     EndChangeOfVoters,
     /// A recovery was forced on these survivors. It ends any change of voters, which would wait for the dead, or draw in
     /// nodes that it left out.
-    NoteRecovery(BTreeSet<Address>),
+    NoteRecovery(BTreeSet<Address>, Timestamp),
 }
 
 /// Empty until `init`.
@@ -191,6 +192,9 @@ pub(crate) struct History {
     /// replaced may still run on them. Snapshots of format 4 end before it.
     #[serde(deserialize_with = "or_default")]
     pub left_out: BTreeSet<Address>,
+    /// When that recovery was forced, by the forced node's clock.
+    #[serde(deserialize_with = "or_default")]
+    pub forced_at: Timestamp,
 }
 
 impl StateMachine for MapState {
@@ -219,8 +223,8 @@ impl StateMachine for MapState {
         }
     }
 
-    fn after_forced_recovery(_: GroupId, survivors: &BTreeSet<Address>) -> Option<Command> {
-        Some(Command::NoteRecovery(survivors.clone()))
+    fn after_forced_recovery(_: GroupId, survivors: &BTreeSet<Address>, now: Timestamp) -> Option<Command> {
+        Some(Command::NoteRecovery(survivors.clone(), now))
     }
 
     fn apply(&mut self, command: Command) -> bool {
@@ -242,7 +246,8 @@ impl StateMachine for MapState {
                 history.roster.voters_changing = false;
                 true
             }
-            (Command::NoteRecovery(survivors), Some(history)) => {
+            (Command::NoteRecovery(survivors, time), Some(history)) => {
+                history.forced_at = time;
                 history.roster.voters_changing = false;
                 let logs = history.roster.members().filter(|member| member.role == Role::Log);
                 history.left_out = &BTreeSet::from_iter(logs.map(|log| log.address.clone())) - &survivors;
@@ -267,6 +272,7 @@ impl History {
             checksum,
             ring: Ring::default(),
             left_out: BTreeSet::new(),
+            forced_at: Timestamp::default(),
         }
     }
 
@@ -330,7 +336,7 @@ mod tests {
         assert!(replayed.apply(MapState::read_older_command(4, &[3]).unwrap()));
 
         let mut snapshot = postcard::to_extend(&replayed, Vec::new()).unwrap();
-        assert_eq!(snapshot.pop(), Some(0));
+        assert_eq!([snapshot.pop(), snapshot.pop()], [Some(0); 2]);
         let loaded = MapState::read_older_snapshot(4, &snapshot).unwrap().0.unwrap();
         assert_eq!((loaded.roster, loaded.left_out), (replayed.0.unwrap().roster, BTreeSet::new()));
     }

@@ -97,6 +97,7 @@ impl Cluster {
                 voter.host(GroupId::Sequencer(index), Idle).await.unwrap();
             }
             voter.routes(&router);
+            client.note_served(voter.last_commit_time());
             Keeper::start(&env, &router, voter, client.clone()).await.unwrap();
             client.set_report(Report { ready: true, ..Report::default() });
         } else {

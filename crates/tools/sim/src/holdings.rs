@@ -57,7 +57,7 @@ async fn check(cluster: &Cluster, disk: DiskImage, node: Address, owed: Commits)
         let held: BTreeSet<&[u8]> = heads.map(|head| &head[16..]).collect();
         let mut after = Commit::ZERO;
         while after < owed[index] {
-            let request = GetRecords { index, after };
+            let request = GetRecords { index, after, era: u64::MAX };
             let reply = match cluster.operator.call(&node, &request, Instant::now() + CALL_TIME).await {
                 Ok(reply) => reply,
                 Err(CallError::Refused(Refusal::Expired { oldest, .. })) => {
@@ -86,7 +86,8 @@ async fn check(cluster: &Cluster, disk: DiskImage, node: Address, owed: Commits)
 
 /// A node that is back from a cut may learn of a trim from another voter, before its own copy of the log has it.
 async fn is_trimmed(cluster: &Cluster, index: Index, commit: Commit) -> bool {
-    let (request, deadline) = (GetRecords { index, after: Commit(commit.0 - 1) }, Instant::now() + CALL_TIME);
+    let (request, deadline) =
+        (GetRecords { index, after: Commit(commit.0 - 1), era: u64::MAX }, Instant::now() + CALL_TIME);
     let nodes = cluster.with_role(Role::Log);
     let replies = join_all(nodes.iter().map(|node| cluster.operator.call(node, &request, deadline))).await;
     replies.into_iter().any(|reply| match reply {

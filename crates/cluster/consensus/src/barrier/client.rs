@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{Knowledge, Mandate, Passed, SeenRosters, rule};
 use crate::{
-    BarrierError,
+    BarrierError, FollowedEra,
     contact::HAIL_INTERVAL,
     messages::{Answer, Ask, Hail, Remind},
     roster::is_majority,
@@ -48,6 +48,7 @@ pub struct Barrier {
     voters: Arc<Mutex<BTreeSet<Address>>>,
     furthest: Arc<Mutex<PerIndex<Furthest>>>,
     seen: Arc<Mutex<SeenRosters>>,
+    followed: Arc<Mutex<FollowedEra>>,
 }
 
 impl Barrier {
@@ -60,7 +61,17 @@ impl Barrier {
             seeds: Arc::new(Mutex::new(seeds)),
             furthest: Arc::default(),
             seen: Arc::default(),
+            followed: Arc::default(),
         }
+    }
+
+    /// Passes over the nodes of any later era.
+    pub fn follow(&self, era: FollowedEra) {
+        *self.followed.lock() = era;
+    }
+
+    pub fn followed_era(&self) -> u64 {
+        self.followed.lock().get()
     }
 
     /// Replaces the nodes that are asked when the known voters don't answer.
@@ -100,7 +111,11 @@ impl Barrier {
 
     /// A client that shares the rosters which this one has seen, but does not know how long the logs were.
     pub fn afresh(&self, seeds: Vec<Address>) -> Self {
-        Self { seen: self.seen.clone(), ..Self::start(self.rpc.clone(), seeds) }
+        Self {
+            seen: self.seen.clone(),
+            followed: self.followed.clone(),
+            ..Self::start(self.rpc.clone(), seeds)
+        }
     }
 
     /// Goes on as if this client had seen nothing, since the history that it followed is lost.
@@ -153,7 +168,8 @@ impl Barrier {
             if let Some(instant) = not_before {
                 sleep_until(instant).await;
             }
-            (self.rpc.call(&node, &Ask, deadline).await.ok(), node)
+            let answer = self.rpc.call(&node, &Ask, deadline).await.ok();
+            (answer.filter(|answer| answer.era <= self.followed_era()), node)
         };
         let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
         let mut to_ask = self.voters.lock().clone();

@@ -119,7 +119,10 @@ pub(crate) enum Wait {
         "more was lost than the copies cover; bring back a lost disk, or force a recovery and accept the loss"
     )]
     Lost,
-    #[error("an operator forced a recovery without this node; its log is being replaced")]
+    #[error(
+        "a recovery was forced without this node, which keeps its log until `tidemark admin adopt` admits it; if that \
+         recovery was a mistake, stop its log nodes and empty their folders"
+    )]
     Superseded(Lineage),
 }
 
@@ -198,6 +201,25 @@ fn without_the_absent(
     let own =
         Some(&answers[me]).filter(|own| own.is_vouched_for && own.whole && own.lineage == Some(lineage))?;
     Some(Bounds { lineage, ballot: own.ballot.clone(), floor: own.last.clone()?, committed: None })
+}
+
+/// The farewell that enough of its first keepers honour for its [arbiters](super::arbiter) to decide.
+pub(super) fn farewell_for_arbiters<'a>(
+    me: &Address,
+    answers: &'a BTreeMap<Address, Holding>,
+) -> Option<&'a Farewell> {
+    answers.values().find_map(|answer| {
+        let farewell = answer.farewell.as_ref()?;
+        let honours = |voter: &Address| {
+            answers.get(voter).is_some_and(|it| {
+                it.farewell.as_ref() == Some(farewell)
+                    && farewell.first_keepers.get(voter) == Some(&it.incarnation)
+            })
+        };
+        let is_latest = answers.values().all(|it| it.lineage <= Some(farewell.bounds.lineage));
+        (is_latest && answer.rosters.last()?.is_quorum(|voter| voter == me || honours(voter)))
+            .then_some(farewell)
+    })
 }
 
 #[cfg(test)]

@@ -110,6 +110,8 @@ impl Request {
     }
 
     async fn running_for_leader(&self) -> Result<Running, Refusal> {
+        // A forced log makes members only of the nodes that an operator has named, or that follow it.
+        self.lineage.into_iter().for_each(|leaders| self.replica.yield_to(leaders));
         self.running().await.inspect_err(|_| {
             if self.from.is_some() {
                 self.replica.leader_heard.send_replace(self.from.clone());

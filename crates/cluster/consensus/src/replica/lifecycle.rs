@@ -21,6 +21,7 @@ use crate::{
     raft::{self, Ballot, Encoded, Entry, HEARTBEAT, LEASE, LogId, Metrics, Name, Raft, Types, Vote},
     recovery::{
         self, Bounds,
+        arbiter::{self, Arbiters},
         farewell::{self, Keepers},
     },
     roster::Roster,
@@ -43,7 +44,7 @@ pub(super) enum Order {
     },
     /// Another process may have spoken for this address, so the replica may lack what was promised in its name.
     Recover,
-    Stop(Keepers),
+    Stop(Keepers, Arbiters),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -96,12 +97,12 @@ impl Replica {
                     self.set_aside(lineage, incarnation, reason).await
                 }
                 Order::Recover => Ok(()),
-                Order::Stop(keepers) => {
+                Order::Stop(keepers, arbiters) => {
                     // The disk must have the floor, or no voter that is left may be able to reach it.
                     if let Some(running) = running
                         && self.storage.log.flush().await.is_ok()
                     {
-                        farewell::bid(&self, running.floor, keepers).await;
+                        farewell::bid(&self, running.floor, keepers, arbiters).await;
                     }
                     return;
                 }
@@ -128,10 +129,13 @@ impl Replica {
 
     /// Hands over the lead, if this replica has it, stops for good, and bids the others farewell.
     pub async fn stop(&self) {
-        let (_, keepers) =
-            tokio::join!(timeout(2 * LEASE, self.hand_over(|_| true)), farewell::find_keepers(self));
+        let (_, keepers, arbiters) = tokio::join!(
+            timeout(2 * LEASE, self.hand_over(|_| true)),
+            farewell::find_keepers(self),
+            arbiter::find(self)
+        );
         // A stalled disk can hold Raft up for ever.
-        let _ = timeout(2 * LEASE, self.order(Order::Stop(keepers))).await;
+        let _ = timeout(2 * LEASE, self.order(Order::Stop(keepers, arbiters))).await;
     }
 
     fn close(&self) -> Option<Running> {
@@ -280,7 +284,7 @@ impl Replica {
             self.storage.log.save(None, |head| head.purged = own.last).await?;
         }
         self.state.lock().committed = None;
-        let command = self.storage.machine.after_forced_recovery(self.group, &survivors);
+        let command = self.storage.machine.after_forced_recovery(self.group, &survivors, self.host.env.now());
         self.begin_lineage(lineage, log_id, Roster::of([self.me.clone()].into()), command).await
     }
 

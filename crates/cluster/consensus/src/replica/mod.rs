@@ -28,7 +28,7 @@ use tokio::{
 
 use self::lifecycle::Order;
 use crate::{
-    GroupId, Mandate, Retention, Status,
+    FollowedEra, GroupId, Mandate, Retention, Status,
     barrier::{Knowledge, SeenRoster},
     claims::{Claim, Claims},
     contact::Contact,
@@ -59,10 +59,14 @@ pub(crate) struct Host {
     pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
     /// See [`crate::Voter::set_possible_voters`].
     pub possible_voters: Arc<Mutex<BTreeSet<Address>>>,
+    /// See [`crate::Voter::set_possible_arbiters`].
+    pub possible_arbiters: Arc<Mutex<Vec<Address>>>,
     /// A roster that a shard or a gateway has seen, and that is later than this node's disk.
     pub forgotten: Arc<Mutex<Option<SeenRoster>>>,
     /// See [`crate::Voter::force_only_with`].
     pub consent: Arc<OnceLock<Consent>>,
+    /// See [`crate::Voter::follow`].
+    pub followed: Arc<Mutex<FollowedEra>>,
     /// Whether the node serves other voters' calls yet.
     pub is_routed: watch::Sender<bool>,
 }
@@ -168,6 +172,10 @@ impl Replica {
 
     pub fn round_trip_to(&self, voter: &Address) -> Option<Duration> {
         self.host.round_trips.to(voter)
+    }
+
+    pub fn possible_arbiters(&self) -> Vec<Address> {
+        self.host.possible_arbiters.lock().clone()
     }
 
     pub fn has_taken_part(&self) -> bool {

@@ -111,8 +111,15 @@ impl Replica {
         Ok(())
     }
 
-    /// Gives up this replica's history if another node's has superseded it.
+    /// As [`Self::yield_to`], if this node follows that history.
     pub fn note_lineage(&self, other: Lineage) {
+        if other.era <= self.host.followed.lock().get() {
+            self.yield_to(other);
+        }
+    }
+
+    /// Gives up this replica's history if another node's has superseded it.
+    pub(super) fn yield_to(&self, other: Lineage) {
         let is_superseded = |own: Option<Lineage>| own.is_some_and(|own| other.supersedes(own));
         if is_superseded(self.lineage())
             && let own = self.holding()

@@ -36,7 +36,12 @@ pub(crate) trait Application: Send + Sync {
     fn stamp(&self) -> (CommitStamp, Allowances);
     fn terms(&self) -> ReadTerms;
     fn time_of(&self, command: &Encoded) -> Result<Timestamp, FormatError>;
-    fn after_forced_recovery(&self, group: GroupId, survivors: &BTreeSet<Address>) -> Option<Encoded>;
+    fn after_forced_recovery(
+        &self,
+        group: GroupId,
+        survivors: &BTreeSet<Address>,
+        now: Timestamp,
+    ) -> Option<Encoded>;
     /// Copies the state now, to be encoded later.
     fn freeze(&self) -> Frozen;
     fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError>;
@@ -62,8 +67,13 @@ impl<M: StateMachine> Application for RwLock<M> {
         Ok(M::time_of(&format::decode::<M, _>(&command.0, M::read_older_command)?))
     }
 
-    fn after_forced_recovery(&self, group: GroupId, survivors: &BTreeSet<Address>) -> Option<Encoded> {
-        M::after_forced_recovery(group, survivors).map(|command| format::encode::<M>(&command))
+    fn after_forced_recovery(
+        &self,
+        group: GroupId,
+        survivors: &BTreeSet<Address>,
+        now: Timestamp,
+    ) -> Option<Encoded> {
+        M::after_forced_recovery(group, survivors, now).map(|command| format::encode::<M>(&command))
     }
 
     fn freeze(&self) -> Frozen {
@@ -158,8 +168,13 @@ impl Machine {
         self.0.application.time_of(command).ok()
     }
 
-    pub fn after_forced_recovery(&self, group: GroupId, survivors: &BTreeSet<Address>) -> Option<Encoded> {
-        self.0.application.after_forced_recovery(group, survivors)
+    pub fn after_forced_recovery(
+        &self,
+        group: GroupId,
+        survivors: &BTreeSet<Address>,
+        now: Timestamp,
+    ) -> Option<Encoded> {
+        self.0.application.after_forced_recovery(group, survivors, now)
     }
 
     /// The number of entries applied.

@@ -24,6 +24,9 @@ use crate::store::REPLY_BYTES;
 /// Keeps a request to 64 KiB.
 pub(super) const MAX_CALL_BATCHES: usize = 4096;
 
+/// The wait for a batch doubles with each node that is asked, up to about two thirds of a second.
+const MOST_DOUBLINGS: usize = 3;
+
 /// Checks a slice and makes it into what the caller wants.
 type Reader<T> = fn(&Slice, BatchId, SlotRange) -> Result<T, BatchError>;
 
@@ -129,11 +132,15 @@ impl LogClient {
         let mut calls = FuturesUnordered::new();
         while wanted.iter().any(|batch| batch.found.is_none()) {
             let now = Instant::now();
+            let mut owing =
+                wanted.iter().filter(|batch| batch.found.is_none()).flat_map(|batch| &batch.asked);
+            let is_arriving = wanted.iter().any(|batch| batch.awaited.as_ref().is_some_and(|it| it.1 <= now))
+                && owing.any(|node| self.rpc.is_receiving(node, Link::Batches(index)));
             for batch in wanted.iter_mut() {
                 if let Some((node, _)) = batch.awaited.take_if(|(_, overdue)| *overdue <= now) {
                     // If the slow link is the node's, the next fetch avoids it. If it is ours, a second copy would only compete.
                     suspects.add(&node);
-                    if self.rpc.is_receiving(&node, Link::Batches(index)) {
+                    if is_arriving {
                         batch.awaited = Some((node, now + patience(0)));
                     }
                 }
@@ -204,8 +211,11 @@ fn assign<T>(wanted: &mut [Wanted<T>], nodes: &[Address], slots: SlotRange) -> B
         // Slots are evenly filled on the whole, but one large document can make up most of its batch.
         let sizes = || places.iter().map(|&place| wanted[place].batch.bytes as usize);
         let even_share = sizes().sum::<usize>() * usize::from(slots.end - slots.start) / usize::from(SLOTS);
-        let overdue = Instant::now() + patience(sizes().fold(even_share.min(REPLY_BYTES), usize::max));
+        let (now, patience) =
+            (Instant::now(), patience(sizes().fold(even_share.min(REPLY_BYTES), usize::max)));
         for &place in places.iter() {
+            // If several nodes are late, this one's own link is the likelier cause.
+            let overdue = now + patience * (1 << wanted[place].asked.len().min(MOST_DOUBLINGS));
             wanted[place].asked.push(node.clone());
             wanted[place].awaited = Some((node.clone(), overdue));
         }

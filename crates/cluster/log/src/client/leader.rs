@@ -189,7 +189,8 @@ impl LogClient {
             }
             None => self.renew_mandate(index, deadline.min(Instant::now() + MANDATE_FRESH_FOR)).await?,
         }
-        Ok(self.barrier.mandate(index).expect("a barrier has settled").0)
+        let forgotten = || Refusal::NotReady("this node has just been adopted by a forced log".into());
+        Ok(self.barrier.mandate(index).ok_or_else(forgotten)?.0)
     }
 
     async fn renew_mandate(&self, index: Index, deadline: Instant) -> Result<(), Refusal> {

@@ -42,7 +42,10 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<Records, Refusal> {
         loop {
-            match self.poll_voters(&GetRecords { index, after }, deadline.min(Instant::now() + ROUND)).await {
+            match self
+                .poll_voters(&self.records_after(index, after), deadline.min(Instant::now() + ROUND))
+                .await
+            {
                 done @ (Ok(_) | Err(Refusal::Expired { .. })) => return done,
                 Err(refusal) if Instant::now() + RETRY_PAUSE >= deadline => return Err(refusal),
                 Err(_) => sleep_until(Instant::now() + RETRY_PAUSE).await,
@@ -58,7 +61,11 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<Vec<Arc<Record>>, Refusal> {
         let passed = self.pass_barrier(deadline).await?;
-        Ok(self.poll(&passed.sources[index], &GetRecords { index, after }, deadline).await?.records)
+        Ok(self.poll(&passed.sources[index], &self.records_after(index, after), deadline).await?.records)
+    }
+
+    fn records_after(&self, index: Index, after: Commit) -> GetRecords {
+        GetRecords { index, after, era: self.barrier.followed_era() }
     }
 
     pub async fn pass_barrier(&self, deadline: Instant) -> Result<Arc<Passed>, Refusal> {

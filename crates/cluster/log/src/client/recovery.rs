@@ -195,10 +195,16 @@ impl LogClient {
             }
         }
         let map = self.map();
-        for other in placement::log_nodes(&map).filter(|node| !survivors.contains(&node.address)) {
-            let _ = self.strike_off(index, &other.address, &mut missing).await;
-        }
-        missing
+        let lacked_by = async |node: Address| {
+            let mut lacked = missing.clone();
+            let _ = self.strike_off(index, &node, &mut lacked).await;
+            lacked
+        };
+        let others =
+            &BTreeSet::from_iter(placement::log_nodes(&map).map(|node| node.address.clone())) - survivors;
+        // All at once, since most of them are silent.
+        let lacked = join_all(others.into_iter().map(lacked_by)).await;
+        lacked.iter().fold(missing, |missing, lacked| &missing & lacked)
     }
 
     /// Takes the batches that the node has off `missing`.

@@ -20,6 +20,8 @@ use cancels::Cancels;
 /// Also bounds how long a voter that has been cut off from the others can leave this node's map stale.
 const POLL_WAIT_MS: u32 = 3000;
 const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS as u64 + 2000);
+/// How long a voter may take to send a map that the leader has. One that has been retired gets no more.
+const LAG_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Returns only if the node cannot join.
@@ -31,7 +33,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut choice = shared.env.random() as u16 as usize;
     // Until a heartbeat has been answered there may be no cluster, and nothing to ask for.
     let _ = shared.leader_version.subscribe().wait_for(Option::is_some).await;
-    let mut has_been_ready = false;
+    let (mut has_been_ready, mut was_answered) = (false, false);
     let mut cancels = Cancels::default();
     loop {
         if let Some(map) = base.as_ref().filter(|_| shared.me.role == Role::Shard) {
@@ -47,11 +49,17 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
         let source = &voters[choice % voters.len()];
         let known = base.as_ref().map_or(0, |map| map.version);
         let request = WatchMap { known, wait_ms: POLL_WAIT_MS };
-        let reply = shared.rpc.call(source, &request, Instant::now() + POLL_TIMEOUT).await;
+        let reply = tokio::select! {
+            biased;
+            reply = shared.rpc.call(source, &request, Instant::now() + POLL_TIMEOUT) => reply.ok(),
+            // Never twice in a row, since it may be this node's link that is slow.
+            () = until_outdated(shared, known), if was_answered => None,
+        };
+        was_answered = reply.is_some();
         let leader_version = *shared.leader_version.borrow();
-        let era = *shared.era.lock();
+        let era = shared.era.get();
         // A seed may lead a forced log of its own.
-        let reply = reply.ok().filter(|update| update.as_ref().is_none_or(|update| update.era == era));
+        let reply = reply.filter(|update| update.as_ref().is_none_or(|update| update.era == era));
         match reply {
             // Starting afresh must not take the map back to a lagging voter's.
             Some(Some(update))
@@ -75,11 +83,21 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             // A whole poll after we got this version, the leader has an older one: a forced recovery undid it.
             Some(None) if leader_version.is_some_and(|version| version < known) => base = None,
             _ => {
-                choice += 1;
+                // The next in turn may have been retired too.
+                let leader =
+                    shared.leader.lock().clone().filter(|_| leader_version > Some(known) && known > 0);
+                let leaders_place =
+                    voters.iter().position(|voter| Some(voter) == leader.as_ref() && voter != source);
+                choice = leaders_place.unwrap_or(choice + 1);
                 sleep(RETRY_PAUSE).await;
             }
         }
     }
+}
+
+async fn until_outdated(shared: &Shared, known: u64) {
+    let _ = shared.leader_version.subscribe().wait_for(|version| *version > Some(known)).await;
+    sleep(LAG_PATIENCE).await;
 }
 
 /// The map after `update`, or `None` if the update was made for another map than `base`.

@@ -27,7 +27,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut finder = LeaderFinder::new(shared.rpc.clone(), shared.log_nodes());
     let (mut answered, mut quiet_since) = (Instant::now(), Instant::now());
-    let (mut map_version, mut was_draining) = (0, false);
+    let (mut map_version, mut was_draining) = (0, shared.was_draining);
     loop {
         let (report, vitals) = (shared.report.lock().clone(), *shared.vitals.lock());
         if let Some(Ok(map)) = &*shared.joined.borrow() {
@@ -41,9 +41,10 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             map_version,
             was_draining,
             allegiance: Allegiance {
-                era: *shared.era.lock(),
+                era: shared.era.get(),
                 voters: shared.saved_voters(),
                 doubted: shared.witness.doubted.lock().clone(),
+                last_served: *shared.last_served.lock(),
                 commits: shared.witness.commits(),
             },
             report,
@@ -62,7 +63,8 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                 if finder.leader().is_some_and(|leader| heartbeat.allegiance.doubted.contains(&leader)) {
                     shared.witness.forget();
                 }
-                *shared.era.lock() = reply.era;
+                shared.era.set(reply.era);
+                *shared.last_served.lock() = Some(shared.env.now());
                 *shared.leader.lock() = finder.leader();
                 shared.leader_version.send_replace(Some(reply.version));
                 shared.trim_point.send_replace(reply.trim_point);

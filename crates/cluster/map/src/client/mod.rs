@@ -3,6 +3,7 @@
 mod follow;
 mod heartbeat;
 mod membership;
+mod notes;
 mod witness;
 
 use std::{
@@ -11,7 +12,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_consensus::Barrier;
+use tidemark_consensus::{Barrier, FollowedEra};
+use tidemark_core::Timestamp;
 use tidemark_env::{Env, state_file::StateFileError};
 use tidemark_rpc::{LinkError, Router, Rpc};
 use tidemark_wire::{
@@ -79,9 +81,13 @@ struct Shared {
     /// The version of the leader's map at the last heartbeat, if that was answered.
     leader_version: watch::Sender<Option<u64>>,
     /// The era of the last leader that answered, and before that the latest which the node had seen.
-    era: Mutex<u64>,
+    era: FollowedEra,
     /// That leader. It may be a voter that this node has not heard of yet.
     leader: Mutex<Option<Address>>,
+    /// See [`tidemark_wire::map::Allegiance::last_served`].
+    last_served: Mutex<Option<Timestamp>>,
+    /// The node was draining when it last ran.
+    was_draining: bool,
 }
 
 impl MapClient {
@@ -100,13 +106,22 @@ impl MapClient {
         }
         let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
         let seen_rosters = witness::load(&env).await;
+        let era = FollowedEra::new(seen_rosters.era());
+        let was_draining = me.role == Role::Log && notes::load(&env, notes::DRAINING).await;
+        let last_served = match me.role {
+            Role::Log => None,
+            Role::Shard => Some(notes::load(&env, notes::SERVED).await),
+            Role::Gateway => Some(Timestamp::default()),
+        };
         let shared = Arc::new(Shared {
             start: env.random(),
             acquaintances: Mutex::default(),
             membership: Mutex::new(membership),
             remnants,
-            era: Mutex::new(seen_rosters.era()),
-            witness: Witness::new(&rpc, &seen_rosters),
+            witness: Witness::new(&rpc, &seen_rosters, era.clone()),
+            era,
+            was_draining,
+            last_served: Mutex::new(last_served),
             joined: watch::Sender::new(None),
             report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
@@ -120,6 +135,11 @@ impl MapClient {
             seeds,
         });
         let client = Self(shared.clone());
+        match shared.me.role {
+            Role::Log => drop(env.spawn(notes::keep_draining(client.clone()))),
+            Role::Shard => drop(env.spawn(notes::keep_served(client.clone()))),
+            Role::Gateway => {}
+        }
         if shared.me.role != Role::Log {
             let shared = shared.clone();
             env.spawn(async move { witness::run(&shared).await });
@@ -139,6 +159,7 @@ impl MapClient {
     pub fn routes(&self, router: &Router) {
         let start = self.0.start;
         router.route(move |_: WhichStart, _| std::future::ready(Ok(start)));
+        tidemark_consensus::arbitrate(router, start);
     }
 
     /// Waits until the cluster exists and its map lists this node. A shard's partition can change later.
@@ -201,7 +222,17 @@ impl MapClient {
 
     /// Has one of this node's barriers recall the rosters that the node has seen, and forget them when it does.
     pub fn add_barrier(&self, barrier: Barrier) {
+        barrier.follow(self.followed_era());
         self.0.witness.add_barrier(barrier);
+    }
+
+    /// A log node calls this with the time of the last commit in its files, once it has opened them.
+    pub fn note_served(&self, time: Timestamp) {
+        self.0.last_served.lock().get_or_insert(time);
+    }
+
+    pub fn followed_era(&self) -> FollowedEra {
+        self.0.era.clone()
     }
 
     pub fn identity(&self) -> &Identity {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_consensus::{Barrier, SeenRosters};
+use tidemark_consensus::{Barrier, FollowedEra, SeenRosters};
 use tidemark_core::Commits;
 use tidemark_env::{Env, Lane, state_file};
 use tidemark_rpc::Rpc;
@@ -24,6 +24,8 @@ const VERSION: u32 = 1;
 /// A sole voter that starts listens for more than twice as long.
 const PAUSE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(250);
+/// While barriers fail, only one round in so many has one. The answers that come too late would fill a thin link.
+const ROUNDS_PER_RETRY: u32 = 4;
 /// Longer than an election, so that a change of voters raises no doubt.
 const DOUBT_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -36,9 +38,10 @@ pub(super) struct Witness {
 }
 
 impl Witness {
-    pub fn new(rpc: &Rpc, saved: &SeenRosters) -> Self {
+    pub fn new(rpc: &Rpc, saved: &SeenRosters, era: FollowedEra) -> Self {
         let barrier = Barrier::start(rpc.clone(), Vec::new());
         barrier.recall(saved);
+        barrier.follow(era);
         Self { barrier, others: Mutex::default(), doubted: Mutex::default() }
     }
 
@@ -96,14 +99,14 @@ async fn weigh_doubts(shared: &Shared, has_failed: &Notify) {
 async fn remember_voters(shared: &Shared, has_failed: &Notify) {
     let barrier = &shared.witness.barrier;
     let mut saved = barrier.seen_rosters();
-    let mut is_settled = false;
+    let (mut is_settled, mut failures) = (false, 0);
     loop {
         let voters = shared.log_nodes();
         is_settled &= shared.leader_version.borrow().is_some()
             && saved.are_all(&BTreeSet::from_iter(voters.iter().cloned()));
         let check = async {
             // Until it has joined, the node also tries seeds, which may lead logs of their own.
-            if !shared.has_joined() {
+            if !shared.has_joined() || failures != 0 {
                 return false;
             }
             barrier.set_seeds(voters);
@@ -114,6 +117,7 @@ async fn remember_voters(shared: &Shared, has_failed: &Notify) {
             continue;
         }
         (is_settled, ..) = tokio::join!(check, barrier.remind(Instant::now() + PATIENCE), sleep(PAUSE));
+        failures = if is_settled || !shared.has_joined() { 0 } else { (failures + 1) % ROUNDS_PER_RETRY };
         let seen = barrier.seen_rosters();
         if !is_settled && shared.has_joined() && seen.era() > 0 {
             has_failed.notify_one();

@@ -28,6 +28,8 @@ pub(super) enum Standing {
 struct Callback {
     reached: Option<u64>,
     rival: Option<u64>,
+    /// The process that the last call was meant for, if nobody answered it.
+    unanswered: Option<u64>,
     is_under_way: bool,
 }
 
@@ -50,6 +52,19 @@ impl Callbacks {
         if callback.reached == Some(start) {
             return Standing::Reached;
         }
+        self.call(callback, address, start);
+        if callback.rival == Some(start) { Standing::Rival } else { Standing::Unknown }
+    }
+
+    /// Whether the last call to this process went unanswered. It also makes the next.
+    pub fn is_deaf(&self, address: &Address, start: u64) -> bool {
+        let mut by_address = self.by_address.lock();
+        let callback = by_address.entry(address.clone()).or_default();
+        self.call(callback, address, start);
+        callback.unanswered == Some(start)
+    }
+
+    fn call(&self, callback: &mut Callback, address: &Address, start: u64) {
         if !std::mem::replace(&mut callback.is_under_way, true) {
             let (client, detours) = (self.client.clone(), self.detours.clone());
             let (by_address, address) = (self.by_address.clone(), address.clone());
@@ -60,12 +75,12 @@ impl Callbacks {
                 let mut by_address = by_address.lock();
                 let callback = by_address.entry(address).or_default();
                 callback.is_under_way = false;
+                callback.unanswered = answer.is_err().then_some(start);
                 if let Ok(reached) = answer {
                     callback.reached = Some(reached);
                     callback.rival = if reached == start { callback.rival } else { Some(start) };
                 }
             });
         }
-        if callback.rival == Some(start) { Standing::Rival } else { Standing::Unknown }
     }
 }

@@ -5,6 +5,7 @@ mod callbacks;
 mod leader;
 mod seekers;
 pub(crate) mod strangers;
+mod veterans;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, GroupId, OpenError, Voter, find_earlier_log};
-use tidemark_core::Commits;
+use tidemark_core::{Commits, Timestamp};
 use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
@@ -36,6 +37,7 @@ use callbacks::{Callbacks, Standing};
 use leader::Term;
 use seekers::Seekers;
 use strangers::{SEARCH_TIME, Strangers};
+use veterans::Veterans;
 
 pub struct Keeper {
     voter: Voter,
@@ -44,6 +46,7 @@ pub struct Keeper {
     callbacks: Callbacks,
     seekers: Seekers,
     strangers: Strangers,
+    veterans: Mutex<Veterans>,
     /// See [`Callers::commits`].
     commits: Mutex<Commits>,
     /// Present while this node leads.
@@ -53,6 +56,7 @@ pub struct Keeper {
 impl Keeper {
     /// Hosts the map's group on `voter`, and serves the map's calls.
     pub async fn start(env: &Env, router: &Router, voter: Voter, client: MapClient) -> Result<(), OpenError> {
+        voter.follow(client.followed_era());
         acquaintances::start(env, voter.clone(), client.clone()).await;
         let seekers = Seekers::new();
         seekers.guard(&voter, client.clone());
@@ -66,6 +70,7 @@ impl Keeper {
             callbacks,
             seekers,
             strangers,
+            veterans: Mutex::default(),
             commits: Mutex::default(),
             term: Mutex::default(),
         });
@@ -155,13 +160,16 @@ impl Keeper {
         self.check_leading()?;
         let era = self.group.era();
         let (me, voters) = (&self.client.identity().address, self.group.status().borrow().voters.clone());
+        if voters.len() == 1 && self.read(|it| self.veterans.lock().must_wait(&heartbeat, me, &it.roster))? {
+            return Err(self.strangers.turn_away(&heartbeat.identity.address, veterans::REASON.into()));
+        }
         self.strangers.check(&heartbeat, me, era, &voters, || self.unaccounted())?;
         let (version, started_by) = self.read(|history| {
             (history.version, plan::started_by(&heartbeat, &history.roster, history.version))
         })?;
+        let address = heartbeat.identity.address.clone();
         if heartbeat.identity.role != Role::Gateway {
-            let address = &heartbeat.identity.address;
-            match self.callbacks.standing(address, heartbeat.start) {
+            match self.callbacks.standing(&address, heartbeat.start) {
                 Standing::Reached => {}
                 Standing::Unknown => heartbeat.report.checkpointed = None,
                 Standing::Rival => {
@@ -172,16 +180,19 @@ impl Keeper {
                 }
             }
         }
+        let is_spare = heartbeat.identity.role == Role::Log && !voters.contains(&address);
+        let is_deaf = is_spare && self.callbacks.is_deaf(&address, heartbeat.start);
         let mut term = self.term.lock();
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
         term.seen.hear(heartbeat, started_by);
+        term.seen.note_deafness(address, is_deaf);
         Ok(HeartbeatReply { version, era, trim_point: term.trim_point })
     }
 
-    /// The log nodes that a forced recovery left out, and that are not following this log.
-    fn unaccounted(&self) -> Vec<Address> {
-        let left_out = self.read(|history| history.left_out.clone()).unwrap_or_default();
-        left_out.difference(&self.callers().following).cloned().collect()
+    /// The log nodes that a forced recovery left out, and that are not following this log. Also the recovery's time.
+    fn unaccounted(&self) -> (Vec<Address>, Timestamp) {
+        let (left_out, forced_at) = self.read(|it| (it.left_out.clone(), it.forced_at)).unwrap_or_default();
+        (left_out.difference(&self.callers().following).cloned().collect(), forced_at)
     }
 
     fn note_commits(&self, seen: Commits) {
@@ -190,8 +201,8 @@ impl Keeper {
     }
 
     fn callers(&self) -> Callers {
-        let term = self.term.lock();
-        let heard = term.iter().flat_map(|term| term.seen.recent());
+        let (era, term) = (self.group.era(), self.term.lock());
+        let heard = term.iter().flat_map(|term| term.seen.recent()).filter(|it| it.allegiance.era >= era);
         Callers {
             following: heard.map(|heartbeat| heartbeat.identity.address.clone()).collect(),
             awaiting_adoption: self.strangers.awaiting_adoption(),
@@ -201,6 +212,7 @@ impl Keeper {
 
     fn adopt(&self) -> Result<BTreeSet<Address>, Refusal> {
         self.check_leading()?;
+        self.veterans.lock().have_spoken = true;
         Ok(self.strangers.adopt())
     }
 

@@ -8,8 +8,9 @@
 //! is one that has seen later voters than this log has. Its heartbeats are refused until it is *adopted*, which the command
 //! that forces the recovery does for those that are calling.
 //!
-//! A gateway confirms writes, so one that starts is a stranger to a recovery that it missed whatever its voters were, for as
-//! long as the replaced log may still run on a log node that the recovery left out.
+//! A recovery can be forced by mistake on a true voter too. So while the replaced log may still run on a log node that was
+//! left out, every gateway that has not followed yet is a stranger, since it would confirm writes. So is any other node that
+//! has known the replaced log to work after the recovery.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,6 +18,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tidemark_core::Timestamp;
 use tidemark_wire::{
     Address, Refusal,
     map::{Heartbeat, Role},
@@ -54,14 +56,14 @@ impl Strangers {
     }
 
     /// Refuses the sender if it is a stranger to the log of this era and these voters, which `me` leads, and has not been adopted.
-    /// The log that this one replaced may still run on the `unaccounted` nodes.
+    /// The log that this one replaced may still run on the `unaccounted` nodes, which come with the recovery's time.
     pub fn check(
         &self,
         heartbeat: &Heartbeat,
         me: &Address,
         era: u64,
         voters: &BTreeSet<Address>,
-        unaccounted: impl FnOnce() -> Vec<Address>,
+        unaccounted: impl FnOnce() -> (Vec<Address>, Timestamp),
     ) -> Result<(), Refusal> {
         let Heartbeat { identity, allegiance, .. } = heartbeat;
         let is_own = |node: &Address| voters.contains(node) || self.former_addresses.contains(node);
@@ -69,9 +71,17 @@ impl Strangers {
             || allegiance.voters.is_empty()
             || allegiance.voters.iter().any(is_own)
             || voters.contains(&identity.address);
-        let is_new_gateway =
-            identity.role == Role::Gateway && heartbeat.map_version == 0 && allegiance.era < era;
-        let rivals = if is_new_gateway { unaccounted() } else { Vec::new() };
+        let (mut rivals, forced_at) = if allegiance.era < era { unaccounted() } else { Default::default() };
+        let knows_better = allegiance.last_served.is_none_or(|served| served > forced_at);
+        let must_wait_for_rivals = match identity.role {
+            Role::Gateway => true,
+            Role::Shard => knows_better,
+            // A log node saves no era, so only the list tells that it has yet to follow.
+            Role::Log => knows_better && rivals.contains(&identity.address),
+        };
+        if !must_wait_for_rivals {
+            rivals.clear();
+        }
         let may_follow = (is_familiar && rivals.is_empty() && !allegiance.doubted.contains(me))
             || self
                 .adopted
@@ -79,21 +89,27 @@ impl Strangers {
                 .get(&identity.address)
                 .is_some_and(|when| when.elapsed() < 2 * CALLS_WITHIN);
         if may_follow {
+            self.refused.lock().remove(&identity.address);
             return Ok(());
         }
         let reason = match rivals.is_empty() {
             true => REASON.into(),
             false => format!(
                 "this log was forced without the log nodes {}, where the earlier log may still run. If they are lost for \
-                 good, run `tidemark admin forget` for each, or `tidemark admin adopt` for this gateway alone. If not, stop \
+                 good, run `tidemark admin forget` for each, or `tidemark admin adopt` for the nodes that wait now. If not, stop \
                  this log's nodes and empty their folders",
                 rivals.join(", ")
             ),
         };
-        if self.refused.lock().insert(identity.address.clone(), Instant::now()).is_none() {
-            tracing::warn!(node = %identity.address, "turning a node away: {reason}");
+        Err(self.turn_away(&identity.address, reason))
+    }
+
+    /// Lists the node among those that await adoption.
+    pub fn turn_away(&self, node: &Address, reason: String) -> Refusal {
+        if self.refused.lock().insert(node.clone(), Instant::now()).is_none() {
+            tracing::warn!(%node, "turning a node away: {reason}");
         }
-        Err(Refusal::NotReady(reason))
+        Refusal::NotReady(reason)
     }
 
     /// A caller that has this node for no voter has lost its own. If a recovery is forced here, it is a stranger at once, or

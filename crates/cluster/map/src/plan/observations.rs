@@ -19,6 +19,8 @@ pub(crate) struct Observations {
     /// How long the leader has been listening. It leaves out any time for which the leader itself was paused.
     now: Duration,
     heard: BTreeMap<Address, Heard>,
+    /// Since when each spare log node has answered no call, though it sends heartbeats.
+    deaf_since: BTreeMap<Address, Duration>,
     /// When a shard that is not a spare was last heard for the first time.
     last_arrival: Duration,
     /// The saved states are from before a restart of the whole cluster, so they earn a silent node no credit.
@@ -59,11 +61,25 @@ impl Observations {
         }
     }
 
+    pub fn note_deafness(&mut self, address: Address, is_deaf: bool) {
+        if is_deaf {
+            self.deaf_since.entry(address).or_insert(self.now);
+        } else {
+            self.deaf_since.remove(&address);
+        }
+    }
+
+    /// For how long a spare log node has answered no call.
+    pub(super) fn deafness(&self, address: &Address) -> Option<Duration> {
+        self.deaf_since.get(address).map(|since| self.now - *since)
+    }
+
     /// Drops what was heard from nodes that have left the roster.
     pub fn prune(&mut self, roster: &Roster) {
         self.heard.retain(|address, heard| {
             self.now - heard.when < DOWN_AFTER || roster.nodes.contains_key(address)
         });
+        self.deaf_since.retain(|address, _| self.heard.contains_key(address));
     }
 
     /// The last heartbeat of each node that is up.

@@ -10,7 +10,7 @@ use tidemark_wire::{
     map::{Member, NodeState, Role},
 };
 
-use super::Observations;
+use super::{Observations, REPLACE_FAILING_AFTER};
 use crate::roster::Roster;
 
 /// Replaces one voter that is unfit or in a crowded zone, or makes up for those that a forced recovery dropped. `actual` are the map group's voters.
@@ -29,7 +29,8 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     let votes = |member: &Member| chosen.contains(&member.address);
     let is_changing = roster.voters_changing;
     let is_lost = |member: &Member| {
-        let holds_up_change = is_changing && seen.has_lost_its_disk(&member.address);
+        let is_deaf = seen.deafness(&member.address) >= Some(REPLACE_FAILING_AFTER);
+        let holds_up_change = is_changing && (is_deaf || seen.has_lost_its_disk(&member.address));
         member.role != Role::Log || seen.is_dead(&member.address) || holds_up_change
     };
     let is_unfit = |member: &Member| member.draining || is_lost(member);
@@ -37,7 +38,9 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     let may_leave =
         |member: &Member| !roster.voters_changing || !actual.contains(&member.address) || is_lost(member);
     let unfit = roster.members().filter(|member| votes(member) && is_unfit(member) && may_leave(member));
-    let works = |member: &Member| seen.report(&member.address).is_some_and(|report| !report.disk.is_failing);
+    let works = |Member { address, .. }: &Member| {
+        seen.report(address).is_some_and(|report| !report.disk.is_failing) && seen.deafness(address).is_none()
+    };
     let is_spare = |member: &&Member| !votes(member) && !is_unfit(member) && works(member);
     let mut spares: Vec<&Member> = roster.members().filter(is_spare).collect();
     let mut leaving = unfit.max_by_key(|member| seen.silence(&member.address));

@@ -98,6 +98,13 @@ async fn put_everywhere(client: &Client, numbers: &[u64], revision: u64) {
     sleep(seconds(1)).await;
 }
 
+/// Lets a gateway that has missed the recovery follow by itself.
+async fn forget(cluster: &Cluster, lost_logs: &[Address]) {
+    for log in lost_logs {
+        cluster.administer(log, tidemark_map::NodeAction::Forget).await.unwrap();
+    }
+}
+
 /// A receipt for every filing, and their ids in its order.
 async fn cite_all(client: &Client) -> (String, Vec<String>) {
     let request = SearchRequest { receipt: true, limit: Some(200), ..filings::query(0) };
@@ -138,6 +145,7 @@ async fn after_a_forced_recovery_a_receipt_withholds_what_may_have_been_sealed_a
     logs[1..].iter().for_each(|log| cluster.retire(log));
     swap_disks(&cluster, &kept, &old_disks);
     force_recovery(&cluster, &logs[..1]).await;
+    forget(&cluster, &logs[1..]).await;
     // The source has only the redaction of one filing, and nothing of the other.
     put_everywhere(&client, &[1], 3).await;
     cluster.bed.speed(&sleeper.address).resume();
@@ -170,6 +178,7 @@ async fn a_search_that_sleeps_through_a_forced_recovery_gives_no_receipt_for_a_l
             logs[1..].iter().for_each(|log| cluster.retire(log));
             swap_disks(&cluster, &kept, &old_disks);
             force_recovery(&cluster, &logs[..1]).await;
+            forget(&cluster, &logs[1..]).await;
             put_everywhere(&client, &[100], 3).await;
             cluster.bed.speed(&sleeper.address).resume();
         });

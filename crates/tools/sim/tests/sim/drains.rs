@@ -100,6 +100,21 @@ async fn a_drain_outlasts_a_restart_and_a_long_cut() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drain_outlasts_a_long_stop_until_it_is_called_off() {
+    let (cluster, _, old, _) = with_the_vote_moved().await;
+    for is_draining in [true, false] {
+        cluster.cut_power(&old);
+        sleep(seconds(60)).await;
+        cluster.administer(&old, NodeAction::Forget).await.unwrap();
+        cluster.boot(&old);
+        sleep(seconds(5)).await;
+        assert_eq!(cluster.map().await.unwrap().member(&old).unwrap().draining, is_draining);
+        cluster.administer(&old, NodeAction::Undrain).await.unwrap();
+        sleep(seconds(5)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_seed_no_longer_votes_still_joins() {
     let (cluster, ..) = with_the_vote_moved().await;
     cluster.add(Role::Gateway, false);

@@ -1,5 +1,8 @@
 //! No mistake or old disk makes a second log, and one that exists all the same acknowledges nothing.
 
+mod arbiters;
+mod mistakes;
+
 use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{SearchRequest, Session};
@@ -471,4 +474,34 @@ async fn a_gateway_that_missed_the_return_to_one_voter_does_not_stop_that_voter(
     restart_and_lead(&cluster, sole).await;
     cluster.boot(&client.address);
     within(seconds(20), async || delete(&client, 0).await).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_gateway_does_not_follow_an_old_disk_while_all_that_know_better_are_silent() {
+    let (cluster, client, image) = grown_from_one(0).await;
+    delete(&client, 1).await.unwrap();
+    cluster.all().iter().for_each(|node| cluster.cut_power(node));
+    return_with(&cluster, &cluster.with_role(Role::Log)[0], &image);
+    return_with(&cluster, &cluster.with_role(Role::Shard)[0], &DiskImage::default());
+    return_with(&cluster, &client.address, &DiskImage::default());
+    sleep(seconds(20)).await;
+    assert!(delete(&client, 2).await.is_err(), "the old disk has acknowledged a seal");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_gateway_follows_a_restarted_sole_voter_on_the_word_of_a_shard_or_an_operator() {
+    for has_shard in [true, false] {
+        let (cluster, client) = loaded(shape(1, 0)).await;
+        let logs = cluster.with_role(Role::Log);
+        cluster.all().iter().for_each(|node| cluster.cut_power(node));
+        cluster.boot(&logs[0]);
+        return_with(&cluster, &client.address, &DiskImage::default());
+        sleep(seconds(5)).await;
+        if has_shard {
+            cluster.boot(&cluster.with_role(Role::Shard)[0]);
+        } else {
+            tidemark_map::adopt(&cluster.operator, &logs, Instant::now() + seconds(20)).await.unwrap();
+        }
+        within(seconds(5), async || delete(&client, 0).await).await.unwrap();
+    }
 }

@@ -287,3 +287,28 @@ async fn a_running_gateway_follows_a_third_recovery_that_no_shard_attends() {
     assert!(story.gateway_works_after_a_while().await);
     assert!(has_followed, "the gateway needed a restart");
 }
+
+/// An open bug: see journal/bugs/gateway-ahead-of-a-recovery.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the gateway needed a restart")]
+async fn a_running_gateway_follows_a_third_recovery_that_was_forced_before_it_called() {
+    let story = Story::begin(1).await;
+    for survivor in [0, 1] {
+        story.leave_only(survivor);
+        sleep(seconds(12)).await;
+        story.force(survivor).await;
+        assert!(story.gateway_works_after_a_while().await);
+    }
+    story.cluster.kill(&story.shards[0]);
+    story.cluster.bed.network.cut(&story.client.address, &story.logs[2]);
+    story.leave_only(2);
+    story.run_command(2).await;
+    story.cluster.bed.network.heal();
+    for _ in 0..2 {
+        sleep(seconds(12)).await;
+        tidemark_map::adopt(&story.cluster.operator, &story.logs[2..], Instant::now() + seconds(20))
+            .await
+            .unwrap();
+    }
+    assert!(story.gateway_works_after_a_while().await, "the gateway needed a restart");
+}

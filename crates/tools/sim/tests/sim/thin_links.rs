@@ -68,9 +68,7 @@ async fn a_restarted_shard_gets_the_deletes_that_it_missed() {
     assert_readable_in(&client, session, Instant::now(), seconds(6)).await;
 }
 
-/// An open bug: see journal/simulated-stories.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "catching up took over twice the link's time")]
 async fn a_restarted_shard_gets_many_batches_from_five_log_nodes() {
     let (cluster, client) =
         loaded(Shape { voters: 5, partitions: 1, replicas: 2, gateways: 1, ..Shape::default() }).await;
@@ -135,4 +133,18 @@ async fn a_restarted_voter_gets_the_deletes_that_it_missed() {
     cluster.bed.network.set_bandwidth(&voter, Some(MBIT));
     cluster.boot(&voter);
     cluster.until_healthy(seconds(25)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_ends_though_a_page_takes_most_of_a_minute() {
+    let (cluster, client, _) = one_partition(1).await;
+    client.write(Index::Keyword, large_batch().into()).await.unwrap();
+    cluster.bed.network.set_bandwidth("backup:1", Some(MBIT / 2));
+    let (env, folder, began) = (cluster.bed.env("backup:1"), tempfile::tempdir().unwrap(), Instant::now());
+    let (rpc, seeds) = (tidemark_rpc::Rpc::new(env.clone()), cluster.with_role(Role::Log));
+    let source = tidemark_backup::Cluster::connect(env, rpc, seeds, seconds(60)).await.unwrap();
+    let archive = tidemark_backup::Archive::open(folder.path().to_str().unwrap(), seconds(600)).unwrap();
+    let backup = tidemark_backup::create(&source, archive, &indicatif::ProgressBar::hidden()).await.unwrap();
+    assert_eq!(backup.manifest.documents().keyword, FILINGS.end + 4);
+    assert!(began.elapsed() < seconds(2 * 16 * BATCH_BYTES / MBIT), "{:?}", began.elapsed());
 }

@@ -163,6 +163,15 @@ async fn a_spare_whose_disk_takes_no_writes_gives_way_to_a_sound_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_spare_that_nobody_can_call_gives_way_to_a_sound_one() {
+    let (cluster, client, logs) = start(2).await;
+    cluster.bed.network.deafen(&logs[3]);
+    cluster.retire(&logs[2]);
+    sleep(seconds(10)).await;
+    assert!(until_ready_voters(&client, 3, seconds(60)).await.contains(&logs[4]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_growth_whose_newcomer_dies_is_given_up_if_nobody_can_stand_in() {
     let (cluster, client, logs) = start(2).await;
     cluster.retire(&logs[4]);

@@ -87,7 +87,7 @@ async fn the_log_is_not_trimmed_on_the_word_of_two_replicas_in_one_zone() {
     elsewhere.iter().for_each(|shard| cluster.kill(shard));
     let commit = until_serving(&client).await.0.keyword;
     let is_kept = async || {
-        let request = GetRecords { index: Index::Keyword, after: commit };
+        let request = GetRecords { index: Index::Keyword, after: commit, era: u64::MAX };
         cluster
             .operator
             .call(&cluster.with_role(Role::Log)[0], &request, Instant::now() + seconds(1))

@@ -1,0 +1,88 @@
+//! A recovery is forced on one of the voters while the other two work out of its sight.
+
+use super::*;
+
+/// Returns the log nodes, of which the first was forced.
+async fn with_a_forced_voter() -> (Arc<Cluster>, Client, Vec<Address>) {
+    let (cluster, client) = loaded(shape(3, 0)).await;
+    let logs = cluster.with_role(Role::Log);
+    for (node, voter) in [&"operator:1".into(), &logs[0]].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        cluster.bed.network.cut(node, &logs[voter]);
+        cluster.bed.network.cut(&logs[voter], node);
+    }
+    sleep(seconds(10)).await;
+    force_recovery(&cluster, &logs[0]).await.unwrap();
+    (cluster, client, logs)
+}
+
+/// Empties the forced node. Nothing may be lost then, and the cluster must not have been closed.
+async fn assert_mistake_is_undone(
+    cluster: &Arc<Cluster>,
+    client: &Client,
+    forced: &Address,
+    session: Session,
+) {
+    return_with(cluster, forced, &DiskImage::default());
+    cluster.bed.network.heal();
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    assert_eq!(count_held(client, 0..2, session).await, 1);
+    client.search(SearchRequest { session: Some(session), ..filings::query(0) }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_nodes_stay_with_the_working_voters() {
+    let (cluster, client, logs) = with_a_forced_voter().await;
+    let session = delete(&client, 0).await.unwrap();
+    cluster.bed.network.heal();
+    for _ in 0..60 {
+        client.search(SearchRequest { session: Some(session), ..filings::query(0) }).await.unwrap();
+        sleep(seconds(1)).await;
+    }
+    assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_goes_over_while_the_true_voters_are_away() {
+    for restarts_shards in [false, true] {
+        let (cluster, client, logs) = with_a_forced_voter().await;
+        let session = delete(&client, 0).await.unwrap();
+        logs[1..].iter().for_each(|voter| cluster.kill(voter));
+        for shard in cluster.with_role(Role::Shard).iter().filter(|_| restarts_shards) {
+            cluster.kill(shard);
+            cluster.boot(shard);
+        }
+        sleep(seconds(30)).await;
+        assert!(delete(&client, 1).await.is_err(), "the forced log took a seal");
+        logs[1..].iter().for_each(|voter| cluster.boot(voter));
+        assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn true_voters_that_restart_keep_their_logs() {
+    let (cluster, client, logs) = with_a_forced_voter().await;
+    let session = delete(&client, 0).await.unwrap();
+    cluster.bed.network.heal();
+    for voter in &logs[1..] {
+        cluster.kill(voter);
+        cluster.boot(voter);
+        sleep(seconds(30)).await;
+    }
+    assert!(delete(&client, 1).await.is_err(), "the forced log took a seal");
+    assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_outlived_the_recovery_join_it_once_they_are_adopted() {
+    let (cluster, client, logs) = with_a_forced_voter().await;
+    logs[1..].iter().for_each(|voter| cluster.kill(voter));
+    cluster.bed.network.heal();
+    logs[1..].iter().for_each(|voter| cluster.boot(voter));
+    sleep(seconds(20)).await;
+    let adopted = tidemark_map::adopt(&cluster.operator, &logs[..1], Instant::now() + seconds(20)).await;
+    assert!(logs[1..].iter().all(|voter| adopted.as_ref().unwrap().contains(voter)));
+    until_voters(&cluster, |voters| voters.len() == 3).await;
+    sleep(seconds(10)).await;
+    cluster.kill(&logs[0]);
+    within(seconds(20), async || delete(&client, 0).await).await.unwrap();
+}
