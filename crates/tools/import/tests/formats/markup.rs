@@ -294,3 +294,11 @@ fn text_that_stands_out_from_its_background_is_taken() {
     ];
     assert_converted(&pages.map(|html| (html, "Shown")));
 }
+
+#[test]
+#[should_panic(expected = "the covered text is stored")]
+fn text_under_another_element_is_refused() {
+    let html =
+        "<p>Jane</p><div style='position:absolute;top:0;width:99em;height:9em;background:black'></div>";
+    assert!(read("f.html", html, &[]).is_err(), "the covered text is stored");
+}
