@@ -24,9 +24,10 @@ The first version took a successor whose row had been merged away for other cont
 | Case | Cause | Now |
 | --- | --- | --- |
 | A hold gave a draft's vectors that writers had delivered again (a tester, a model) | All vectors after the correction counted as its own | Vector rows carry their revision's earlier digests, as texts do. Only one that is unlike them counts, and only in the cluster that made the veil |
+| A read with `at` gave them just after a session had read their replacement (`draft_vector_outlives_its_replacement`, by a tester) | Marks went by the gateway's last poll | Partitions with veils are asked again at the acknowledged commits, for up to 250 ms |
 | A hold's staleness rose once its vectors were sealed (`sealed_vectors_make_a_hold_stale`) | The filing counted as missing | It does not, in a view from before their replacement |
 
-**What stays.** The first two have tests in `vector_marks` that are expected to fail.
+**What stays.** Each has a test in `vector_marks` that is expected to fail.
 
 - A correction's vectors are replaced by a higher revision's, and expire before any request names a view of their partition. The draft's vectors then look like those of a correction of the docket alone,
   and a hold that has them gives them. Sealing both would take a public filing from holds at its next edit: that was tried for corrections that raise the revision, and two seeds of the simulated stories failed at once.

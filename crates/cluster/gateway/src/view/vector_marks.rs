@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use tidemark_core::{DocKey, FilingFact, Index, MarkKind, VectorMark, View};
+use tidemark_core::{Commit, Commits, DocKey, FilingFact, Index, MarkKind, VectorMark, View};
 use tidemark_log::Submission;
-use tidemark_wire::shard::GetDueMarks;
+use tidemark_wire::shard::{DueMarks, GetDueMarks};
+use tokio::time::{Instant, timeout};
 
 use super::{Failure, Pin, Views, Wanted};
 use crate::error::unavailable;
@@ -16,6 +17,9 @@ use crate::error::unavailable;
 /// They take about 60 KB of a commit.
 const MARKS_AT_ONCE: usize = 2000;
 const EARLY_MARKS_PATIENCE: Duration = Duration::from_secs(1);
+/// More than an index makes between two polls of a busy shard.
+const NEAR_COMMITS: u64 = 25;
+const NEAR_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Views {
     /// Says how far the indexes had come at the last barrier, which the filing's look-up has just passed.
@@ -46,15 +50,32 @@ impl Pin<'_> {
         Box::pin(self.with_due_marks(view, Vec::from_iter(partitions))).await
     }
 
+    /// A search with a session may have read past the watermark. So partitions that have veils are asked again, at the
+    /// acknowledged commits. An index that lags or has stalled has shown those to nobody, and is not waited for.
+    async fn due_marks(&self, seals: Commits, partitions: &[u16]) -> Result<Vec<DueMarks>, Failure> {
+        let ask = |at| async move {
+            let call = GetDueMarks { view: View { at, seals: seals.merge(at) }, limit: MARKS_AT_ONCE as u32 };
+            self.ask_each_at(at, partitions.iter().copied(), &call).await
+        };
+        let readable = self.newest_readable();
+        let replies = ask(readable).await?;
+        let near = Commits::from_fn(|index| match seals[index].0.saturating_sub(readable[index].0) {
+            1..=NEAR_COMMITS => seals[index],
+            _ => readable[index],
+        });
+        if near == readable || replies.iter().all(|reply| reply.noted == Commit::ZERO) {
+            return Ok(replies);
+        }
+        let patience = NEAR_PATIENCE.min(self.wanted.deadline.saturating_duration_since(Instant::now()) / 2);
+        timeout(patience, ask(near)).await.unwrap_or(Ok(replies))
+    }
+
     /// Saves the marks that are due in these partitions, and adds them to the view's seals.
     async fn with_due_marks(&self, mut view: View, mut partitions: Vec<u16>) -> Result<View, Failure> {
         partitions.sort_unstable();
         partitions.dedup();
-        let at = self.newest_readable();
         while !partitions.is_empty() {
-            let call =
-                GetDueMarks { view: View { at, seals: view.seals.merge(at) }, limit: MARKS_AT_ONCE as u32 };
-            let replies = self.ask_each_at(at, partitions.iter().copied(), &call).await?;
+            let replies = self.due_marks(view.seals, &partitions).await?;
             let mut are_full = replies.iter().map(|reply| reply.marks.len() >= MARKS_AT_ONCE);
             partitions.retain(|_| are_full.next() == Some(true));
             let seals = &mut view.seals.keyword;

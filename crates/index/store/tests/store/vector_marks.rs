@@ -203,3 +203,11 @@ fn a_veil_without_a_mark_spares_all_vectors_once() {
     story.history.commit(Index::Keyword, [Op::Veil(veil(FILING, 2, stamp, SEALED_COURT))]);
     assert_eq!(Vec::from_iter(story.survey().veiled.values().map(Vec::len)), [1, 0, 0]);
 }
+
+/// A known issue. The second vectors are another draft's, from a writer that lags behind the corrected text.
+#[test]
+#[should_panic(expected = "the late draft's vectors are shown")]
+fn a_drafts_vectors_that_first_come_after_the_corrected_text_are_sealed() {
+    let story = Story::veiled().text(1, PUBLIC_COURT).marked().vectors(1, 1).vectors(1, 2);
+    assert!(!story.shown()[1], "the late draft's vectors are shown");
+}

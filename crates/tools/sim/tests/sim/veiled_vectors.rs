@@ -163,3 +163,21 @@ fn an_erasure_names_a_filing_whose_veiled_vectors_came_back_while_it_ran() {
         }
     });
 }
+
+#[test]
+fn a_drafts_vectors_are_sealed_as_soon_as_a_session_has_read_their_replacement() {
+    for phase_ms in [0, 7, 14] {
+        block_on(async move {
+            let (_cluster, client) = loaded(Shape::default()).await;
+            put_text(&client, 1, "sealed").await;
+            let draft = put_vectors(&client, 1, 1).await;
+            put_text(&client, 1, "open").await;
+            seal(&client).await;
+            sleep(std::time::Duration::from_millis(phase_ms)).await;
+            let own = stamped(&client, Index::Dense, vectors(Index::Dense, 1, 2), "saved").await;
+            let read = json!({"ids": [filings::id(NUMBER)], "session": format!("0.{own}.0")});
+            client.read(Index::Dense, from_value(read).unwrap()).await.unwrap();
+            assert_eq!(are_read(&client, draft).await, [false, true]);
+        });
+    }
+}
