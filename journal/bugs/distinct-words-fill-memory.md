@@ -17,3 +17,10 @@ Once those take a quarter of the memory that a shard can have, keyword puts get 
 
 ## Cost
 A flag in a shard's progress. Batches that the log had saved by then are still applied, which is up to 10 s of writes.
+
+## What remains
+Those batches can be too many. Two writers sent batches of 4 million new words to a shard with 6 GiB, whose bound is 16 million. In one run 60 million were saved, and the shard died as it deleted them.
+In another 100 million were, and it did not come back from a restart. The simulation's `vocabulary.rs` is expected to fail.
+
+## What failed
+The shard was made to count the batches that wait in the log, at 50 times their size. But texts are compressed there, and these words took half a byte each. A gateway knows the texts' true size, so it should count those that it has saved and the shards have yet to apply.

@@ -41,6 +41,7 @@ mod support;
 mod thin_links;
 mod training;
 mod veiled_vectors;
+mod vocabulary;
 mod voter_changes;
 mod waves;
 mod zones;
