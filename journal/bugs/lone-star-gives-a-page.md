@@ -11,3 +11,8 @@
 **Test.** Three in `pin_cites.rs`, and `lone_star_gives_a_page.py`.
 
 **Cost.** A short opinion with one mark in mid-sentence and no citation in its caption has no page.
+
+**Measured.** The rules were tuned on the opinions among 8,000 random records of github.com/brianwc/bulk_scotus, and then run once on the 3,559 among 8,000 others.
+A new Python check took the truth from the HTML's page elements, its heading of notes and the record's citation, as [the first](wrong-pin-cites.md) did.
+Of 77,018 passages, 66,058 had a page, and 9 of those (0.014%) a wrong first or last one. In 0.4.0 that was 12,471 of 66,640, counting those that run on to an unnamed page.
+2,784 in footnotes lost their page, and 510 others. 2,704 before the first mark gained one. Other courts' reporters were not measured.

@@ -170,31 +170,33 @@ impl Pairs {
     }
 }
 
-/// The open elements, each with its colours. A page begins black on white.
+/// The open elements, each with its colours and whether those may hide its text. A page begins black on white.
 #[derive(Default)]
-pub struct Colours(Vec<(String, Pairs)>);
+pub struct Colours(Vec<(String, Pairs, bool)>);
 
 impl Colours {
     pub fn open(&mut self, element: String, paint: Paint) {
         // These need no end tag.
         if ["dd", "dt", "li", "p", "td", "th"].contains(&&*element) {
-            self.0.pop_if(|(last, _)| *last == element);
+            self.0.pop_if(|(last, ..)| *last == element);
         }
-        let pairs = if paint == Paint::default() { self.pairs() } else { self.pairs().painted(paint) };
-        self.0.push((element, pairs));
+        let page = || Pairs::default().and(Shades::BLACK, Shades::WHITE);
+        let mut pairs = self.0.last().map_or_else(page, |&(_, pairs, _)| pairs);
+        let mut may_hide = self.may_hide_text();
+        if paint != Paint::default() {
+            pairs = pairs.painted(paint);
+            may_hide = pairs.iter().any(|(ink, grounds)| ink.may_match(grounds));
+        }
+        self.0.push((element, pairs, may_hide));
     }
 
     pub fn close(&mut self, element: &str) {
-        if let Some(inner) = self.0.iter().rev().take(MAX_UNCLOSED).position(|(name, _)| name == element) {
+        if let Some(inner) = self.0.iter().rev().take(MAX_UNCLOSED).position(|(name, ..)| name == element) {
             self.0.truncate(self.0.len() - inner - 1);
         }
     }
 
     pub fn may_hide_text(&self) -> bool {
-        self.pairs().iter().any(|(ink, grounds)| ink.may_match(grounds))
-    }
-
-    fn pairs(&self) -> Pairs {
-        self.0.last().map_or_else(|| Pairs::default().and(Shades::BLACK, Shades::WHITE), |(_, pairs)| *pairs)
+        self.0.last().is_some_and(|&(.., may_hide)| may_hide)
     }
 }
