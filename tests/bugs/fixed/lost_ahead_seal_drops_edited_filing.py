@@ -89,6 +89,9 @@ def main():
     print("texts:", len(texts))
     if not has("--no-repeat"):
         c.must("POST", "/v1/seals", {"seals": [], "past_seals": texts})
+        while c.must("POST", "/v1/seal-orders/sweep", {})["unswept"]:
+            pass
+        run("seals", "caught-up", *url(c))
     run("open", *url(c))
     time.sleep(3)
     c.load(docs[2:])
