@@ -155,8 +155,8 @@ class Story:
             run.repeat(old, **notes)
             run.reopen(old)
             for index, commit in numbers(old["answer"]["session"]).items():
-                # Without the correction in its session, a read may still hide the vectors that it uses.
-                texts = {} if index == "keyword" else {"session": f"{numbers(run.saved)['keyword']}.0.0"}
+                has_session = index != "keyword" and random.random() < 0.5
+                texts = {"session": f"{numbers(run.saved)['keyword']}.0.0"} if has_session else {}
                 run.read(
                     index, [self.doc], {"at": commit, **texts}, key=random.choice([None, *run.analyst_keys])
                 )

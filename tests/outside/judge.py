@@ -16,6 +16,7 @@ import reads
 import repeats
 from answers import View
 from corpus import INDEXES, Flags, Json, Pool
+from doubts import Doubts
 from erased import Erasures
 from events import Events
 from history import load
@@ -57,6 +58,7 @@ class Judge:
     def __init__(self, header: Json, records: list[Json]) -> None:
         self.records, self.numbered = records, {record["n"]: record for record in records}
         self.model, self.texts = Model(records), Texts(Pool(**header["pool"]))
+        self.doubts = Doubts(records)
         self.staleness = Staleness(self.model, None if header["wrong_clocks"] else header["wall_clock"])
         self.erasures = Erasures(self.model, records)
         self.events = Events(header["events"], records)
@@ -118,6 +120,7 @@ class Judge:
                 yield from self.answer(record, Seals(self.model, record))
             elif kind == "write":
                 yield from reads.superseded(self.model, record)
+                yield from self.doubts.withheld(record)
 
     def answer(self, record: Json, seals: Seals) -> Iterator[Verdict]:
         if any(self.model.is_unknown(index, stage["commit"]) for index, stage in reported(record).items()):

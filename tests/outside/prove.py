@@ -75,6 +75,21 @@ def rule_more(record: Json) -> None:
     record["docs"] += [random.randrange(1, 900)] * (record["kind"] == "rule")
 
 
+def doubt_every_match(record: Json) -> None:
+    """As if a rule had doubted the puts that it dropped, however current their writer was."""
+    dropped = record["answer"]["superseded"]
+    ruled = {name(doc) for it in NUMBERED.values() if it["kind"] == "rule" for doc in it["docs"]}
+    record["answer"]["withheld"] = [{"id": id_, "cause": "rule"} for id_ in dropped if id_ in ruled]
+
+
+def withhold_old_vectors(record: Json) -> None:
+    """A clerk's read without a session gets no vectors, though the filing has a public correction."""
+    if record["index"] != "keyword" and "at" in record["request"] and "session" not in record["request"]:
+        veiled = {name(row[0]) for it in NUMBERED.values() for row in it.get("veils", [])}
+        if veiled.issuperset(record["request"]["ids"]):
+            in_rows(3, None)(record)
+
+
 def cite_another_page(record: Json) -> None:
     volume, page = record["request"]["text"].split(" U.S. ")
     record["request"]["text"] = f"{volume} U.S. {int(page) % VOLUMES + 1}"
@@ -137,6 +152,7 @@ LIES: dict[str, Lie] = {
     "saved.read": in_rows(1, 0),
     "saved.read_back": in_rows(1, 0),
     "saved.content": in_answer("get", text="another text"),
+    "saved.content, under a correction": withhold_old_vectors,
     "saved.new_commit": in_answer("write", commit=1),
     "saved.rejects": accepted("bad_write"),
     "saved.recovers": refused("final", 503, "unavailable"),
@@ -169,6 +185,7 @@ LIES: dict[str, Lie] = {
     "sealed.shown": seal_everything,
     "sealed.receipt": seal_everything,
     "sealed.rule": rule_more,
+    "sealed.doubted": doubt_every_match,
     "sealed.read": in_rows(3, 0),
     "sealed.looks_unknown": in_rows(2, 1),
     "sealed.missing": ALL_MISSING,
@@ -211,6 +228,7 @@ LIES: dict[str, Lie] = {
     "stamps.late_copy": read_drafts("after_copy", lambda draft: draft and 0),
     "stamps.needed": lambda record: record["status"] == 409 and record["request"].update(stamp=1),
     "stamps.superseded": lambda record: record["answer"]["superseded"].clear(),
+    "stamps.superseded, unchecked": in_answer("write", unchecked=[name(0)]),
     "veiled.shown": as_before("repeats"),
     "veiled.receipt": as_before("cites"),
     "veiled.text": read_drafts("index", lambda draft: draft or 0),
@@ -268,7 +286,8 @@ def main() -> None:
         raise SystemExit("this history fails already; give one that passes")
     HEADER.update(header)
     NUMBERED.update((record["n"], record) for record in records)
-    made = {check for check in honest.checks if check.startswith(options.only)}
+    # An honest history may have no doubt, but its lie makes some.
+    made = {check for check in (*honest.checks, "sealed.doubted") if check.startswith(options.only)}
     missed = sorted(made - LIES.keys())
     lies = [lie for lie in LIES if check_of(lie) in made]
     for first in range(0, len(lies), default_processes()):

@@ -45,9 +45,9 @@ def veiling(model: Model, record: Json, doc: int, state: State, seals: Seals) ->
     if index == "keyword":
         return state.versions[doc] <= seals.must_veil[doc], state.versions[doc] <= seals.may_veil[doc]
     newest_text = model.received["keyword"].through(record["end"]).versions[doc]
-    oldest_text = (
-        model.saved["keyword"].through(numbers(request.get("session", "0.0.0"))["keyword"]).versions[doc]
-    )
+    in_session = numbers(request.get("session", "0.0.0"))["keyword"]
+    readable = model.readable["keyword"].highest_by(record["start"])
+    oldest_text = model.saved["keyword"].through(max(in_session, readable)).versions[doc]
     vectors = state.puts[doc] * DRAFTS
     return (
         max(vectors, newest_text) <= seals.must_veil[doc]
@@ -59,7 +59,10 @@ def veiling(model: Model, record: Json, doc: int, state: State, seals: Seals) ->
 def superseded(model: Model, record: Json) -> Iterator[Verdict]:
     """Judges only a clerk's batch, which has one put of a filing that nobody else writes."""
     request, answer = record["request"], record["answer"]
-    if "is_copy" not in request or "veils" in record or answer.get("unchecked"):
+    if "is_copy" not in request or "veils" in record:
+        return
+    if answer.get("unchecked"):
+        yield "stamps.superseded", not request["waits"], answer["unchecked"]
         return
     change = Change(*request["changes"][0])
     if is_beaten(record):

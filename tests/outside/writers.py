@@ -47,7 +47,8 @@ class Writer:
             own_clock = run.client.wall_clock + CLOCK_LEADS[self.index]
             summary |= {"watermark": timestamp(own_clock + source_time), "source": source_time}
             body |= {"writer": f"{PREFIX}{self.number}", "complete_through": summary["watermark"]}
-            body["clock_lead_ms"] = max(0, math.ceil((own_clock - self.cluster_clock) * 1000))
+            lead_ms = max(0, math.ceil((own_clock - self.cluster_clock) * 1000))
+            body["clock_lead_ms"] = summary["lead_ms"] = lead_ms
         elif not changes:
             return False
         body |= {"wait": "searchable"} if random.random() < 0.1 else {}
