@@ -108,10 +108,15 @@ def restored(old, *options):
 
 
 def carry_seals(source, target):
-    """Exports and imports. Returns whether the import succeeded."""
+    """Exports and imports. Returns false if the import failed for filings that it withholds and names."""
     file = f"{source.folder}/seals-{time.monotonic_ns()}.jsonl"
     source.client("seals", "export", file)
-    return target.client("seals", "import", file, check=False).returncode == 0
+    done = target.client("seals", "import", file, check=False)
+    if done.returncode:
+        withheld = {it["id"] for it in target.must("GET", "/v1/doubts")["filings"]}
+        named = {line.split()[0] for line in done.stderr.splitlines() if line.startswith(" ")}
+        assert done.returncode == 1 and withheld & named, done.stderr
+    return done.returncode == 0
 
 
 def is_taken(cluster, id, revision, text, docket, **more):

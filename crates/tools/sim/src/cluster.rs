@@ -313,6 +313,10 @@ impl Cluster {
         self.machines.lock()[address].process.clone()
     }
 
+    pub fn is_running(&self, address: &Address) -> bool {
+        self.process(address).is_some()
+    }
+
     /// Whether the node runs and holds itself to be ready, whatever the map says.
     pub fn is_ready(&self, address: &Address) -> bool {
         self.process(address).is_some_and(|process| process.membership.get().is_some_and(MapClient::is_ready))

@@ -1,7 +1,10 @@
 //! Starts clusters, and writes filings into them.
 
 use std::{
+    cell::RefCell,
     collections::BTreeMap,
+    collections::{HashMap, HashSet},
+    hash::BuildHasher,
     net::Ipv4Addr,
     path::{Path, PathBuf},
     time::Duration,
@@ -161,6 +164,20 @@ impl Refused {
     }
 }
 
+/// Remembers a batch's puts. Returns whether the test has given one of their revisions other content, in any of its clusters.
+fn note_puts(index: &str, body: &Value) -> bool {
+    thread_local!(static SENT: RefCell<HashMap<Value, HashSet<u64>>> = RefCell::default());
+    let puts = body["ops"].as_array().into_iter().flatten().filter(|op| op["op"] == "put");
+    SENT.with_borrow_mut(|sent| {
+        puts.fold(false, |is_correction, put| {
+            let content = sent.hasher().hash_one(put);
+            let contents = sent.entry(json!([index, put["id"], put["revision"]])).or_default();
+            contents.insert(content);
+            is_correction || contents.len() > 1
+        })
+    })
+}
+
 impl Gateway {
     pub fn new(url: String) -> Self {
         Self { client: Client::new(&ClientOptions::new([&url])).unwrap(), url }
@@ -187,6 +204,7 @@ impl Gateway {
     }
 
     pub async fn try_write(&self, index: &str, body: Value) -> Result<Value, Refused> {
+        note_puts(index, &body);
         self.post(&format!("/v1/indexes/{index}/write"), body).await
     }
 
@@ -195,15 +213,24 @@ impl Gateway {
         self.save(index, json!({"ops": ops.into()})).await
     }
 
-    /// A batch that turns out to be a correction is sent again with a stamp.
-    async fn save(&self, index: &str, mut body: Value) -> Value {
-        match self.try_write(index, body.clone()).await {
-            Err(refused) if refused.error["code"] == "needs_stamp" => {}
-            Ok(saved) if !saved["superseded"].is_null() => {}
-            answer => return answer.unwrap(),
+    /// As [`Self::write`], for puts that replace what a command has written under their revisions.
+    pub async fn correct(&self, index: &str, ops: impl Into<Value>) -> Value {
+        self.save_once(index, json!({"ops": ops.into()}), true).await
+    }
+
+    /// Only a correction gets a stamp, since new revisions and retries must do without.
+    async fn save(&self, index: &str, body: Value) -> Value {
+        let is_correction = note_puts(index, &body);
+        self.save_once(index, body, is_correction).await
+    }
+
+    async fn save_once(&self, index: &str, mut body: Value, is_correction: bool) -> Value {
+        if is_correction {
+            body["stamp"] = self.try_write(index, json!({"ops": []})).await.unwrap()["commit"].take();
         }
-        body["stamp"] = self.try_write(index, json!({"ops": []})).await.unwrap()["commit"].take();
-        self.try_write(index, body).await.unwrap()
+        let answer = self.try_write(index, body).await.unwrap();
+        assert_eq!(answer.get("lost"), None, "a put to {index} lost; it had a stamp: {is_correction}");
+        answer
     }
 
     /// Puts filings into the given indexes, and returns a session that covers them.

@@ -264,7 +264,7 @@ async fn an_import_resumes_at_the_first_filing_that_has_changed_since_it_stopped
         ("dense", json!({"op": "put", "id": "5", "revision": 1, "vector": [1, 0, 0, 0]}), 5),
     ] {
         import_while_a_file_goes_away(&cluster, &desk, numbered(2000)).await;
-        cluster.write(index, json!([put])).await;
+        cluster.correct(index, json!([put])).await;
         let resumed =
             desk.command(&cluster, "import first.jsonl second.jsonl --json").output().await.unwrap();
         let report: Value = serde_json::from_slice(&resumed.stdout).unwrap();
@@ -505,7 +505,7 @@ async fn a_copy_of_an_answered_request_cannot_undo_a_correction() {
     };
     desk.write("a.jsonl", [json!({"id": "a", "text": "draft"})]);
     desk.run(&serve_proxy(&cluster, copy, |_: &str| async {}).await, "import a.jsonl").await.unwrap();
-    cluster.write("keyword", json!([{"op": "put", "id": "a", "revision": 1, "text": "corrected"}])).await;
+    cluster.correct("keyword", json!([{"op": "put", "id": "a", "revision": 1, "text": "corrected"}])).await;
     let draft = kept.lock().unwrap().take().unwrap();
     cluster.try_write("keyword", draft).await.unwrap();
     assert_eq!(text_of(&cluster, "a").await, "corrected");

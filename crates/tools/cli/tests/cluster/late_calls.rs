@@ -445,6 +445,7 @@ async fn a_batch_whose_body_was_held_up_replaces_nothing() {
 
     let answer = held_up(&cluster, &put("a", "draft"), cluster.write("keyword", put("b", "other"))).await;
     assert_eq!(text().await, "corrected", "{answer}");
+    assert!(answer.starts_with("HTTP/1.1 409") && answer.contains("needs_stamp"), "{answer}");
 
     let answer = held_up(&cluster, &put("c", "final"), cluster.write("keyword", put("c", "final"))).await;
     assert!(answer.starts_with("HTTP/1.1 200"), "only its own retry overtook it: {answer}");

@@ -259,6 +259,11 @@ impl Stories {
         expected.retain(|id, _| unsettled.contains_key(id));
         self.compare("a cluster that imported the seals shows too much", &expected, &unsettled);
         for id in public.keys().filter(|id| !unsettled.contains_key(*id)) {
+            if !self.history.borrow().cases()[id.as_str()].has_match() {
+                self.fail(format!(
+                    "a cluster that imported the seals hides {id}, which matches none of them"
+                ));
+            }
             let query = DoubtQuery { id: Some(id.clone()), cursor: None };
             let settle = client.call(|gateway| async move {
                 let looks =

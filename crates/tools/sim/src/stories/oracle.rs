@@ -186,10 +186,19 @@ impl Case<'_> {
             let replaces =
                 |put: &Put| put.version() > held.version() && put.revision <= revision && put.sent < by;
             self.puts(index).any(replaces)
-                && self
-                    .possible_matches(by)
-                    .any(|(put, order)| held.revision <= put.revision.min(order.through))
+                && self.possible_matches(by).any(|(put, order)| {
+                    held.revision <= put.revision.min(order.through) && !self.is_corrected(put, held.sent)
+                })
         })
+    }
+
+    fn is_corrected(&self, matched: &Put, by: Tick) -> bool {
+        self.texts().any(|text| !text.is_under(matched) && text.saved < by)
+    }
+
+    /// Whether a cluster that imports the seals may doubt the filing.
+    pub fn has_match(&self) -> bool {
+        self.matches().any(|(put, order)| put.revision <= order.through)
     }
 
     /// One erasure leaves such a vector, and names its filing.

@@ -37,6 +37,10 @@ pub async fn try_opening_past_down_shards(cluster: &Cluster, client: &Client) ->
     let since = status.closed.and_then(|closed| closed.since).ok_or(())?;
     match client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await {
         Err(refusal) if refusal.to_string().contains("these shards are down") => {
+            let refusal = refusal.to_string();
+            let is_named_and_down =
+                |shard: &Address| refusal.contains(&shard.to_string()) && !cluster.is_running(shard);
+            cluster.with_role(Role::Shard).iter().any(is_named_and_down).then_some(()).ok_or(())?;
             let (_sender, map) = tokio::sync::watch::channel(Arc::new(cluster.map().await.map_err(drop)?));
             let log =
                 tidemark_log::LogClient::new(cluster.bed.env("recovery:1"), cluster.operator.clone(), map);

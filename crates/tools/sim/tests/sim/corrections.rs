@@ -2,6 +2,8 @@
 
 mod precedence;
 
+mod lagging_text;
+
 use std::time::Duration;
 
 use futures::future::join_all;

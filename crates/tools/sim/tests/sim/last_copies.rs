@@ -18,7 +18,7 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    beyond_the_copies::{force_recovery, open_past_down_shards},
+    beyond_the_copies::{force_recovery, try_opening_past_down_shards},
     old_disks::until_closed,
     support::*,
 };
@@ -102,7 +102,7 @@ impl Story {
             gateway.confirm_rules(OpenRequest { since }).await
         };
         self.client.call(confirm).await.unwrap();
-        open_past_down_shards(&self.cluster, &self.client).await;
+        try_opening_past_down_shards(&self.cluster, &self.client).await.unwrap();
         closed.message
     }
 
@@ -148,11 +148,17 @@ async fn seal_and_put(client: &Client) {
     }
 }
 
-async fn put_text(client: &Client, number: u64, text: &str, docket: &str) {
+fn in_docket(number: u64, text: &str, docket: &str) -> Op {
     let fields = serde_json::from_str(&json!({"docket": docket}).to_string()).unwrap();
-    write(client, Index::Keyword, Op::put_text(filings::id(number), Revision(1), text, Some(fields)))
-        .await
-        .unwrap();
+    Op::put_text(filings::id(number), Revision(1), text, Some(fields))
+}
+
+async fn put_text(client: &Client, number: u64, text: &str, docket: &str) {
+    write(client, Index::Keyword, in_docket(number, text, docket)).await.unwrap();
+}
+
+async fn correct_text(client: &Client, number: u64, text: &str, docket: &str) {
+    correct(client, Index::Keyword, in_docket(number, text, docket)).await.unwrap();
 }
 
 async fn make_rule(client: &Client, docket: &str) -> String {
@@ -306,7 +312,7 @@ async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_me
     let rule = serde_json::from_value(json!({"filter": {"docket": "sealed"}, "imported": true})).unwrap();
     client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
     for secret in [kept, lost] {
-        put_text(client, secret.0, "a draft", "sealed").await;
+        correct_text(client, secret.0, "a draft", "sealed").await;
     }
     client.call(|it| async move { it.remove_writer(Index::Keyword, "forced-recovery").await }).await.unwrap();
     client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
@@ -330,7 +336,7 @@ async fn a_lost_put_undoes_no_later_correction_and_escapes_no_later_seal_by_filt
         }
     })
     .await;
-    put_text(&story.client, 100, "corrected", "public").await;
+    correct_text(&story.client, 100, "corrected", "public").await;
     make_rule(&story.client, "ruled").await;
     lift_rule(&story.client, make_rule(&story.client, "lifted").await).await;
     story.recover().await;
@@ -401,7 +407,7 @@ async fn a_veil_that_only_one_replica_had_is_given_back() {
     let story = Story::of_lost(async |client| {
         make_rule(client, "sealed").await;
         // It keeps its revision, so it gets a veil and no delete.
-        put_text(client, 0, "moved", "sealed").await;
+        correct_text(client, 0, "moved", "sealed").await;
     })
     .await;
     story.recover().await;
@@ -452,7 +458,7 @@ async fn a_seal_that_a_replica_had_yet_to_apply_outlives_the_recovery() {
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_correction_under_the_same_revision_is_kept() {
-    let story = Story::of_lost(async |client| put_text(client, 1, "corrected", "public").await).await;
+    let story = Story::of_lost(async |client| correct_text(client, 1, "corrected", "public").await).await;
     story.recover().await;
     assert_eq!(story.text(1).await, "corrected", "the correction is gone");
 }
@@ -462,8 +468,8 @@ async fn a_lost_correction_undoes_no_later_one_whenever_that_lands() {
     for delay_ms in [100, 250] {
         let shape = Shape { partitions: 1, ..Shape::default() };
         let story = Story::after_recovery(shape, async |client| {
-            put_text(client, 1, "lost", "public").await;
-            put_text(client, 2, "lost", "public").await;
+            correct_text(client, 1, "lost", "public").await;
+            correct_text(client, 2, "lost", "public").await;
         })
         .await;
         let Story { cluster, client, witness, .. } = &story;
@@ -480,7 +486,7 @@ async fn a_lost_correction_undoes_no_later_one_whenever_that_lands() {
             sleep(Duration::from_millis(5)).await;
         }
         sleep(Duration::from_millis(delay_ms)).await;
-        put_text(client, 1, "later", "public").await;
+        correct_text(client, 1, "later", "public").await;
         story.until_healthy().await;
         assert_eq!([story.text(1).await, story.text(2).await], ["later", "lost"], "after {delay_ms}");
     }
@@ -494,7 +500,7 @@ fn put_as(index: Index, number: u64, of: u64) -> Op {
 }
 
 async fn put_vector(client: &Client, number: u64, of: u64) {
-    write(client, Index::Dense, put_as(Index::Dense, number, of)).await.unwrap();
+    correct(client, Index::Dense, put_as(Index::Dense, number, of)).await.unwrap();
 }
 
 /// Filings 1 and 2 get the vector of 50 in lost commits, and 2 then gets that of 51. A new codebook moves both.
@@ -549,11 +555,9 @@ async fn a_lost_correction_of_a_moved_vector_is_kept_through_a_second_recovery()
     assert_has_last_vectors(&story).await;
 }
 
-async fn correct(client: &Client, number: u64, of: u64) {
+async fn correct_everywhere(client: &Client, number: u64, of: u64) {
     for index in Index::ALL {
-        let stamp = Some(client.write(index, Vec::new().into()).await.unwrap().commit);
-        let put = vec![put_as(index, number, of)].into();
-        client.write(index, tidemark_api::WriteRequest { stamp, ..put }).await.unwrap();
+        correct(client, index, put_as(index, number, of)).await.unwrap();
     }
 }
 
@@ -582,7 +586,7 @@ async fn with_two_witnesses(filings: &[u64]) -> (Story, Vec<Address>) {
         cluster.kill(shard);
         sleep(seconds(3)).await;
         for &number in filings {
-            correct(&client, number, of).await;
+            correct_everywhere(&client, number, of).await;
         }
         sleep(seconds(8)).await;
     }
@@ -602,7 +606,7 @@ async fn of_two_witnesses_with_different_lost_corrections_the_later_wins_unless_
         story.cluster.boot(&shards[order[0]]);
         sleep(seconds(pause)).await;
         // The very contents that the earlier witness has.
-        correct(&story.client, 2, 50).await;
+        correct_everywhere(&story.client, 2, 50).await;
         story.cluster.boot(&shards[order[1]]);
         story.until_healthy().await;
         for (number, of) in [(1, 51), (100, 51), (2, 50)] {
@@ -627,7 +631,7 @@ async fn a_handover_over_a_thin_link_goes_on_while_a_writer_corrects_its_filings
     story.cluster.boot(&story.witness);
     story.cluster.bed.network.set_bandwidth(&story.witness, Some(2_000_000));
     for number in 100..200 {
-        put_text(&story.client, number, "corrected", "public").await;
+        correct_text(&story.client, number, "corrected", "public").await;
         sleep(seconds(1) / 2).await;
     }
     assert_eq!(story.revisions(Index::Keyword, 200..300).await, [Some(1); 100]);
@@ -667,10 +671,10 @@ async fn a_witness_undoes_no_later_lost_correction_that_its_peer_kept_through_tw
     let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
     cluster.kill(&logs[0]);
     sleep(seconds(3)).await;
-    correct(&client, 1, 50).await;
+    correct_everywhere(&client, 1, 50).await;
     sleep(seconds(8)).await;
     cluster.kill(&shards[0]);
-    correct(&client, 1, 51).await;
+    correct_everywhere(&client, 1, 51).await;
     sleep(seconds(8)).await;
     logs[1..].iter().for_each(|log| cluster.kill(log));
     logs[1..].iter().for_each(|log| cluster.bed.disk(log).restore(&Default::default()));
@@ -764,7 +768,7 @@ async fn until_drained(client: &Client, shard: &Address) {
 async fn with_a_full_log() -> Story {
     let story = Story::after_recovery(Shape { partitions: 1, ..Shape::default() }, async |client| {
         seal_and_put(client).await;
-        put_text(client, 1, "corrected", "public").await;
+        correct_text(client, 1, "corrected", "public").await;
         put_text(client, 101, "lost", "sealed").await;
         write(client, Index::Dense, filings::put(Index::Dense, 101, 1)).await.unwrap();
     })

@@ -228,6 +228,7 @@ async fn old_disks_that_no_node_contradicts_resume_as_after_a_power_cut() {
     sleep(seconds(30)).await;
     cluster.health().await.unwrap();
     assert_eq!(count_held(&client, 1..FILINGS.end, Session::default()).await, FILINGS.count() - 1);
+    assert_eq!(count_held(&client, 0..1, Session::default()).await, 1, "the old disks had the seal");
 }
 
 #[tokio::test(start_paused = true)]

@@ -218,6 +218,34 @@ async fn a_shard_that_followed_two_lost_recoveries_serves_once_it_is_adopted_and
     story.assert_waits_for_a_recovery_from(before).await;
 }
 
+/// It has the only record of a delete, so its peer must not serve as if nothing were lost.
+/// An open bug: see journal/bugs/waiting-stray-closes-nothing.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cluster is open")]
+async fn a_shard_that_followed_two_lost_recoveries_closes_the_cluster_while_it_waits_to_be_adopted() {
+    let story = Story::begin(2).await;
+    story.cluster.kill(&story.shards[1]);
+    for survivor in [0, 2] {
+        story.recover_on(survivor).await;
+        story.put(LOST_PUT).await;
+        delete(&story.client, 1).await.unwrap();
+        sleep(seconds(15)).await;
+    }
+    story.cluster.kill(&story.shards[0]);
+    story.recover_on(1).await;
+    story.cluster.boot(&story.shards[1]);
+    sleep(seconds(20)).await;
+    story.adopt(1).await;
+    story.until_ready(1).await;
+    assert!(story.has(1).await, "the log has the delete");
+
+    story.cluster.boot(&story.shards[0]);
+    sleep(seconds(20)).await;
+    let status = story.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    assert_eq!(status.awaiting_adoption, [story.shards[0].to_string()]);
+    assert!(status.closed.is_some(), "the cluster is open");
+}
+
 /// Both recoveries begin the same era, and the entries that name their voters sort by the voters' addresses.
 #[tokio::test(start_paused = true)]
 async fn running_nodes_follow_a_second_recovery_whichever_voter_it_is_forced_on() {

@@ -1,6 +1,6 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use tidemark_api::{ErrorCode, Op, ReadRequest, SearchRequest, SearchResponse, Session, Wait, WriteRequest};
+use tidemark_api::{Op, ReadRequest, SearchRequest, SearchResponse, Session, Wait, WriteRequest};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
 use tidemark_sim::{Client, Cluster, Shape, filings};
@@ -27,16 +27,21 @@ pub async fn replicas(cluster: &Cluster, partition: u16) -> Vec<Address> {
     cluster.map().await.unwrap().replicas(partition).map(|member| member.address.clone()).collect()
 }
 
-/// A put that turns out to be a correction is sent again with a stamp.
+/// Sends the op once and without a stamp, which new revisions and retries must not need.
 pub async fn write(client: &Client, index: Index, op: Op) -> Result<Session, Failure> {
-    let request = WriteRequest::from(vec![op]);
-    match client.write(index, request.clone()).await {
-        Err(failure) if failure.code() == Some(ErrorCode::NeedsStamp) => {}
-        Ok(saved) if saved.superseded.is_some() => {}
-        outcome => return Ok(outcome?.session),
-    }
+    save(client, index, vec![op].into()).await
+}
+
+/// Gives a revision other content.
+pub async fn correct(client: &Client, index: Index, op: Op) -> Result<Session, Failure> {
     let stamp = Some(client.write(index, WriteRequest::default()).await?.commit);
-    Ok(client.write(index, WriteRequest { stamp, ..request }).await?.session)
+    save(client, index, WriteRequest { stamp, ..vec![op].into() }).await
+}
+
+async fn save(client: &Client, index: Index, request: WriteRequest) -> Result<Session, Failure> {
+    let answer = client.write(index, request).await?;
+    assert!(answer.lost.is_empty(), "a put to {index} lost: {answer:?}");
+    Ok(answer.session)
 }
 
 pub async fn delete(client: &Client, number: u64) -> Result<Session, Failure> {

@@ -104,6 +104,10 @@ async fn erase_after_a_restore(extent: &str) -> (Cluster, Value) {
 
 async fn catch_up_and_finish_deleting(cluster: &Cluster) {
     send_watermark(cluster, "keyword", "fleet").await;
+    finish_deleting(cluster).await;
+}
+
+async fn finish_deleting(cluster: &Cluster) {
     let phase = async || cluster.get("/v1/erasures/latest").await.unwrap()["phase"].take();
     eventually("the erasure's deletes", async || (phase().await != "deleting").then_some(())).await;
 }
@@ -137,6 +141,34 @@ async fn an_erasure_waits_for_the_correction_of_a_filing_that_was_veiled_before_
     target.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
     catch_up_and_finish_deleting(&target).await;
     assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
+async fn an_erasure_waits_for_a_correction_that_the_old_cluster_never_had_with_or_without_a_fleet() {
+    for has_fleet in [true, false] {
+        let (source, desk) = (start().await, Desk::new());
+        let place = Place::folder(&desk.path().join("backup"));
+        source.load(&[in_docket(0, 1, "open")]).await;
+        veil(&source, 0..1).await;
+        if has_fleet {
+            back_up_with_a_fleet(&place, &source).await;
+        } else {
+            place.run("backup create", Some(&source)).await.unwrap();
+        }
+
+        let target = restore(&place, &source).await;
+        target.post("/v1/erasures", json!({})).await.unwrap();
+        let waits = async || target.get("/v1/erasures/latest").await.unwrap()["nodes"].to_string();
+        eventually("the erasure waits", async || waits().await.contains("caught up").then_some(())).await;
+        target.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
+        if has_fleet {
+            send_watermark(&target, "keyword", "fleet").await;
+        } else {
+            desk.run(&target, "staleness accept-backup").await.unwrap();
+        }
+        finish_deleting(&target).await;
+        assert_eq!(shown(&target).await, names([0]), "with a fleet: {has_fleet}");
+    }
 }
 
 #[tokio::test]

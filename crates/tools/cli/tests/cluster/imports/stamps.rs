@@ -16,7 +16,7 @@ async fn correcting_after(cluster: &Gateway, ending: &'static str, nth: usize, i
             if is_due {
                 // What comes within one commit of the import's start counts as simultaneous.
                 gateway.write("keyword", json!([])).await;
-                gateway.write("keyword", json!([correction(id)])).await;
+                gateway.correct("keyword", json!([correction(id)])).await;
             }
         }
     })
@@ -51,8 +51,8 @@ async fn a_resumed_import_undoes_no_correction_and_a_new_one_replaces_all() {
         json!([text_of(&cluster, "700").await, text_of(&cluster, "last").await, vector])
     };
     import_while_a_file_goes_away(&cluster, &desk, numbered(2000)).await;
-    cluster.write("keyword", json!([correction("700"), correction("last")])).await;
-    cluster.write("dense", json!([{"op": "put", "id": "5", "revision": 1, "vector": [1, 0, 0, 0]}])).await;
+    cluster.correct("keyword", json!([correction("700"), correction("last")])).await;
+    cluster.correct("dense", json!([{"op": "put", "id": "5", "revision": 1, "vector": [1, 0, 0, 0]}])).await;
     let said = desk.run(&cluster, line).await.unwrap_err();
     assert_eq!(held().await, json!(["corrected", "corrected", 1.0]));
     assert_says(&said, &["3 filings lost", "once more"]);
@@ -86,7 +86,7 @@ async fn a_redaction_is_no_repeat_once_another_writer_has_put_its_revision() {
             desk.run(&cluster, "import clean.jsonl --redact").await.unwrap();
         }
         for content in [secret, clean] {
-            cluster.write(index, json!([{"op": "put", "id": index, "revision": 2, key: content}])).await;
+            cluster.correct(index, json!([{"op": "put", "id": index, "revision": 2, key: content}])).await;
         }
         for _ in 0..2 {
             assert_says(

@@ -84,7 +84,7 @@ async fn no_call_of_a_write_key_weakens_a_rule_or_closes_the_cluster() {
     desk.run(&cluster, "seal --where docket=ended --through 1").await.unwrap();
     desk.run(&cluster, "seal --where docket=sealed --forever").await.unwrap();
     let behind = json!({"ops": [], "writer": "slow", "complete_through": "2020-01-01T00:00:00Z"});
-    let now = writer.try_write("keyword", behind).await.unwrap()["commit_time"].take();
+    let now = writer.try_write("keyword", behind.clone()).await.unwrap()["commit_time"].take();
     let deliver = async |filings: &[Filing]| {
         let ops = Vec::from_iter(filings.iter().map(|it| it.put("keyword")));
         let current =
@@ -104,4 +104,12 @@ async fn no_call_of_a_write_key_weakens_a_rule_or_closes_the_cluster() {
         let is_open = cluster.try_search(json!({})).await.is_ok();
         assert_eq!((is_open, deleted_revision(&cluster, rank).await), (true, json!(FOREVER)), "{path}");
     }
+
+    let ops = [in_docket(7, 1, "sealed"), in_docket(8, 1, "ended")].map(|it| it.put("keyword"));
+    let answer = writer.try_write("keyword", with(behind, json!({"ops": ops}))).await.unwrap();
+    let withheld =
+        Vec::from_iter(answer["withheld"].as_array().unwrap().iter().map(|it| [&it["id"], &it["cause"]]));
+    assert_eq!(json!(withheld), json!([[name(7), "rule"]]));
+    let is_open = cluster.try_search(json!({"session": answer["session"]})).await.is_ok();
+    assert_eq!((is_open, deleted_revision(&cluster, 7).await), (true, json!(null)));
 }

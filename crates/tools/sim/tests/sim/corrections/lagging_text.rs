@@ -1,0 +1,40 @@
+//! A correction's text is confirmed, but the keyword index has yet to apply it.
+
+use serde_json::{from_value, json};
+use tidemark_api::{Op, ReadRequest};
+use tidemark_check::Gateway;
+use tidemark_core::{Index, Revision};
+use tidemark_sim::{Shape, filings};
+use tidemark_wire::map::Role;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// An open bug: see journal/bugs/unread-correction-hides-vectors.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a public vector was withheld")]
+async fn a_read_without_a_session_gives_the_vector_that_a_confirmed_correction_uses() {
+    let (cluster, client) = loaded(Shape::default()).await;
+    let in_docket = |docket: &str| {
+        let fields = from_value(json!({"docket": docket})).unwrap();
+        Op::put_text(filings::id(0), Revision(1), "petition", Some(fields))
+    };
+    let at = Some(client.write(Index::Dense, Vec::new().into()).await.unwrap().commit);
+    let has_vector = async |session| {
+        let request = ReadRequest { ids: vec![filings::id(0)], at, session, ..ReadRequest::default() };
+        client.read(Index::Dense, request).await.unwrap().documents[0].vector.is_some()
+    };
+    let rule = from_value(json!({"filter": {"docket": "sealed"}})).unwrap();
+    client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
+    let veiled = correct(&client, Index::Keyword, in_docket("sealed")).await.unwrap();
+    assert!(!has_vector(Some(veiled)).await);
+
+    for shard in cluster.with_role(Role::Shard) {
+        cluster.delay_applying(&shard, Index::Keyword, seconds(1));
+    }
+    sleep(seconds(3)).await;
+    let corrected = correct(&client, Index::Keyword, in_docket("open")).await.unwrap();
+    let without_session = has_vector(None).await;
+    assert!(has_vector(Some(corrected)).await);
+    assert!(without_session, "a public vector was withheld");
+}
