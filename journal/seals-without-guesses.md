@@ -25,7 +25,7 @@ later seals still only take filings away, which cursors and the cache of gone ro
 
 ## Refilling
 
-A restore, a forced recovery, an import of a new order and `tidemark seals refill` begin a refill. `tidemark seals caught-up` ends it, and so do `accept-backup` and `accept-loss`.
+A restore, a forced recovery, an import of a new order and `tidemark seals refill` begin a refill. `tidemark seals caught-up` ends it. `accept-backup` and `accept-loss` each end [their own cause](bugs/accept-loss-ends-another-refill.md) of it.
 It closes nothing. The state is [part of the version](../crates/base/seals/src/screen.rs) that a batch is screened by, and during a refill so are the ended orders.
 So every put is screened under the state in which it lands.
 

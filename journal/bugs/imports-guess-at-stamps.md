@@ -26,6 +26,6 @@ Three kindred faults went with these. A rule's delete that an audit log names wi
 
 **What stays.** A receipt that the old cluster gave after its backup is still cleared by a later public match. Audit logs have no doubts that writers' puts raised.
 
-**Test.** `backup::imports` among the process tests, `lost_recoveries` in the simulation, and those scripts.
+**Test.** `backup::imports` among the process tests, `lost_recoveries` in the simulation, those scripts, `restores_veil_hides_a_return` and `lost_veil_hides_a_correction`.
 
 **Cost.** If there is an ended seal, an export, an import that brings a new one, and a restore each read every filing's fields once. That was not timed. An imported veil keeps one or two settlements.

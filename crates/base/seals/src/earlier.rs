@@ -247,6 +247,17 @@ impl OrderBook {
         }
     }
 
+    pub fn has_earlier_ends(&self) -> bool {
+        self.ended.values().any(|it| matches!(it.end, End::Earlier(_)))
+    }
+
+    /// Past seals have one edition if they were replayed, and another if they came with a snapshot.
+    pub fn renew_ended_edition(&mut self, edition: Edition) {
+        if !self.ended.is_empty() {
+            self.ended_edition = edition;
+        }
+    }
+
     /// Whether `theirs` is a past seal that has been joined into one which the book has.
     pub(crate) fn has_joined_earlier(&self, theirs: &EndedOrder) -> bool {
         self.ended_of(theirs.id.rule).any(|own| own.has_joined(theirs))

@@ -8,6 +8,7 @@ mod history;
 mod holds;
 mod provenance;
 mod recoveries;
+mod refill;
 mod retention;
 mod seals;
 
@@ -24,7 +25,7 @@ use tidemark_core::{
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
     stored::or_default,
 };
-use tidemark_seals::{OrderBook, OrderChange};
+use tidemark_seals::{Kinship, OrderBook, OrderChange};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
@@ -41,6 +42,7 @@ use self::{
     holds::Holds,
     provenance::{Loss, Provenance},
     recoveries::RecoveryBook,
+    refill::RefillCauses,
     retention::Retention,
 };
 pub use self::{
@@ -127,7 +129,7 @@ pub struct State {
     erasures: Erasures,
     recoveries: RecoveryBook,
     provenance: Provenance,
-    /// The last commit that a release before 0.4.0 made. No record depends on it.
+    /// The last commit that a release before 0.4.0 made.
     last_earlier_commit: Commit,
     /// By partition, for those that have any. Snapshots of format 6 end before it.
     #[serde(deserialize_with = "or_default")]
@@ -138,14 +140,19 @@ pub struct State {
     /// What the next recovery must count as lost. Snapshots of format 7 end before it.
     #[serde(deserialize_with = "or_default")]
     lack: Option<Lack>,
-    /// The last commit that a release before 0.5.0 made. No record depends on it. Snapshots of format 8 end before it.
+    /// The last commit that a release before 0.5.0 made. Snapshots of format 8 end before it.
     #[serde(deserialize_with = "or_default")]
     last_fourth_commit: Commit,
+    #[serde(deserialize_with = "or_default")]
+    refill_causes: RefillCauses,
 }
 
 impl State {
     pub fn tick(&mut self, mut tick: Tick) -> Ticked {
         let previous = self.newest;
+        if tick.rules >= Rules::Format6 && previous.commit == self.last_fourth_commit {
+            self.upgrade_refill(tick.time.max(previous.time));
+        }
         let resumed = match tick.orders.first().map(|order| &order.action) {
             Some(Action::Interrupt(survivors)) => {
                 self.recoveries.interrupted = Some(survivors.clone());
@@ -313,7 +320,7 @@ impl State {
             Action::RemoveWriter(name) => {
                 self.clocks.remove_writer(name);
                 let is_found = StandIn::named(name)
-                    .is_some_and(|it| self.provenance.end(rules, &it, index, &record.stamp))
+                    .is_some_and(|it| self.end_stand_in(rules, &it, index, &record.stamp))
                     || self.writers.remove(name).is_some();
                 if is_found { Ok(()) } else { Err(Rejection::NotFound) }
             }
@@ -323,11 +330,7 @@ impl State {
                 }
                 self.provenance.ancestors.extend(&restore.ancestors);
                 self.provenance.restoring.insert(restore.backup.clone());
-                self.provenance.note_backup(
-                    restore.complete_through,
-                    restore.awaited.clone(),
-                    record.stamp.time,
-                );
+                self.note_backup(rules, restore.complete_through, restore.awaited.clone(), record.stamp.time);
                 Ok(())
             }
             Action::Waive(waiver) => {
@@ -335,7 +338,7 @@ impl State {
                 Ok(())
             }
             Action::MarkRestored { through, awaited } => {
-                self.provenance.note_backup(*through, awaited.clone(), record.stamp.time);
+                self.note_backup(rules, *through, awaited.clone(), record.stamp.time);
                 Ok(())
             }
             Action::PlaceHold { id, label, at, ttl_ms, owner } => {
@@ -358,11 +361,18 @@ impl State {
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => {
-                self.change_orders(rules, record, true, |book, now| book.replay(change, now))
+                self.change_orders(rules, record, Some(Kinship::Stranger), |book, now| {
+                    book.replay(change, now)
+                })
             }
             Action::ChangeOrders(change) => {
-                let may_import = !matches!(change, OrderChange::Record { .. });
-                self.change_orders(rules, record, may_import, |book, now| book.change(change, now))?;
+                let imported = match change {
+                    OrderChange::Unite { kinship, .. } | OrderChange::ImportEnds { kinship, .. } => {
+                        Some(*kinship)
+                    }
+                    _ => None,
+                };
+                self.change_orders(rules, record, imported, |book, now| book.change(change, now))?;
                 record.deletes.extend(change.deletes());
                 Ok(())
             }
@@ -414,11 +424,11 @@ impl State {
                 Ok(())
             }
             Action::BeginRefill => {
-                self.provenance.door.refilled_since = Some(record.stamp.time);
+                self.begin_backfill(record.stamp.time);
                 Ok(())
             }
             Action::EndRefill(through) => {
-                self.provenance.door.refilled_since.take_if(|since| *since <= *through);
+                self.end_refill(*through);
                 Ok(())
             }
             Action::NoteLoss(of, seen) => {

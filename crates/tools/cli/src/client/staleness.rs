@@ -59,21 +59,22 @@ pub async fn run(args: Args) -> Result<()> {
             })
         }
         Command::Unwaive { index } => Ok(client.lift_waiver(index).await?),
-        Command::AcceptBackup => {
-            remove_everywhere(&client, RESTORED_BACKUP).await?;
-            print("No backup's age counts as staleness.")
-        }
-        Command::AcceptLoss => {
-            remove_everywhere(&client, LOST_WRITES).await?;
-            print("No forced recovery counts as staleness.")
-        }
+        Command::AcceptBackup => accept(&client, RESTORED_BACKUP, "backup's age").await,
+        Command::AcceptLoss => accept(&client, LOST_WRITES, "forced recovery").await,
     }
 }
 
 /// The status leaves out the writers of an index that has no leader, so every index is told.
-async fn remove_everywhere(client: &Client, writer: &str) -> Result<()> {
+async fn accept(client: &Client, writer: &str, what: &str) -> Result<()> {
     for index in Index::ALL {
         remove_if_present(client, index, writer).await?;
+    }
+    print(format!("No {what} counts as staleness."))?;
+    if patiently(async || client.status().await).await?.refilling_since.is_some() {
+        print(
+            "The cluster is still refilling, for another reason. Run `tidemark seals caught-up` once all writers have \
+             delivered their history.",
+        )?;
     }
     Ok(())
 }

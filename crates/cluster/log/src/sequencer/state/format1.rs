@@ -170,6 +170,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         last_earlier_commit: newest.commit,
         ranking: Default::default(),
         lack: None,
+        refill_causes: Default::default(),
         last_fourth_commit: newest.commit,
         lifts: Default::default(),
         holds: holds.into(),

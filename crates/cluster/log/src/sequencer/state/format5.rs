@@ -111,6 +111,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         lifts: BTreeMap::new(),
         ranking: Default::default(),
         lack: None,
+        refill_causes: Default::default(),
     })
 }
 

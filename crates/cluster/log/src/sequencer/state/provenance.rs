@@ -62,8 +62,8 @@ impl Provenance {
     }
 
     /// Returns whether the index had that stand-in.
-    pub fn end(&mut self, rules: Rules, stand_in: &StandIn, index: Index, now: &CommitStamp) -> bool {
-        let had_it = match stand_in {
+    pub fn end(&mut self, stand_in: &StandIn, index: Index, now: &CommitStamp) -> bool {
+        match stand_in {
             StandIn::Restore(id) => {
                 let had_it = self.restoring.remove(id);
                 if had_it {
@@ -71,7 +71,7 @@ impl Provenance {
                     // The old cluster may have made rules until now.
                     self.door.refilled_since = Some(now.time);
                 }
-                return had_it;
+                had_it
             }
             StandIn::Backup => {
                 self.door.note_caught_up(now);
@@ -79,14 +79,14 @@ impl Provenance {
                 self.restored.complete_through.take().is_some()
             }
             StandIn::Loss => self.loss.writes_through.take().is_some(),
-        };
-        // This is the admin's word that all writers are back, even if watermarks had ended the stand-in before.
-        // A late copy of it finds nothing awaited, and so leaves a refill that an import has begun since.
-        let are_all_back = self.restored.complete_through.is_none() && self.loss.writes_through.is_none();
-        if are_all_back && self.restored.awaited.take().is_some() && rules >= Rules::Format6 {
-            self.door.refilled_since = None;
         }
-        had_it
+    }
+
+    /// Takes an admin's word that writers are back, even if watermarks had ended their stand-in before. Returns whether it was
+    /// the last that was awaited. A late copy of it finds nothing awaited.
+    pub fn stop_awaiting_admin(&mut self) -> bool {
+        let are_all_back = self.restored.complete_through.is_none() && self.loss.writes_through.is_none();
+        are_all_back && self.restored.awaited.take().is_some()
     }
 
     /// Takes the stand-ins out of `writers`, where the snapshots and ticks of formats 1 to 5 put them.

@@ -1,7 +1,7 @@
 //! The sequencer's side of seals by filter. Only the keyword index has any orders.
 
 use tidemark_core::{Index, PutStamp, record::Record};
-use tidemark_seals::{Edition, Moment, OrderBook, Refused, Screen};
+use tidemark_seals::{Edition, Kinship, Moment, OrderBook, Refused, Screen};
 use tidemark_wire::log::{Rejection, Write};
 
 use super::{Rules, State};
@@ -56,7 +56,7 @@ impl State {
         &mut self,
         rules: Rules,
         record: &Record,
-        may_import: bool,
+        imported: Option<Kinship>,
         change: impl FnOnce(&mut OrderBook, Moment) -> Result<(), Refused>,
     ) -> Result<(), Rejection> {
         let foreign = |book: &OrderBook| book.standing().filter(|order| !order.is_own).count();
@@ -67,8 +67,10 @@ impl State {
         let (ended, all) = self.seal_orders.counts();
         // The end of an order that stood here only moves it from one list to the other.
         let has_foreign_end = ended > ended_before && all > all_before;
-        if may_import && (has_foreign_end || foreign(&self.seal_orders) > foreign_before) {
-            self.provenance.door.refilled_since = Some(now.time);
+        if let Some(kinship) = imported
+            && (has_foreign_end || foreign(&self.seal_orders) > foreign_before)
+        {
+            self.note_import(rules, kinship, now.time);
         }
         outcome.map_err(|refused| match refused {
             Refused::NoSuchRule | Refused::NotReserved => Rejection::NotFound,

@@ -525,6 +525,7 @@ fn a_snapshot_of_format_6_is_read_with_no_lifts_and_no_legal_ranking() {
     let mut log = Log::default();
     log.run(write(1)).unwrap();
     let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    assert_eq!(bytes.split_off(bytes.len() - 2), [0, 0], "no cause of a refill");
     assert_eq!(
         bytes.split_off(bytes.len() - 5),
         [0, 1, 0, 0, 1],
@@ -542,6 +543,7 @@ fn a_snapshot_of_format_7_or_8_is_read_with_its_legal_ranking() {
     log.run(write(1)).unwrap();
     log.state.ranking.last_without_formula = Commit::ZERO;
     let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    assert_eq!(bytes.split_off(bytes.len() - 2), [0, 0], "no cause of a refill");
     assert_eq!(bytes.pop(), Some(1), "one earlier commit");
     assert_eq!(
         <State as tidemark_consensus::StateMachine>::read_older_snapshot(8, &bytes).unwrap(),

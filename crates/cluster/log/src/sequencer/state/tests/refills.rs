@@ -1,6 +1,25 @@
 //! What begins and ends a refill.
 
+use tidemark_core::{Filter, HashedFilter};
+use tidemark_seals::{
+    Kinship, SealOrder, StandingOrder,
+    earlier::{PastSeal, Reach, RuleBook},
+};
+
 use super::*;
+
+fn accept(stand_in: StandIn) -> Action {
+    Action::RemoveWriter(stand_in.to_string())
+}
+
+fn import(kinship: Kinship) -> Action {
+    let rule = StandingOrder::foreign(SealOrder::new(Arc::default(), Extent::Forever, Timestamp(0), 7));
+    Action::ChangeOrders(OrderChange::Unite { standing: vec![rule], ended: Vec::new(), kinship })
+}
+
+fn restore() -> Action {
+    Action::MarkRestored { through: Timestamp(7), awaited: Awaited::Writers(["a".into()].into()) }
+}
 
 impl Log {
     fn refilling_since(&self) -> Option<Timestamp> {
@@ -66,4 +85,84 @@ fn a_cluster_that_is_upgraded_while_it_waits_for_its_writers_waits_for_an_admin(
     assert!(log.state.read_terms().closure.is_some());
     log.run_now(Action::Open(closed)).unwrap();
     assert_eq!(log.state.read_terms().closure, None);
+}
+
+#[test]
+fn accepting_a_loss_or_a_backup_leaves_the_refill_of_a_backfill() {
+    let (stranger, related) = (import(Kinship::Stranger), import(Kinship::Related));
+    let before = [Action::BeginRefill, stranger.clone(), related].map(|it| (Some(it), None));
+    let after = [Action::BeginRefill, stranger].map(|it| (None, Some(it)));
+    for (before, after) in before.into_iter().chain(after) {
+        let mut log = Log::default();
+        before.into_iter().chain([restore()]).for_each(|it| _ = log.run_now(it).unwrap());
+        log.force_recovery();
+        for action in after.into_iter().chain([StandIn::Loss, StandIn::Backup].map(accept)) {
+            log.run_now(action).unwrap();
+        }
+        log.run_now(Action::EndRefill(log.refilling_since().expect("the backfill goes on"))).unwrap();
+
+        log.force_recovery();
+        log.run_now(accept(StandIn::Loss)).unwrap();
+        assert_eq!(log.refilling_since(), None);
+    }
+}
+
+#[test]
+fn accepting_a_loss_leaves_the_refill_of_a_restore_whose_writers_have_only_begun() {
+    let mut log = Log::default();
+    for action in [restore(), import(Kinship::Restored), watermark("a", 1)] {
+        log.run_now(action).unwrap();
+    }
+    log.force_recovery();
+    log.run_now(import(Kinship::Related)).unwrap();
+    log.run_now(accept(StandIn::Loss)).unwrap();
+    assert!(log.refilling_since().is_some());
+    log.run_now(accept(StandIn::Backup)).unwrap_err();
+    assert_eq!(log.refilling_since(), None);
+}
+
+#[test]
+fn importing_the_lost_seals_is_part_of_a_recovery() {
+    let mut log = Log::default();
+    log.force_recovery();
+    log.run_now(import(Kinship::Related)).unwrap();
+    log.run_now(accept(StandIn::Loss)).unwrap();
+    assert_eq!(log.refilling_since(), None);
+}
+
+#[test]
+fn accepting_a_loss_leaves_the_refill_of_an_earlier_releases_import() {
+    let mut log = Log::default();
+    log.run(import(Kinship::Stranger)).unwrap();
+    log.force_recovery();
+    log.run_now(accept(StandIn::Loss)).unwrap();
+    assert!(log.refilling_since().is_some());
+}
+
+#[test]
+fn voters_agree_on_a_put_whether_they_have_an_old_past_seal_from_the_log_or_from_a_snapshot() {
+    let seal = PastSeal {
+        id: RuleId::of(&Filter::default()),
+        filter: HashedFilter::of(&Filter::default()).into(),
+        through: Revision(1),
+        ended: Timestamp(5),
+        swept_before: Some(Timestamp(4)),
+        reach: Reach::through_time(Timestamp(5)),
+    };
+    let mut replayed = Log::default();
+    replayed.run(Action::ChangeRules(RuleChange::AddPastSeal(seal.clone()))).unwrap();
+    let mut loaded = Log { state: replayed.state.clone(), ..replayed };
+    loaded.state.seal_orders = OrderBook::of_earlier_release(
+        RuleBook { edition: 99, ..RuleBook::default() },
+        [seal],
+        &BTreeSet::new(),
+        &BTreeMap::new(),
+    );
+    loaded.state.provenance.door.refilled_since = None;
+
+    for step in [Action::PlaceFence, Action::EndRefill(Timestamp(i64::MAX)), Action::BeginRefill] {
+        assert_eq!(loaded.run_now(step.clone()), replayed.run_now(step));
+        let puts = replayed.screened_puts();
+        assert_eq!(loaded.run_now(puts.clone()), Ok(replayed.run_now(puts).unwrap()));
+    }
 }
