@@ -13,7 +13,8 @@ A draft that arrives after its veil, with its own low stamp, is added to them. W
 One bit for each row, which says that there were earlier contents, would do too. But drafts expire after a minute, so nearly every filing that was ever edited would then wait for an admin.
 
 **Drafts that were never stored.** A put that lost to a higher stamp, or to a later put of its own batch, left no row and so no digest. It passed a later veil, as `unstored_draft_passes_veil` showed.
-Its batch now saves a note that the revision had such a draft, which makes the drafts unknown. A digest in the note would spare some doubts, but a writer that never raises revisions would then add notes without end.
+Its batch now saves a note of its digest. One that its own batch replaced gets a note without, which makes the drafts unknown, since a writer that never raises revisions would add notes without end.
+At first no note had a digest. The simulated stories showed that a late copy of a stored draft then withheld the next correction.
 
 **What stays.** The cluster can't know a draft that it was never sent, such as one that a client replaced within one call. One that was `unchecked` leaves no note either, since every put of an outage would.
 

@@ -124,7 +124,7 @@ impl Orders {
         let mut doubts = Vec::new();
         let was_public = filing.settled.iter().any(|it| it.public == Some(digest));
         let revision = row.version.revision;
-        let has_unstored = filing.settled.contains(&crate::unstored::note(row.key, revision));
+        let has_unstored = crate::unstored::may_be_noted(filing.settled, row.key, revision, digest);
         let may_hide_it = |veil: &&Veil| {
             (veil.may_have_draft(revision, digest) && (veil.drafts.is_some() || !was_public))
                 || (has_unstored

@@ -19,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, DocKey, FilingFact, Index, PutStamp, Revision, record::Put};
+use tidemark_core::{Commit, DocKey, FilingFact, Index, PutStamp, Settled, record::Put};
 use tidemark_seals::unstored;
 use tidemark_wire::log::{Findings, PutCheck, PutMark};
 
@@ -43,8 +43,8 @@ pub struct Precedence {
     /// Each document's last put of its highest revision, with its place among the batch's ops.
     contenders: Vec<(Put, usize)>,
     fates: BTreeMap<DocKey, Fate>,
-    /// The revisions of the puts that other content has beaten, in this batch or an earlier one.
-    unstored: BTreeSet<(DocKey, Revision)>,
+    /// For the texts that others have beaten, in this batch or an earlier one.
+    unstored: BTreeSet<Settled>,
     known_through: Commit,
 }
 
@@ -58,7 +58,9 @@ impl Precedence {
         places: &[usize],
     ) -> Result<Self, ApiError> {
         let (mut contenders, drafts) = apply_stamp(puts, stamp.value);
-        let unstored = drafts.iter().map(|put| (put.key, put.revision)).collect();
+        // These have no digests, or a writer that never raises its revisions would add notes without end.
+        let texts = drafts.iter().filter(|_| index == Index::Keyword);
+        let unstored = texts.map(|put| unstored::note(put.key, put.revision, None)).collect();
         contenders.iter_mut().for_each(|(_, place)| *place = places[*place]);
         // Such a batch has asked to lose to any put of its own revision.
         if stamp.value == PutStamp::ZERO {
@@ -111,6 +113,7 @@ impl Precedence {
                 }
             }
         }
+        let mut beaten = Vec::new();
         for (put, place) in &self.contenders {
             let fate = match held.get(&put.key) {
                 _ if self.fates.get(&put.key) == Some(&Fate::Lost) => continue,
@@ -127,8 +130,16 @@ impl Precedence {
             self.fates.insert(put.key, fate);
             // Screening adds a put that is behind a veil to that veil's drafts.
             if fate == Fate::Lost && held.get(&put.key) != Some(&Held::Veil) {
-                self.unstored.insert((put.key, put.revision));
+                beaten.push(put.clone());
             }
+        }
+        if self.index == Index::Keyword && !beaten.is_empty() {
+            let note = |put: Put| {
+                unstored::note(put.key, put.revision, tidemark_keyword::digest_of(&put.content).ok())
+            };
+            let notes = move || Vec::from_iter(beaten.into_iter().map(note));
+            self.unstored
+                .extend(services.ingest.env.run(services.ingest.lane_for_puts(self.index), notes).await);
         }
         for put in puts.iter_mut().filter(|put| put.stamp != PutStamp::ZERO) {
             put.stamp = self.stamp_of(put.key);
@@ -138,8 +149,7 @@ impl Precedence {
 
     /// What must be saved with the batch, so that none of its lost texts can later pass a veil.
     pub fn notes(&self) -> Vec<FilingFact> {
-        let texts = self.unstored.iter().filter(|_| self.index == Index::Keyword);
-        texts.map(|&(key, revision)| unstored::note(key, revision).into()).collect()
+        self.unstored.iter().copied().map(Into::into).collect()
     }
 
     /// The documents whose puts are known to lose to other content of their revisions.

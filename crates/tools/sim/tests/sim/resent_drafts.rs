@@ -106,15 +106,18 @@ fn a_draft_that_was_never_stored_does_not_pass_a_later_veil() {
     block_on(async {
         let (_cluster, client) = loaded(Shape::default()).await;
         let early = stamp(&client).await;
+        send(&client, "retried", &["draft"], early).await;
+        put(&client, "retried", "second").await;
+        send(&client, "retried", &["draft"], early).await;
         put(&client, "late", "second").await;
         send(&client, "late", &["first"], early).await;
         send(&client, "batched", &["first", "second"], early).await;
         send(&client, "repeated", &["second", "second"], early).await;
         seal(&client).await;
-        for id in ["late", "batched", "repeated"] {
+        for id in ["late", "batched", "repeated", "retried"] {
             put(&client, id, "sealed").await;
             put(&client, id, "first").await;
-            assert_eq!(is_shown(&client, id).await, id == "repeated", "{id}");
+            assert_eq!(is_shown(&client, id).await, ["repeated", "retried"].contains(&id), "{id}");
         }
     });
 }
