@@ -9,8 +9,7 @@
 **Fix.** A gateway that leaves a file, because it is full or was moved, ends it with an event that the next file repeats. An import fails if it has only the first of such a pair. On a closed cluster it also fails if a
 gateway's run lacks its first events, and those that it has begin after the time from which the cluster may have lost writes.
 
-**What stays.** A live file that was copied early has the same bytes as that of a gateway which was killed at that moment. Refusing it would refuse the logs of every lost cluster, which is what the command is for. Nor does any
-surviving node of a restored cluster know how many gateways the old one had.
+[A gateway that is left out wholly](audit-import-misses-a-gateway.md) is another bug.
 
 **Test.** `an_import_that_lacks_a_gateways_last_file_fails`, `a_runs_first_events_are_missed_only_if_the_cluster_may_have_lost_their_seals`, and `tests/bugs/fixed/audit_import_misses_last_file.py`.
 

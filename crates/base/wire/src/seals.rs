@@ -1,5 +1,7 @@
 //! Reading the orders to seal by filter, which the keyword index's sequencer keeps, and the filings that are judged by them.
 
+mod audit;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,7 @@ use tidemark_core::{DocKey, PutVersion, SLOTS};
 use tidemark_requests::{FilingRows, Standing};
 use tidemark_seals::{Edition, EndedOrders, Orders, OwnFiling, OwnRow, Row, RuleId, Seals, StandingOrders};
 
+pub use self::audit::LastEvents;
 use crate::Call;
 
 /// Asks the keyword index's leader for the lists of orders that differ from the caller's editions. The reply covers every

@@ -5,6 +5,7 @@
 //! caller's key comes from the span that the HTTP layer opens.
 
 mod keeper;
+mod witness;
 
 use std::fmt::{Arguments, Write};
 
@@ -14,6 +15,7 @@ use tidemark_seals::{ExportedFact, Fact};
 
 use self::keeper::Announcement;
 pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, keep_with};
+pub use self::witness::{HEAR_OF, witness};
 use crate::{error::unavailable, ingest::Unsaved};
 
 /// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.

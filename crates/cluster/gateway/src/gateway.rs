@@ -53,7 +53,7 @@ impl Gateway {
             match Services::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
                 Ok(services) => {
                     let services = parts.services.get_or_init(|| services);
-                    services.watch_sweeps().await;
+                    tokio::join!(services.watch_sweeps(), crate::audit::witness(&parts.env, &services.log));
                 }
                 Err(error) => tracing::error!(%error, "the gateway cannot join the cluster"),
             }

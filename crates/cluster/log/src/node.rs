@@ -17,7 +17,7 @@ use tidemark_wire::{
     },
     map::{ClusterMap, Report},
     recovery::{GetMissingBatches, GetRecoveries},
-    seals::{GetOrders, GetOrdersOf},
+    seals::{GetOrders, GetOrdersOf, LastEvents},
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -293,6 +293,12 @@ impl LeaderRoutes<'_> {
         self.add(move |it, _: GetSequencer| std::future::ready(it.status(*archive_room.borrow())));
         self.add(|it, GetLastEarlierCommit| async move { it.last_earlier_commit().await });
         self.add(|it, call: GetHolds| async move { it.holds(call.owner).await });
+        let heard = Arc::new(parking_lot::Mutex::new(LastEvents::default()));
+        self.add(move |_, events: LastEvents| {
+            let mut heard = heard.lock();
+            heard.unite(events);
+            std::future::ready(Ok(heard.clone()))
+        });
     }
 
     fn add<C: Call, F>(&self, handler: impl Fn(Sequencer, C) -> F + Clone + Send + Sync + 'static)

@@ -1,6 +1,13 @@
 //! Makes sure of the events that come before an act, and numbers them, so that a reader can tell when some are missing.
 
-use std::{fmt, sync::OnceLock, time::Duration};
+use std::{
+    fmt,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
@@ -18,6 +25,12 @@ pub trait Keeper: Send + Sync {
 /// A process has one, as it has one logger. A simulation has neither.
 static KEEPER: OnceLock<Box<dyn Keeper>> = OnceLock::new();
 static LAST_EVENT: Mutex<EventNumber> = Mutex::new(EventNumber { run: 0, number: 0 });
+static LAST_KEPT: AtomicU64 = AtomicU64::new(0);
+
+/// The last event that is surely in the process's log, if that has a keeper.
+pub(super) fn last_kept() -> Option<EventNumber> {
+    KEEPER.get().map(|_| EventNumber { number: LAST_KEPT.load(Relaxed), ..*LAST_EVENT.lock() })
+}
 
 /// `run` must be random.
 pub fn keep_with(keeper: impl Keeper + 'static, run: u64) {
@@ -47,17 +60,19 @@ impl fmt::Display for EventNumber {
 
 pub(super) struct Announcement {
     pub is_written: bool,
+    last_number: u64,
     kept: Option<oneshot::Receiver<()>>,
 }
 
 impl Announcement {
     pub fn of(events: &[(&'static str, String)]) -> Self {
-        let mut is_written = false;
+        let (mut is_written, mut last_number) = (false, 0);
         let mut log = || {
             for (action, subject) in events {
                 // Events are written in the order of their numbers, so a kill leaves no gap.
                 let mut event = LAST_EVENT.lock();
                 event.number += 1;
+                last_number = event.number;
                 tracing::info!(target: "audit", %event, %subject, "{}{action}", super::ABOUT_TO);
             }
             is_written = true;
@@ -66,13 +81,15 @@ impl Announcement {
         if kept.is_none() {
             log();
         }
-        Self { is_written, kept }
+        Self { is_written, last_number, kept }
     }
 
     pub async fn is_kept(&mut self) -> bool {
-        match self.kept.take() {
-            Some(kept) => timeout(KEEPING_TIME, kept).await == Ok(Ok(())),
-            None => true,
+        let Some(kept) = self.kept.take() else { return true };
+        let is_kept = timeout(KEEPING_TIME, kept).await == Ok(Ok(()));
+        if is_kept {
+            LAST_KEPT.fetch_max(self.last_number, Relaxed);
         }
+        is_kept
     }
 }

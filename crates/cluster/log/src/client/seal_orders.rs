@@ -7,7 +7,7 @@ use tidemark_seals::{EndedOrder, Kinship, OrderChange, Orders, RuleId, StandingO
 use tidemark_wire::{
     Refusal,
     log::Action,
-    seals::{ChangedOrders, GetOrders, GetOrdersOf},
+    seals::{ChangedOrders, GetOrders, GetOrdersOf, LastEvents},
 };
 use tokio::time::Instant;
 
@@ -51,6 +51,14 @@ impl LogClient {
             cached.ended = ended.clone();
         }
         Ok(Orders { standing: standing.unwrap_or(known.standing), ended: ended.unwrap_or(known.ended) })
+    }
+
+    pub async fn swap_audit_events(
+        &self,
+        known: &LastEvents,
+        deadline: Instant,
+    ) -> Result<LastEvents, Refusal> {
+        self.ask_leader(Index::Keyword, known, deadline).await.reply
     }
 
     /// Places a [`tidemark_core::Fence`].

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use tidemark_client::api::{Seal, SealRule, Status};
 use tidemark_core::{Cause, Digest, DocKey, Doubt, Index, Revision, Sealing, Timestamp, record::Delete};
 use tidemark_gateway::audit::{
-    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, IF_UNCHANGED, KEEP_ORDER, NOT_SAVED,
+    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, HEAR_OF, IF_UNCHANGED, KEEP_ORDER, NOT_SAVED,
 };
 use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
 use tidemark_wire::log::StandIn;
@@ -124,6 +124,13 @@ impl Changes {
             ADD_RULE => return self.rules.note_making(&subject, outcome.as_deref()),
             LIFT_RULE => {
                 self.rules.note_lift(&subject, outcome.as_deref());
+                Vec::new()
+            }
+            HEAR_OF => {
+                for event in subject.split(' ') {
+                    let (number, time) = event.split_once('@')?;
+                    self.gaps.note_heard(EventNumber::parse(number)?, time.parse().ok()?);
+                }
                 Vec::new()
             }
             LEAVE_FILE => {
@@ -403,6 +410,26 @@ mod tests {
             assert!(is_whole(line, "2027-01-08T11:00:00Z") && is_whole(line, ""));
             assert!(is_whole(&line.replace("ab-2", "ab-1"), "2027-01-08T09:00:00Z"));
         }
+    }
+
+    #[test]
+    fn a_log_that_another_gateway_has_heard_of_is_missed() {
+        let event =
+            |name| format!("2027-01-08T10:00:00Z  INFO audit: about to open event={name} subject=now");
+        let is_whole = |events: &[&str], heard_at: &str, seals_through: &str| {
+            let heard =
+                format!("2027-01-08T12:00:00Z  INFO audit: {HEAR_OF} subject=b-2@2027-01-08T{heard_at}Z");
+            let lines = Vec::from_iter(events.iter().map(|it| event(it.to_string())).chain([heard]));
+            let mut changes = Changes::default();
+            changes.read(lines.join("\n").as_bytes()).unwrap();
+            changes.finish().1.check(&[], format!("2027-01-08T{seals_through}Z").parse().ok()).is_ok()
+        };
+        for seals_through in ["", "09:00:00"] {
+            assert!(!is_whole(&["a-1"], "10:30:00", seals_through));
+            assert!(!is_whole(&["a-1", "b-1"], "10:30:00", seals_through));
+            assert!(is_whole(&["a-1", "b-1", "b-2"], "10:30:00", seals_through));
+        }
+        assert!(is_whole(&["a-1"], "08:00:00", "09:00:00"));
     }
 
     #[test]
