@@ -78,5 +78,5 @@ after settling. The simulated stories ask the same at their end, of the real nod
 ## What stays
 
 - On a cluster that is not refilling, history that no watermark announces counts as new. A rule deletes it and says so, and an ended seal shows it. An admin who plans a backfill runs
-  `tidemark seals refill` first. Doubting every match would end that, but no sealed filing would then be erased without an admin.
-- A forced recovery may lose every order. Until they are imported again, no put is tested against the veils that shards hand over. The cluster is closed meanwhile.
+  `tidemark seals refill` first. [Doubting every match](bugs/unannounced-history-is-deleted.md) would end that, but no sealed filing would then be erased without an admin.
+- A forced recovery may lose every order. A put that comes before a shard has returned is [not tested against its veils](bugs/draft-passes-handed-over-veil.md). The cluster is closed meanwhile.
