@@ -1,5 +1,7 @@
 """A client outlives the cluster that gave it its session."""
 
+import json
+
 import httpx
 import pytest
 
@@ -45,3 +47,41 @@ def test_a_silent_gateway_does_not_hide_from_a_writer_that_its_session_is_lost(u
         with pytest.raises(ApiError, match="may have taken effect") as raised:
             client.writer("keyword").write([Delete("e", 1)])
         assert (raised.value.unknown_session, raised.value.status) == (True, 503)
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+@pytest.mark.parametrize("writes", [True, False])
+def test_a_lost_commit_is_reported_though_a_later_session_was_merged(monkeypatch, is_lost, writes):
+    earlier, later = Commits(812, 0, 0), Commits(2**41, 0, 0)
+    named = []
+
+    def answer(_, request):
+        named.append(json.loads(request.content)["session"])
+        if is_lost and named[-1] == str(earlier):
+            error = {"code": "invalid_request", "message": "it is lost", "unknown_session": True}
+            return httpx.Response(400, json={"error": error})
+        saved = {"commit": later.keyword, "commit_time": "2027-01-05T12:00:00.000Z"}
+        return httpx.Response(200, json=saved | {"session": str(later), "documents": []})
+
+    monkeypatch.setattr(httpx.Client, "send", answer)
+    for sessions in (earlier, later), (later, earlier):
+        with Client("http://gateway.invalid") as client:
+            named.clear()
+            for session in sessions:
+                client.advance(session)
+            call = client.write if writes else client.read
+            if is_lost:
+                with pytest.raises(ApiError, match="it is lost"):
+                    call("keyword", [])
+            call("keyword", [])
+            call("keyword", [])
+            assert (named.count(str(earlier)), client.session) == (1, later)
+
+
+def test_a_search_has_the_cluster_check_a_commit_that_the_session_jumped_past(url):
+    with Client(url) as client:
+        client.advance(Commits(0, 10**9, 0))
+        client.advance(Commits(0, 2**41, 0))
+        with pytest.raises(ApiError, match=f"{10**9} does not exist yet"):
+            client.search("filing")
+        client.search("filing")

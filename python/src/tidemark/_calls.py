@@ -71,16 +71,21 @@ class Calls:
         self._landings: dict[Index, Landing] = {index: Landing() for index in get_args(Index)}
         self._stamps: dict[Index, Stamps] = {index: Stamps() for index in get_args(Index)}
         self.session = Commits()
+        self._passed_over: set[tuple[Index, int]] = set()
+        """Commits that the session has jumped past, and that the cluster may have lost."""
 
     def advance(self, session: Commits | str) -> None:
+        other = Commits.parse(session) if isinstance(session, str) else session
         with self._lock:
-            self.session = self.session.merge(Commits.parse(session) if isinstance(session, str) else session)
+            self._passed_over.update(self.session.before_a_jump(other))
+            self.session = self.session.merge(other)
 
     def _give_up(self, session: Commits) -> None:
         """Starts a new session, unless another call has."""
         with self._lock:
             if self.session == session:
                 self.session = Commits()
+                self._passed_over.clear()
 
     def send(
         self,
@@ -157,6 +162,30 @@ class Calls:
         raise errors[-1]
 
     def _ask(self, url: str, method: str, path: str, body: bytes, seconds: float) -> Call[Json]:
+        for index, commit in sorted(self._passed_over):
+            yield from self._check_kept(url, index, commit, path, seconds)
+        return (yield from self._exchange(url, method, path, body, seconds))
+
+    def _check_kept(self, url: str, index: Index, commit: int, path: str, seconds: float) -> Call[None]:
+        """Raises if the commit is lost. It needs no more rights or nodes than the call to `path`."""
+        check: Json = {"session": str(Commits(**{index: commit}))}
+        if path == f"/v1/indexes/{index}/write":
+            check["ops"] = []
+        elif path == "/v1/search" or path.endswith("/read") or path.startswith("/v1/documents/"):
+            path, check["ids"] = f"/v1/indexes/{index}/read", []
+        else:
+            return
+        try:
+            yield from self._exchange(url, "POST", path, encode(check), seconds)
+        except ApiError as error:
+            if error.transient:
+                raise
+            self._passed_over.discard((index, commit))
+            if error.unknown_session:
+                raise
+        self._passed_over.discard((index, commit))
+
+    def _exchange(self, url: str, method: str, path: str, body: bytes, seconds: float) -> Call[Json]:
         timeout = httpx.Timeout(seconds, connect=CONNECT_SECONDS).as_dict()
         session = self.session
         outcome = yield httpx.Request(
