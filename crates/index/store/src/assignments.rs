@@ -8,7 +8,7 @@ use tidemark_requests::Removals;
 use tidemark_segment::Damaged;
 use tidemark_vector::{Assignment, Codebooks, Effect, Generation, Moved};
 
-use crate::retention::Retention;
+use crate::{FirstArrivals, retention::Retention};
 
 /// Empty in the keyword and token indexes.
 #[derive(Clone, Default)]
@@ -31,7 +31,8 @@ impl Assignments {
     pub fn follow(&mut self, commit: Commit, directives: &[Bytes], dims: usize) -> Vec<Moved> {
         let mut assignment = self.at(commit);
         let mut moves = Vec::new();
-        for directive in directives.iter().filter(|it| Removals::decode(it).is_none()) {
+        let is_for_rows = |it: &[u8]| Removals::decode(it).is_some() || FirstArrivals::decode(it).is_some();
+        for directive in directives.iter().filter(|it| !is_for_rows(it)) {
             match assignment.apply(directive, &self.codebooks, dims) {
                 Effect::Ignored | Effect::Tuned => {}
                 Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),

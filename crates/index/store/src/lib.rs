@@ -22,6 +22,7 @@ mod corpus;
 mod documents;
 mod erasure;
 mod error;
+mod first_arrivals;
 mod formats;
 mod gaps;
 mod index;
@@ -42,6 +43,7 @@ mod write;
 
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
+pub use first_arrivals::FirstArrivals;
 pub use index::{Erasing, FOLDER, Replacement};
 pub use lending::Exported;
 pub use shelf::{Folders, Shelf};

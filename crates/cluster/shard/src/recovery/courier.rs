@@ -19,6 +19,7 @@ use tidemark_env::{Lane, state_file::StateFileError};
 use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_seals::{Row, Source};
+use tidemark_store::FirstArrivals;
 use tidemark_wire::{
     Refusal,
     erasure::Phase,
@@ -123,7 +124,7 @@ impl<'a> Courier<'a> {
                 self.log.submit(parcel.index, submission, Instant::now() + CALL_TIME).await?;
                 Ok(())
             }
-            Contents::Puts(puts) => {
+            Contents::Puts(puts) | Contents::DatedPuts(puts, _) => {
                 let ceiling = self.ceiling(parcel).await?;
                 let lowered = |put: &Put| Put { stamp: ceiling.of_put(put.stamp), ..put.clone() };
                 let puts = Vec::from_iter(puts.iter().map(lowered));
@@ -160,7 +161,7 @@ impl<'a> Courier<'a> {
     /// since a wait may have let an erasure by.
     async fn send_puts(
         &self,
-        &Parcel { index, last_keyword_commit, last_commit, .. }: &Parcel,
+        &Parcel { index, last_keyword_commit, last_commit, ref contents, .. }: &Parcel,
         puts: &[Put],
         covered: &mut BTreeSet<DocKey>,
     ) -> Result<usize, Obstacle> {
@@ -188,6 +189,13 @@ impl<'a> Courier<'a> {
         }
         if !submission.puts.is_empty() || !submission.veils.is_empty() {
             let puts = submission.puts.len();
+            if let Contents::DatedPuts(_, FirstArrivals(all)) = contents
+                && puts > 0
+            {
+                let sent = BTreeSet::from_iter(submission.puts.iter().map(|put| put.key));
+                let arrivals = all.iter().copied().filter(|(key, _)| sent.contains(key));
+                submission.directives.push(FirstArrivals(arrivals.collect()).encode());
+            }
             self.log.submit(index, submission, Instant::now() + CALL_TIME).await?;
             tracing::warn!(%index, puts, "gave the log the puts that only this replica had");
         }

@@ -12,7 +12,7 @@ use tidemark_core::{
     record::{Delete, Put},
 };
 use tidemark_env::{Lane, state_file::StateFileError};
-use tidemark_store::Store;
+use tidemark_store::{FirstArrivals, Store};
 use tidemark_wire::shard::{ExportPuts, GetStandings, Inventory, ReadError, Standing, Stocked};
 use tokio::time::{sleep, timeout};
 
@@ -93,9 +93,9 @@ async fn compare_and_send(mut handover: Handover<'_>) -> Result<(), Ended> {
         let mut rest = &lacked[index][..];
         while !rest.is_empty() {
             let part = &rest[..rest.len().min(PUTS_AT_ONCE)];
-            let puts = handover.insist(|| handover.export(index, part)).await?;
+            let (puts, arrivals) = handover.insist(|| handover.export(index, part)).await?;
             rest = &rest[puts.len()..];
-            handover.send(index, Contents::Puts(puts)).await?;
+            handover.send(index, Contents::DatedPuts(puts, arrivals)).await?;
         }
     }
     Ok(())
@@ -233,9 +233,14 @@ impl<'a> Handover<'a> {
     }
 
     /// The puts of the first keys, and of one at least.
-    async fn export(&self, index: Index, keys: &[DocKey]) -> Result<Vec<Put>, Obstacle> {
+    async fn export(&self, index: Index, keys: &[DocKey]) -> Result<(Vec<Put>, FirstArrivals), Obstacle> {
         let request = ExportPuts { index, at: self.replica.store.applied()[index], keys: keys.to_vec() };
-        Ok(self.on_store(move |store| store.export_puts(&request, &|| false)).await?)
+        let export = move |store: &Store| {
+            let puts = store.export_puts(&request, &|| false)?;
+            let arrivals = store.first_arrivals(index, &request.keys[..puts.len()])?;
+            Ok((puts, arrivals))
+        };
+        self.on_store(export).await
     }
 
     async fn standings(&self, keys: Vec<DocKey>) -> Result<Vec<Standing>, ReadError> {

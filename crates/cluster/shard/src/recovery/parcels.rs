@@ -15,9 +15,10 @@ use tidemark_env::{
     Disk,
     state_file::{self, StateFileError},
 };
+use tidemark_store::FirstArrivals;
 
 const FOLDER: &str = "handover";
-/// The third differs only in having no facts.
+/// The third differs only in having no facts or arrivals.
 const VERSION: u32 = 4;
 /// It lacks [`Parcel::last_commit`], as does the first.
 const UNDATED_VERSION: u32 = 2;
@@ -39,9 +40,11 @@ pub(super) struct Parcel<P = Put, C = Commit> {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Contents<P = Put> {
     Deletes(Vec<Delete>),
+    /// Only earlier formats have these.
     Puts(Vec<P>),
     Veils(Vec<Veil>),
     Facts(Vec<FilingFact>),
+    DatedPuts(Vec<Put>, FirstArrivals),
 }
 
 /// The first format has the lost commit of each put in place of a stamp.
@@ -53,6 +56,7 @@ impl Parcel<(UnstampedPut, Commit), ()> {
             Contents::Deletes(deletes) => Contents::Deletes(deletes),
             Contents::Veils(veils) => Contents::Veils(veils),
             Contents::Facts(facts) => Contents::Facts(facts),
+            Contents::DatedPuts(puts, arrivals) => Contents::DatedPuts(puts, arrivals),
             Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
         };
         Parcel { partition, index, last_keyword_commit, contents, last_commit }
@@ -75,8 +79,9 @@ impl Parcel {
             Contents::Veils(veils) => ("0-veils", veils[0].key),
             // A settlement must follow the delete or veil that came with it.
             Contents::Facts(facts) => ("0-withheld", facts[0].key()),
-            Contents::Puts(puts) if self.index == Index::Keyword => ("1", puts[0].key),
-            Contents::Puts(puts) => ("2", puts[0].key),
+            Contents::Puts(puts) | Contents::DatedPuts(puts, _) => {
+                (if self.index == Index::Keyword { "1" } else { "2" }, puts[0].key)
+            }
         };
         format!(
             "{turn}-{}-{:032x}-{}",

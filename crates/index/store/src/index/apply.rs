@@ -17,12 +17,13 @@ use std::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use tidemark_core::{
-    Commit, Index, PutStamp,
+    Commit, CommitStamp, Index, PutStamp,
     record::{Delete, Put, Record},
 };
 
 use super::{IndexStore, Snapshot};
 use crate::{
+    FirstArrivals,
     assignments::Assignments,
     documents::own_deletes,
     formats::IndexFormat,
@@ -203,7 +204,7 @@ impl<F: IndexFormat> IndexStore<F> {
         });
     }
 
-    fn decide_puts(&self, &Step { record, puts, moved, .. }: &Step<'_>, outcome: &mut Outcome) {
+    fn decide_puts(&self, &Step { record, puts, moved, directives }: &Step<'_>, outcome: &mut Outcome) {
         // Only a commit's winning put for each document can ever be seen. Among equal versions that is the row which
         // the index already holds, if it moves, and otherwise the latest put.
         let mut best = Vec::from_iter(puts.iter().enumerate());
@@ -223,9 +224,13 @@ impl<F: IndexFormat> IndexStore<F> {
         let oldest = *self.documents.oldest_saved.lock();
         let joining = Joining { oldest, waivers: self.waiver_times.lock().all().collect() };
         let mut revived = Vec::new();
+        let arrivals = directives.iter().filter_map(|it| FirstArrivals::decode(it)).flat_map(|it| it.0);
+        let arrivals = HashMap::from_iter(arrivals.filter(|&(_, time)| time < record.stamp.time));
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
             let contender = Contender { version: put.version(), is_move: place < moved.len() };
-            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, contender, &joining) else {
+            let stamp =
+                arrivals.get(&put.key).map_or(record.stamp, |&time| CommitStamp { time, ..record.stamp });
+            let Some(born) = self.documents.put(F::INDEX, &stamp, ordinal, contender, &joining) else {
                 return;
             };
             let written = moved.get(place).copied().unwrap_or(record.stamp.commit);

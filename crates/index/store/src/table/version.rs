@@ -159,7 +159,9 @@ impl Version {
         }
         let first_revision = marked(past[0].revision, true);
         let first_time = past[0].time.into();
-        let fixed = FixedVersion { first_revision, first_time, ..Self::first(commit, put).fixed };
+        // A put that is handed over may be dated before the one that it replaces.
+        let time = commit.time.max(self.fixed.time.get()).into();
+        let fixed = FixedVersion { time, first_revision, first_time, ..Self::first(commit, put).fixed };
         Self { fixed, stamp: put.stamp, between: between.into() }
     }
 

@@ -1,6 +1,7 @@
 //! A forced recovery ends in a working cluster whose replicas agree, whatever the shards have that the survivors lack.
 
 mod cursors;
+mod missing;
 
 use std::{ops::Range, sync::Arc};
 

@@ -4,8 +4,13 @@ use super::*;
 
 /// Returns the log nodes, of which the first was forced.
 async fn with_a_forced_voter() -> (Arc<Cluster>, Client, Vec<Address>) {
+    with_a_forced_voter_ahead_by(0).await
+}
+
+async fn with_a_forced_voter_ahead_by(skew_ms: i64) -> (Arc<Cluster>, Client, Vec<Address>) {
     let (cluster, client) = loaded(shape(3, 0)).await;
     let logs = cluster.with_role(Role::Log);
+    cluster.bed.clock(&logs[0]).set_skew_ms(skew_ms);
     for (node, voter) in [&"operator:1".into(), &logs[0]].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
         cluster.bed.network.cut(node, &logs[voter]);
         cluster.bed.network.cut(&logs[voter], node);
@@ -85,4 +90,17 @@ async fn voters_that_outlived_the_recovery_join_it_once_they_are_adopted() {
     sleep(seconds(10)).await;
     cluster.kill(&logs[0]);
     within(seconds(20), async || delete(&client, 0).await).await.unwrap();
+}
+
+/// An open bug: see journal/bugs/forced-voter-takes-over.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the true voters went over")]
+async fn true_voters_keep_their_logs_though_the_forced_ones_clock_is_ahead() {
+    let (cluster, _, logs) = with_a_forced_voter_ahead_by(3_600_000).await;
+    logs[1..].iter().for_each(|voter| cluster.kill(voter));
+    cluster.bed.network.heal();
+    logs[1..].iter().for_each(|voter| cluster.boot(voter));
+    sleep(seconds(60)).await;
+    let map = tidemark_map::current_map(&cluster.operator, &logs[..1], Instant::now() + seconds(5)).await;
+    assert!(!map.unwrap().member(&logs[1]).unwrap().voter, "the true voters went over");
 }
