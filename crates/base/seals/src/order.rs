@@ -223,6 +223,16 @@ impl EndedOrder {
         Self { end, ..self.clone() }
     }
 
+    /// Whether it was imported after this commit, and may or may not have covered a match that was shown then.
+    pub fn was_imported_after(&self, commit: Commit) -> bool {
+        commit < self.binds_before
+            && match self.end {
+                End::Unswept | End::Imported(None) => true,
+                End::Swept(swept) | End::Imported(Some(swept)) => swept <= commit,
+                End::Withdrawn | End::Earlier(_) | End::Recorded => false,
+            }
+    }
+
     pub fn awaits_sweep(&self) -> bool {
         matches!(self.end, End::Imported(_))
     }

@@ -27,6 +27,8 @@ pub struct Stocked {
     pub removed: Option<PutVersion>,
     /// Only the keyword index has any. Those that are settled, or whose revisions it has deleted, are left out.
     pub doubts: Vec<Doubt>,
+    /// Those that are settled, without the filing's id.
+    pub ended_doubts: Vec<Doubt>,
     /// Only the keyword index has any, and none for a filing that it has deleted for ever.
     pub settled: Vec<Settled>,
 }

@@ -178,7 +178,10 @@ impl Copier<'_> {
             for chunk in Vec::from_iter(page.iter().flat_map(|entry| &entry.veils)).chunks(MAX_BATCH_OPS) {
                 veils.append(self.archive, chunk).await?;
             }
-            for chunk in Vec::from_iter(page.iter().flat_map(doubts::of_filing)).chunks(MAX_BATCH_OPS) {
+            let ended = page.iter().filter(|_| !self.with_puts).flat_map(doubts::ended);
+            for chunk in
+                Vec::from_iter(page.iter().flat_map(doubts::of_filing).chain(ended)).chunks(MAX_BATCH_OPS)
+            {
                 doubts.append(self.archive, chunk).await?;
             }
             let removed = Vec::from_iter(page.iter().filter(|_| self.with_puts).filter_map(Stocked::removal));

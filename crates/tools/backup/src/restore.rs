@@ -92,7 +92,7 @@ impl<'a> Restore<'a> {
             self.close().await?;
         }
         let are_seals_missing = self.seals_missing || is_closed_since;
-        self.cluster.judge_untested(&followed).await?;
+        self.cluster.judge_untested(&followed, self.old_cluster.is_some()).await?;
         followed.restore_later_settlements(self.cluster).await?;
         self.inherit_roles(&followed.seals).await?;
         self.inherit_receipt_keys(&followed.seals, are_seals_missing).await?;

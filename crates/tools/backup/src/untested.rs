@@ -1,7 +1,8 @@
 //! The last look of a restore, for keyword rows that landed without being tested against a seal.
 //!
 //! Writers may put history before the restore has brought the veil or the ended order that covered it. And an operator may
-//! import seals before the restore has brought the rows that they concern.
+//! import seals before the restore has brought the rows that they concern. Or the old cluster has imported them after the backup, when it
+//! no longer had those rows.
 
 use std::collections::BTreeSet;
 
@@ -21,8 +22,8 @@ const PAGE: u32 = 50_000;
 const SAVED_AT_ONCE: usize = 2000;
 
 impl Cluster {
-    /// The backup's seals and puts must all be in place.
-    pub(crate) async fn judge_untested(&self, backup: &Backup) -> Result<()> {
+    /// The backup's seals and puts must all be in place. If it `has_asked` the old cluster, that has said which rows it shows.
+    pub(crate) async fn judge_untested(&self, backup: &Backup, has_asked: bool) -> Result<()> {
         let first_commit = Commit(self.passed().await?.terms.numbering.offsets.keyword);
         let is_writers = |row: &Row| row.version.stamp >= PutStamp::at(first_commit);
 
@@ -42,11 +43,18 @@ impl Cluster {
         })
         .await?;
 
-        let restored = BTreeSet::from_iter(backup.orders().await?.ended.iter().map(|it| it.id));
+        let theirs = backup.orders().await?.ended;
+        let is_undecided = |it: &&EndedOrder| !has_asked && it.was_imported_after(backup.commits().keyword);
+        let undecided = BTreeSet::from_iter(theirs.iter().filter(is_undecided).map(|it| it.id));
+        let restored = BTreeSet::from_iter(theirs.iter().map(|it| it.id));
         let ended = self.seal_orders().await?.ended;
         let is_untested = |order: &EndedOrder, row: &Row| {
             let is_imported = matches!(order.end, End::Unswept | End::Imported(None));
-            if restored.contains(&order.id) { is_writers(row) } else { is_imported }
+            if restored.contains(&order.id) {
+                is_writers(row) || undecided.contains(&order.id)
+            } else {
+                is_imported
+            }
         };
         let judge = |filing: &OwnFiling| filing.import_ends(&ended, is_untested);
         let filters =

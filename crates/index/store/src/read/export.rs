@@ -1,9 +1,9 @@
 //! One index at one commit, in pages for a backup. They go by key, so any replica can serve the next one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_core::{
-    Commit, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, Veil, View,
+    Commit, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Veil, View,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -103,6 +103,11 @@ impl Store {
                     document.doubts_above(&View { at: commits, seals: commits }, document.deleted(index, at));
                 stocked.doubts = doubts.map(|it| it.1.clone()).collect();
                 stocked.settled = document.settlements(at).iter().map(|it| it.1).collect();
+                let settled = BTreeSet::from_iter(stocked.settled.iter().map(|it| it.nonce));
+                let before_settlements = View { at: Commits::default(), seals: commits };
+                let raised = document.doubts_above(&before_settlements, document.deleted(index, at));
+                let ended = raised.filter(|it| settled.contains(&it.1.nonce));
+                stocked.ended_doubts = ended.map(|it| Doubt { id: None, ..it.1.clone() }).collect();
             }
             if document.key == key && stocked != (Stocked { key, ..Stocked::default() }) {
                 page.add(stocked);

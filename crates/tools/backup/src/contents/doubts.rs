@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tidemark_core::{FilingFact, Index, Settled, limits::MAX_BATCH_OPS, record::Record};
+use tidemark_core::{DocKey, FilingFact, Index, Settled, limits::MAX_BATCH_OPS, record::Record};
 use tidemark_log::Submission;
 use tidemark_wire::shard::{InDoubt, ListDoubts, Stocked};
 
@@ -24,6 +24,11 @@ pub fn of_filing(Stocked { doubts, settled, .. }: &Stocked) -> impl Iterator<Ite
     doubts.iter().cloned().map(FilingFact::from).chain(settled.iter().copied().map(FilingFact::from))
 }
 
+/// A follower that has missed their records needs these too, since they may have hidden the backup's rows.
+pub fn ended(filing: &Stocked) -> impl Iterator<Item = FilingFact> {
+    filing.ended_doubts.iter().cloned().map(FilingFact::from)
+}
+
 fn would_show_other_text(settled: &Settled, filing: &InDoubt) -> bool {
     filing.text.is_some_and(|(held, digest)| {
         settled.public != Some(digest)
@@ -37,9 +42,23 @@ impl Backup {
         filed.map_ok(|(_, facts)| facts).chain(stream::iter([Ok(self.seals.recent_doubts.clone())]))
     }
 
+    /// The doubts that were settled when the rows were copied, by key and nonce.
+    async fn settled_at_first(&self) -> Result<BTreeSet<(DocKey, u64)>> {
+        let later = self.later_folder();
+        let first =
+            Vec::from_iter(self.seals.doubts.iter().filter(|it| !it.prefix.starts_with(&later)).cloned());
+        let filed = read_files(first.iter(), async |name| self.archive.read::<Vec<FilingFact>>(&name).await);
+        let facts = filed.map_ok(|(_, facts)| facts).try_concat().await?;
+        Ok(BTreeSet::from_iter(facts.into_iter().filter_map(|fact| match fact {
+            FilingFact::Settled(it) => Some((it.key, it.nonce)),
+            _ => None,
+        })))
+    }
+
     /// The settlements that end one of the backup's own doubts, and all the other facts.
     async fn parted_doubts(&self) -> Result<(Vec<Settled>, Vec<FilingFact>)> {
-        let mut facts = self.doubts().try_concat().await?;
+        let (mut facts, over) = (self.doubts().try_concat().await?, self.settled_at_first().await?);
+        facts.retain(|fact| !matches!(fact, FilingFact::Doubt(it) if over.contains(&(it.key, it.nonce))));
         let raised = BTreeSet::from_iter(facts.iter().filter_map(|fact| match fact {
             FilingFact::Doubt(doubt) => Some((doubt.key, doubt.nonce)),
             _ => None,
