@@ -4,6 +4,7 @@ use serde_json::{Value, from_value, json};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index};
 use tidemark_sim::{Client, Shape, block_on};
+use tidemark_wire::map::Role;
 use tokio::time::sleep;
 
 use crate::support::{loaded, replicas, seconds};
@@ -119,5 +120,31 @@ fn a_draft_that_was_never_stored_does_not_pass_a_later_veil() {
             put(&client, id, "first").await;
             assert_eq!(is_shown(&client, id).await, ["repeated", "retried"].contains(&id), "{id}");
         }
+    });
+}
+
+/// A known issue. See journal/bugs/resent-draft-lifts-veil.md.
+#[test]
+#[should_panic(expected = "the unchecked draft has passed")]
+fn a_draft_that_lost_unchecked_does_not_pass_a_later_veil() {
+    block_on(async {
+        let shape =
+            Shape { voters: 1, partitions: 1, replicas: 1, lag_bound: seconds(600), ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        let early = stamp(&client).await;
+        put(&client, "a", "second").await;
+        let [log, shard] = [Role::Log, Role::Shard].map(|role| cluster.with_role(role).remove(0));
+        cluster.kill(&log);
+        cluster.boot(&log);
+        cluster.until_healthy(seconds(60)).await.unwrap();
+        cluster.kill(&shard);
+        send(&client, "a", &["first"], early).await;
+        cluster.boot(&shard);
+        cluster.until_healthy(seconds(60)).await.unwrap();
+
+        seal(&client).await;
+        put(&client, "a", "sealed").await;
+        put(&client, "a", "first").await;
+        assert!(!is_shown(&client, "a").await, "the unchecked draft has passed");
     });
 }
