@@ -111,6 +111,15 @@ impl Precedence {
                 if has_gap && held.len() == self.open().count() {
                     self.known_through = self.known_through.max(found.at);
                 }
+                // A rival may have given way since to an acknowledged correction, of which this put is a copy.
+                let newest = services.views.barriers.saved()[self.index];
+                let has_rival =
+                    |put: &&Put| !matches!(held.get(&put.key), None | Some(Held::Nothing | Held::Same));
+                let rivalled = Vec::from_iter(self.open().filter(has_rival));
+                if !self.stamp.is_writers && found.at < newest && !rivalled.is_empty() {
+                    let again = look_up(services, self.index, rivalled, false, newest).await;
+                    held.extend(again.into_iter().flat_map(|found| found.held));
+                }
             }
         }
         let mut beaten = Vec::new();

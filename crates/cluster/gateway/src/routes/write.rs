@@ -95,14 +95,17 @@ impl Gateway {
         let mut not_held = &lost | &dropped;
         if wait == Wait::Searchable {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            not_held = superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
-                unavailable(format!(
-                    "the batch is saved in {index} commit {}, but {}",
-                    views.numbering().outer(index, stamp.commit),
-                    error.message
-                ))
-            })?;
+            let outranked;
+            (not_held, outranked) =
+                superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
+                    unavailable(format!(
+                        "the batch is saved in {index} commit {}, but {}",
+                        views.numbering().outer(index, stamp.commit),
+                        error.message
+                    ))
+                })?;
             lost.append(&mut unchecked);
+            lost.retain(|key| !outranked.contains(key));
         }
         lost.retain(|key| not_held.contains(key) && !dropped.contains(key));
         Ok(WriteResponse {
@@ -170,13 +173,14 @@ fn ids(puts: &[Put], mut keys: BTreeSet<DocKey>) -> Vec<String> {
 }
 
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
+/// The second list has the documents whose last puts a higher revision or a delete accounts for.
 async fn superseded(
     services: &Services,
     index: Index,
     stamp: CommitStamp,
     puts: &[Put],
     put_stamp: Stamp,
-) -> Result<BTreeSet<DocKey>, ApiError> {
+) -> Result<(BTreeSet<DocKey>, BTreeSet<DocKey>), ApiError> {
     let views = &services.views;
     let mut wanted = Wanted::for_write(SEARCHABLE_TIMEOUT);
     wanted.at[index] = Some(stamp.commit);
@@ -184,14 +188,18 @@ async fn superseded(
     let readable = views.readable(commits, wanted.deadline).await;
     readable.ok_or_else(|| unavailable("it is not searchable yet; see `lag_ms` in /v1/status"))?;
     if puts.is_empty() {
-        return Ok(BTreeSet::new());
+        return Ok(Default::default());
     }
     let lost = views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
         let standings = pin.standings(view, puts.iter().map(|put| put.key)).await?;
         let lifts = services.lifts_for_puts(index, puts).await?;
         let (mut lost, mut tied) = (BTreeSet::new(), Vec::new());
+        let mut outranked = BTreeSet::from_iter(puts.iter().map(|put| put.key));
         for (put, now) in puts.iter().zip(standings) {
+            if now.sealed < put.revision && now.held[index] <= Some(put.revision) {
+                outranked.remove(&put.key);
+            }
             let is_sealed = now.sealed >= put.revision || (index == Index::Keyword && now.is_veiled);
             let is_corrected = put_stamp.is_writers && now.stamps[index] > lifts.stamp(put.key, put.stamp);
             if now.held[index] != Some(put.revision) || is_sealed || is_corrected {
@@ -203,7 +211,7 @@ async fn superseded(
         }
         let compared = compare(services, &pin, index, tied).await?;
         lost.extend(compared.into_iter().filter(|(_, held)| *held != Held::Same).map(|(key, _)| key));
-        Ok(lost)
+        Ok((lost, outranked))
     });
     lost.await
 }

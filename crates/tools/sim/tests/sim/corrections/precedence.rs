@@ -250,3 +250,30 @@ async fn plain_retries_and_late_copies_of_rising_revisions_are_never_refused_und
         assert_eq!(text_of(&client, &id).await, Some(revision.to_string()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_correction_that_the_shard_has_yet_to_apply_is_not_refused() {
+    let (cluster, client) = loaded(one_shard()).await;
+    restart_log(&cluster).await;
+    client.write(INDEX, put("a", "draft")).await.unwrap();
+    cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(1));
+    sleep(seconds(3)).await;
+    client.write(INDEX, stamped(&client, put("a", "corrected")).await).await.unwrap();
+    assert_eq!(outcome(&client, INDEX, put("a", "corrected")).await, "saved");
+    assert_eq!(outcome(&client, INDEX, put("a", "draft")).await, "refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unchecked_put_that_a_delete_has_taken_is_not_called_lost() {
+    let (cluster, client) = loaded(one_shard()).await;
+    client.write(INDEX, vec![Op::delete("a", Revision(1))].into()).await.unwrap();
+    restart_log(&cluster).await;
+    let shard = cluster.with_role(Role::Shard).remove(0);
+    cluster.kill(&shard);
+    let boot = async {
+        sleep(seconds(8)).await;
+        cluster.boot(&shard);
+    };
+    let write = WriteRequest { wait: Some(Wait::Searchable), ..put("a", "text") };
+    assert_eq!(tokio::join!(outcome(&client, INDEX, write), boot).0, "sealed");
+}

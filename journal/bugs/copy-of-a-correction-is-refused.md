@@ -1,0 +1,14 @@
+# A copy of a correction was refused, and a deleted put was called lost
+
+**Found by** a tester (a model).
+
+**How it showed.** Once the leader had changed, a copy without a stamp of a correction that had just been confirmed got 409 `needs_stamp`, 30 times in 40.
+And a put that waited to be searchable over a restart was listed in `lost`, though only a delete had taken it.
+
+**Cause.** The look-up read whichever commit the shards had, and refused the put for the draft that it found there. Every unchecked put that was not held counted as lost.
+
+**Fix.** A put without a stamp that meets a rival is looked up again, at its barrier's commit. If the index lags too far for that, the refusal stands. `lost` leaves out what a delete or a higher revision accounts for.
+
+**Tests.** The last two of `corrections::precedence` in the simulation.
+
+**Cost.** A refusal waits for the index's lag, up to 10 s.
