@@ -17,6 +17,7 @@ Its batch now saves a note of its digest. One that its own batch replaced gets a
 At first no note had a digest. The simulated stories showed that a late copy of a stored draft then withheld the next correction.
 
 **What stays.** The cluster can't know a draft that it was never sent, such as one that a client replaced within one call. One that was `unchecked` leaves no note either, since every put of an outage would.
+Nor does one that lost under `only_if_newer`, which is never looked up. Notes are in no audit log. `resent_drafts`, `yielding_draft_passes_veil` and `unstored_note_is_not_audited` show these three.
 
 **Tests.** The simulation's `resent_drafts`, and the store's `drafts`.
 
