@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use tidemark_core::Commit;
 
-use crate::history::{Batch, Moment};
+use crate::history::{Batch, Doc, Moment};
 
 #[derive(Default)]
 pub struct OpenBatches {
@@ -34,6 +34,11 @@ impl OpenBatches {
         let swept = self.flying.extract_if(.., |_, (_, failed)| failed.is_some_and(|failed| failed < asked));
         self.absent.extend(swept.map(|(name, (batch, _))| (name, batch)));
         self.swept_through = through;
+    }
+
+    pub fn may_change(&self, doc: Doc) -> bool {
+        let batches = self.flying.values().map(|(batch, _)| batch).chain(self.absent.values());
+        batches.flat_map(|batch| &batch.changes).any(|change| change.doc() == doc)
     }
 
     pub fn blind_in(&mut self, commits: Range<Commit>) {

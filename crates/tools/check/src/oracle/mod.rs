@@ -30,7 +30,7 @@ use self::{
 };
 use crate::{
     Promise, Report,
-    history::{Call, Doc, Entry, Header, Moment, SearchKind},
+    history::{Batch, Call, Doc, Entry, Header, Moment, SearchKind},
     report::Tally,
 };
 
@@ -107,7 +107,9 @@ impl Oracle {
             }
             Entry::Landed { batch, index, earliest, latest } => {
                 self.open[index].blind_in(earliest..latest);
-                let verdict = self.landed(index, Landing { batch, earliest, latest, acknowledged: None });
+                let sent = self.open[index].close(batch);
+                let verdict =
+                    self.landed(sent.as_ref(), Landing { batch, earliest, latest, acknowledged: None });
                 self.tally.note(verdict, None, batch);
             }
             Entry::Swept { index, asked, through } => self.open[index].swept(asked, through),
@@ -160,15 +162,25 @@ impl Oracle {
         let commit = saved.commit;
         let acknowledged = Some((call.received, saved.commit_time));
         self.commits[index].saved(commit, name);
-        self.landed(index, Landing { batch: name, earliest: commit, latest: commit, acknowledged })?;
+        let batch = self.open[index].close(name);
+        self.landed(batch.as_ref(), Landing { batch: name, earliest: commit, latest: commit, acknowledged })?;
         self.saw(index, commit, saved.commit_time, call.received)?;
+        for doc in batch.iter().flat_map(|batch| self.model.late_drafts(&self.header.corpus, batch, commit)) {
+            let id = self.header.corpus.id(doc);
+            let is_told = saved.lost.contains(&id) && saved.superseded.iter().flatten().any(|it| *it == id);
+            require!(
+                is_told || saved.unchecked.contains(&id) || self.open[index].may_change(doc),
+                Saved,
+                "a late draft of {id} lost in {index} commit {commit}, and its writer was not told"
+            );
+        }
         stages::session_returned(session, only(index, commit), saved.session)
     }
 
-    fn landed(&mut self, index: Index, landing: Landing) -> Verdict {
-        let Some(batch) = self.open[index].close(landing.batch) else { return Ok(()) };
-        self.model.landed(&self.header.corpus, &batch, landing);
-        let commit = landing.latest;
+    fn landed(&mut self, batch: Option<&Batch>, landing: Landing) -> Verdict {
+        let Some(batch) = batch else { return Ok(()) };
+        self.model.landed(&self.header.corpus, batch, landing);
+        let (index, commit) = (batch.index, landing.latest);
         require!(!batch.spoiled, Saved, "a batch with an invalid op was saved in {index} commit {commit}");
         require!(
             self.commits[index].existed_by(commit).is_none_or(|existed| existed > landing.batch),

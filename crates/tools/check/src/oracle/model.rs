@@ -279,6 +279,25 @@ impl Model {
         batch.stamp.is_none() && batch.changes.iter().any(is_draft)
     }
 
+    /// The filings whose draft in this batch has lost to a correction, and to no higher revision or delete.
+    pub fn late_drafts(&self, corpus: &Corpus, batch: &Batch, commit: Commit) -> Vec<Doc> {
+        let has_lost = |change: &&Change| {
+            let Change::Put(doc, revision, 0) = **change else { return false };
+            let record = self.record(doc);
+            let is_correction = |held: &Put| {
+                held.revision == revision
+                    && held.variant > 0
+                    && !held.disputed
+                    && differ(batch.index, &held.content, &corpus.stored_content(doc, revision, 0))
+            };
+            record.at(batch.index, commit).held.as_ref().is_some_and(is_correction)
+                && !batch.changes.iter().any(|other| other != *change && replaces(*other, **change))
+                && record.puts.keys().next_back() == Some(&revision)
+                && record.deletes.range((revision, Moment(0))..).next().is_none()
+        };
+        batch.changes.iter().filter(has_lost).map(|change| change.doc()).collect()
+    }
+
     pub fn refused(&mut self, name: Moment, batch: &Batch) {
         for &change in &batch.changes {
             if let Change::Delete(doc, revision) = change {
@@ -339,6 +358,15 @@ impl Model {
         for index in Index::ALL {
             self.watermarks[index].forget(horizon[index]);
         }
+    }
+}
+
+/// A draft and its correction may be twins, or have vectors that are stored alike.
+fn differ(index: Index, one: &Content, other: &Content) -> bool {
+    match index {
+        Index::Keyword => (&one.words, one.court, one.year) != (&other.words, other.court, other.year),
+        Index::Dense => one.vector.iter().zip(&other.vector).any(|(a, b)| (a - b).abs() > 0.02),
+        Index::Token => one.tokens != other.tokens,
     }
 }
 

@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use tidemark_check::{
     Failure, Gateway, Options, Oracle, Promise, Report, drive,
-    history::{Change, Doc, Earlier, Entry, Header, Moment, Search, SearchKind},
+    history::{Call, Change, Doc, Earlier, Entry, Header, Moment, Search, SearchKind},
 };
 use tidemark_client::{Client, api::*};
 use tidemark_core::{Commit, Index, Revision};
@@ -91,15 +91,19 @@ impl History {
         let options =
             Options { alone, ..Options::new(1, SETTINGS.dense_dims.into(), SETTINGS.token_dims.into()) };
         let (mut entries, searches) = (Vec::new(), Cell::new(0));
+        let late_drafts = Cell::new(0);
         let enough = async {
             event.await;
             searches.set(0);
-            while searches.get() < 800 {
+            while searches.get() < 800 || (alone && late_drafts.get() < 10) {
                 sleep(Duration::from_millis(100)).await;
             }
         };
         drive(&gateways, &options, enough, |entry| {
             searches.update(|count| count + u32::from(matches!(entry, Entry::Search(_))));
+            if let Entry::Wrote { call: Call { outcome: Ok(saved), .. }, .. } = &entry {
+                late_drafts.update(|count| count + saved.lost.len());
+            }
             entries.push(entry);
         })
         .await;
@@ -197,6 +201,11 @@ async fn an_erasure_raises_no_alarm_and_hides_no_later_fault() {
 }
 
 fn saved(history: &History) {
+    history.catches(Promise::Saved, "its writer was not told", |entry| {
+        if let Entry::Wrote { call: Call { outcome: Ok(saved), .. }, .. } = entry {
+            (saved.superseded, saved.lost) = Default::default();
+        }
+    });
     history.catches(Promise::Saved, "the writes make", |entry| {
         // The final audit finds a put gone.
         if let Entry::Read(read) = entry
