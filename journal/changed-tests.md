@@ -383,3 +383,22 @@ Both are in `limits.rs`, and [failed now and then](bugs/waiting-connection-undoe
 |-|-|
 | `a_batch_that_waited_…` | For a time it waited 50 ms between a draft and its correction, and made one new connection before the gateway filled. That hid a stale ring, and both are gone |
 | `of_two_batches_…` | It checks the stored text after every outcome. It let both of a pair get 503 until [that bug](bugs/overtaken-batch-fails-its-neighbours.md) was fixed, and now requires a 200 in each pair |
+
+## Checks that were restored after doubts and required stamps
+
+A second reader, a model, found these weaker than before.
+
+| Test | It passed although | Now |
+|-|-|-|
+| `backup::replays`, nine tests | A rule only doubted what it must delete | They ask for the delete. Two first send a watermark after the rule, and one of those accepts the backup, since a writer that is behind gets a doubt |
+| The helpers `write` and `load` | A put was wrongly refused or lost, since they sent it again with a stamp | They send once and fail on `lost`. Only a correction has a stamp: one by `correct`, or in process tests any revision that the test has sent with other content |
+| The outside judge | A correction's vectors stayed withheld without a session, a batch that waits was `unchecked`, or every match was doubted | Each fails, and has a lie in `prove.py`. [One window](bugs/unread-correction-hides-vectors.md) remains |
+| The simulated stories | A correction's own vector was hidden, or an import doubted everything | A vector that was sent after the correction's text is owed. A filing may be doubted only if it has matched a seal |
+| The seals crate's stories | A hold outlived an import | The model sweeps for imported ended seals, as the gateway does |
+| `tidemark check` | A late draft lost with a plain 200 | It must be in `superseded` and `lost`, or in `unchecked`. The excuses beside an erasure and the 1.5 s stay |
+| `last_copies`, `beyond_the_copies` | Opening failed for 20 s, or named a running shard as down | The first opens once. The way past a refusal needs a named shard that is down |
+| `no_call_of_a_write_key_…`, `a_batch_whose_body_was_held_up_…`, `old_disks_that_no_node_contradicts_…` | No put came from the writer that is behind, a dropped draft got 200, or no seal was lost | Each is checked |
+| `veils::an_erasure_waits_for_the_correction_…` | Only a correction that the old cluster had was spared | A second test has none there, with and without a fleet |
+| `strays` | A shard that waits to be adopted closed nothing | [An expected failure](bugs/waiting-stray-closes-nothing.md) |
+| The scripts' `carry_seals`, and two scripts | Any import failed, or nothing was settled | A failed import must name its filing or rule, and a settlement must take |
+| `bench`'s tests | They failed instead, when retried writes left no answer of a run decidable | Runs of 12 and 48 s then follow. Every run must keep the promises, and one must judge an answer |

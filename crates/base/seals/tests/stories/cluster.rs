@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidemark_core::{
-    Commit, CommitStamp, Condition, Digest, DocKey, Doubt, Filter, HashedFilter, PutStamp, PutVersion,
-    Revision, Scalar, Sealing, Settled, Timestamp,
+    Commit, CommitStamp, Condition, Digest, DocKey, Doubt, FilingFact, Filter, HashedFilter, PutStamp,
+    PutVersion, Revision, Scalar, Sealing, Settled, Timestamp,
 };
 use tidemark_seals::*;
 
@@ -249,6 +249,40 @@ impl Cluster {
             if self.ancestors.contains_key(&other.name) { Kinship::Related } else { Kinship::Stranger },
         );
         self.sweep();
+        self.sweep_ended();
+    }
+
+    fn filing(&self, key: DocKey) -> OwnFiling<'_> {
+        let held = self.held.texts.get(&key);
+        let readable = self.recent.iter().chain(self.hold.texts.get(&key)).chain(held);
+        let unsealed = readable.filter(|text| text.key == key && !self.is_sealed(text));
+        let rows = unsealed.map(|text| {
+            (text.version, OwnRow { row: text.row(), digest: text.digest(), is_held: held == Some(text) })
+        });
+        OwnFiling {
+            key,
+            id: None,
+            rows: BTreeMap::from_iter(rows).into_values().collect(),
+            held: held.map(|text| text.version),
+            seals: self.seals(key),
+            doubts: self.doubts(key),
+            settled: self.settled.get(&key).map_or(&[], Vec::as_slice),
+        }
+    }
+
+    fn sweep_ended(&mut self) {
+        let ended = self.book.orders().ended;
+        for key in Vec::from_iter(self.held.texts.keys().copied()) {
+            let Additions { veils, facts } =
+                self.filing(key).import_ends(&ended, |order, _| order.awaits_sweep());
+            self.veils.entry(key).or_default().extend(veils);
+            for fact in facts {
+                let FilingFact::Doubt(doubt) = fact else { panic!("a sweep settles nothing") };
+                self.doubts.entry(key).or_default().push(Doubt::clone(&doubt));
+            }
+        }
+        let swept = ended.iter().filter(|order| order.awaits_sweep());
+        self.change(OrderChange::NoteSwept(swept.map(|order| order.id).collect()));
     }
 
     fn unite(&mut self, other: &Self, kinship: Kinship) {
@@ -264,7 +298,9 @@ impl Cluster {
         }
         let Orders { standing, ended } = other.book.orders();
         let standing = standing.iter().cloned().collect();
-        let union = OrderChange::Unite { standing, ended: ended.iter().cloned().collect(), kinship };
+        let ended =
+            ended.iter().map(|it| if kinship == Kinship::Restored { it.clone() } else { it.imported() });
+        let union = OrderChange::Unite { standing, ended: ended.collect(), kinship };
         self.change(union.clone());
         let once = self.book.clone();
         self.change(union);

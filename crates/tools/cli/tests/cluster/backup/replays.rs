@@ -62,6 +62,7 @@ async fn an_imported_rule_seals_for_ever_only_once_it_is_made_here() {
     deliver_history(&restored, 2).await;
     settle_as_public(&restored, &[1]).await;
     assert_eq!(shown(&restored).await, names([0, 1]));
+    assert_eq!(deleted_revision(&restored, 2).await, json!(FOREVER));
 }
 
 #[tokio::test]
@@ -75,9 +76,12 @@ async fn one_writers_watermarks_do_not_end_the_replay_under_an_imported_rule() {
     deliver_history(&cluster, 1).await;
     desk.run(&cluster, SEAL).await.unwrap();
     desk.run(&cluster, "seals caught-up").await.unwrap();
+    // A writer whose last watermark is from before the rule is still behind it.
+    send_watermark(&cluster, "keyword", "fleet").await;
     deliver_history(&cluster, 2).await;
     settle_as_public(&cluster, &[0, 1]).await;
     assert_eq!(shown(&cluster).await, names([0, 1]));
+    assert_eq!(deleted_revision(&cluster, 2).await, json!(FOREVER));
 }
 
 #[tokio::test]
@@ -97,6 +101,7 @@ async fn a_rule_that_is_imported_after_a_restore_seals_for_ever_once_it_is_made_
     deliver_history(&target, 2).await;
     settle_as_public(&target, &[0, 1]).await;
     assert_eq!(shown(&target).await, names([0, 1]));
+    assert_eq!(deleted_revision(&target, 2).await, json!(FOREVER));
 }
 
 #[tokio::test]
@@ -111,6 +116,7 @@ async fn after_a_forced_recovery_a_sweep_is_for_ever_only_once_the_loss_is_made_
     cluster.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
     settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]));
+    assert_eq!(deleted_revision(&cluster, 1).await, json!(FOREVER));
     assert_says(&said, &["1 filing only through the present revision"]);
 }
 
@@ -128,6 +134,7 @@ async fn a_rule_from_before_a_forced_recovery_leaves_the_revisions_that_have_yet
     deliver_history(&cluster, 2).await;
     settle_as_public(&cluster, &[1]).await;
     assert_eq!(shown(&cluster).await, names([1]));
+    assert_eq!(deleted_revision(&cluster, 2).await, json!(FOREVER));
 }
 
 #[tokio::test]
@@ -141,6 +148,7 @@ async fn a_rule_that_is_made_again_after_a_forced_recovery_leaves_the_revisions_
     deliver_history(&cluster, 2).await;
     settle_as_public(&cluster, &[1]).await;
     assert_eq!(shown(&cluster).await, names([1]));
+    assert_eq!(deleted_revision(&cluster, 2).await, json!(FOREVER));
 }
 
 #[tokio::test]
@@ -213,6 +221,8 @@ async fn while_writers_catch_up_a_seal_goes_through_the_named_revision_or_says_t
     target.load(&[in_docket(0, 2, "through"), in_docket(1, 2, "open"), in_docket(2, 2, "open")]).await;
     settle_as_public(&target, &[1]).await;
     assert_eq!(shown(&target).await, names([1]));
+    assert_eq!(deleted_revision(&target, 0).await, 2);
+    assert_eq!(deleted_revision(&target, 2).await, json!(FOREVER));
 }
 
 #[tokio::test]
@@ -288,11 +298,13 @@ async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that
     let target = super::two_clusters::restore(&place, &source).await;
     send_watermark(&target, "keyword", "live").await;
     deliver_history(&target, 0).await;
-    desk.run(&target, "seals caught-up").await.unwrap();
+    desk.run(&target, "staleness accept-backup").await.unwrap();
     desk.run(&target, SEAL).await.unwrap();
+    send_watermark(&target, "keyword", "live").await;
     deliver_history(&target, 1).await;
     settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
+    assert_eq!(deleted_revision(&target, 1).await, json!(FOREVER));
 }
 
 #[tokio::test]
@@ -311,6 +323,7 @@ async fn after_a_recovery_a_writers_watermark_does_not_end_the_replay_of_one_tha
     deliver_history(&cluster, 1).await;
     settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]));
+    assert_eq!(deleted_revision(&cluster, 1).await, json!(FOREVER));
 }
 
 #[tokio::test]
