@@ -181,3 +181,20 @@ fn a_drafts_vectors_are_sealed_as_soon_as_a_session_has_read_their_replacement()
         });
     }
 }
+
+/// An open bug: see journal/bugs/late-seal-takes-corrections-vectors.md.
+#[test]
+#[should_panic(expected = "a correction's vectors were sealed")]
+fn vectors_that_came_between_a_corrections_text_and_the_seal_stay_public_once_replaced() {
+    block_on(async {
+        let (_cluster, client) = loaded(Shape::default()).await;
+        put_text(&client, 1, "sealed").await;
+        put_vectors(&client, 1, 1).await;
+        put_text(&client, 1, "open").await;
+        let own = put_vectors(&client, 1, 2).await;
+        seal(&client).await;
+        assert_eq!(are_read(&client, own).await, [true; 2]);
+        put_vectors(&client, 1, 3).await;
+        assert_eq!(are_read(&client, own).await, [true; 2], "a correction's vectors were sealed");
+    });
+}

@@ -1,0 +1,14 @@
+# A seal that follows a correction takes that correction's vectors once they are replaced
+
+This bug is open.
+
+**Found by** a model, once the simulated stories no longer excused every vector of a veiled revision.
+
+**How it shows.** A draft's text and vectors are corrected under its revision, and its docket is then sealed. The correction's vectors are read at their commit until others of that revision replace them.
+From then on they are withheld. A seed of `--load stories` that meets this fails with "a public filing is hidden".
+
+**Cause.** Only vectors that come after both the correction's text and the seal count as the correction's own.
+
+**Fix.** None has been tried.
+
+**Test.** `veiled_vectors::vectors_that_came_between_a_corrections_text_and_the_seal_stay_public_once_replaced` is expected to fail.
