@@ -27,6 +27,7 @@ mod puts;
 mod screen;
 mod traces;
 mod transfer;
+pub mod unjudged;
 pub mod unstored;
 mod verdict;
 

@@ -10,11 +10,11 @@ use tidemark_api::{
     ApiError, DoubtPage, DoubtQuery, DoubtedFiling, Finding, ListedDoubt, Seal, SettleRequest, SettleResponse,
 };
 use tidemark_core::{
-    Commit, Commits, Digest, DocKey, Index, MarkKind, MatchedValues, PutStamp, PutVersion, Revision, Sealing,
-    Settled, Veil, record::Delete,
+    Commit, Commits, Digest, DocKey, Index, MarkKind, PutStamp, PutVersion, Revision, Sealing, Settled, Veil,
+    record::Delete,
 };
 use tidemark_log::Submission;
-use tidemark_seals::{ExportedFact, Fact};
+use tidemark_seals::{ExportedFact, Fact, unjudged};
 use tidemark_wire::{
     log::Look,
     shard::{InDoubt, ListDoubts, Standing},
@@ -91,14 +91,6 @@ fn over_text(veil: &Veil, through: Revision, filing: &InDoubt) -> Veil {
     let knows_drafts = held == veil.version && !veil.spares_earlier;
     let drafts = veil.drafts.as_ref().filter(|_| knows_drafts).map(|earlier| earlier | &[digest].into());
     Veil { version, spares_earlier: false, drafts, ..veil.clone() }
-}
-
-/// A public finding is of the text that is held. If that has replaced the one which raised a doubt, nobody has cleared the latter,
-/// and receipts and backups may still have it.
-fn over_replaced_text(veil: &Veil, filing: &InDoubt) -> Option<Veil> {
-    let narrow = Veil::new(veil.key, veil.version, MatchedValues::default());
-    let is_replaced = filing.text.is_some_and(|(held, _)| held > veil.version);
-    is_replaced.then(|| Veil { spares_earlier: true, drafts: Some(BTreeSet::new()), ..narrow })
 }
 
 impl Gateway {
@@ -214,10 +206,11 @@ impl Services {
                 Settled { key, nonce: doubt.nonce, public: (finding == Finding::Public).then_some(text.1) };
             to.facts.push(settled.into());
             match (finding, &doubt.if_sealed) {
-                (Finding::Public, if_sealed) => {
+                (Finding::Public, _) => {
                     listed.push_fact(&ExportedFact::new(Fact::FoundPublic(settled), Some(self.cluster)));
-                    if let Sealing::Veil(veil) = if_sealed {
-                        veils.extend(over_replaced_text(veil, filing));
+                    if let Some(note) = filing.text.and_then(|(held, _)| unjudged::left_by(doubt, held)) {
+                        listed.push_fact(&ExportedFact::new(Fact::Note(note), Some(self.cluster)));
+                        to.facts.push(note.into());
                     }
                 }
                 (Finding::Sealed, Sealing::Delete(revision)) => deleted = deleted.max(Some(*revision)),

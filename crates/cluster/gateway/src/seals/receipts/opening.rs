@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join;
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
 use tidemark_core::{Commit, CommitStamp, DocKey, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil};
-use tidemark_seals::{Citation, Orders, Row, Seals, Source};
+use tidemark_seals::{Citation, Orders, Row, Seals, Source, unjudged};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
 
@@ -81,7 +81,9 @@ impl Case {
             }),
             is_after_backup: self.is_after_backup,
         };
-        self.is_surely_undeleted(place) && self.orders.judge(&cited, Source::Receipt(citation)).admits
+        self.is_surely_undeleted(place)
+            && !standing.settled.contains(&unjudged::note(key, cited.version))
+            && self.orders.judge(&cited, Source::Receipt(citation)).admits
     }
 
     /// False if any of a hit's three revisions is deleted or under a doubt, or might be deleted by a delete that a restore

@@ -1,0 +1,31 @@
+"""A public filing is cited and backed up. An edit of its docket is doubted, taken back and found public. The receipt and the
+restore must keep the original. With --control the edit is taken back after the finding."""
+
+from doubts_lib import Cluster
+from tools_lib import CONTROL, main, restored
+
+
+def case():
+    old, original = Cluster(), ("a", 1, "motion", "24-1")
+    old.everywhere(original)
+    old.seal("docket=24-cv-1138", quiet=True)
+    receipt = {"receipt": old.must("POST", "/v1/search", {"text": "motion", "receipt": True})["receipt"]}
+    old.admin("backup", "create", old.folder + "/backup", quiet=True)
+    old.send(("a", 1, "motion", "24-CV-1138"))
+    if not CONTROL:
+        old.send(original)
+    old.client("seals", "settle", "a", "--public")
+    if CONTROL:
+        old.send(original)
+    assert old.ids("motion") == ["a"]
+    opened = old.must("POST", "/v1/receipts/open", receipt)
+    print("receipt:", len(opened["hits"]), "hits; withheld", opened["withheld"])
+    new = restored(old)
+    new.client("staleness", "accept-backup", quiet=True)
+    if new.doubts():
+        new.client("seals", "settle", "a", "--public")
+    print("restored:", got := new.ids("motion"), new.read("a"), new.doubts())
+    return not opened["hits"] or not got
+
+
+main(case)
