@@ -1,13 +1,16 @@
-# With four of five voters stopped, the last two could not return
+# With four of five voters stopped, the last two can't return
+
+This bug is open. A fix was built and undone.
 
 **Found by** a tester (a model).
 
-**How it showed.** A, B, C and D were stopped in turn, and C and D started. A majority ran, and nothing was saved.
+**How it shows.** A, B, C and D are stopped in turn, and C and D started. A majority runs, and nothing is saved until the others return or `trust-disks` is run.
 
-**Cause.** D had one keeper, E, and the two are no quorum. So it left no farewell, since A, B and C might admit a successor that E never hears of. The farewells that it kept ended with it.
+**Cause.** D has one keeper, E, and the two are no quorum. So it leaves no farewell, since A, B and C might serve with a successor that E never hears of.
 
-**Fix.** They can't while they are stopped, and E knows that they are: it keeps their farewells, and none can return without its hearing. So such voters count towards the quorum until their successors are heard.
+**The attempt.** E keeps the farewells of those three. So they counted towards the quorum for as long as E had heard no successor of theirs.
 
-**Test.** `farewells.rs` in the consensus crate, the model, and `tests/bugs/fixed/five_voters_cannot_return.py`.
+**Why it was undone.** With E cut off, A, B and D can go on by `trust-disks`, and confirm a write. If C and D's old disk then meet E, all three get the same messages as in the case above, and would overwrite it.
+That is by argument; a tester showed [the same loss with three voters](stopped-voter-waits-for-crashed-one.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/open/five_voters_cannot_return.py` is expected to fail.

@@ -9,7 +9,7 @@
 **Fix.** A keeper that stops passes its farewells on to its own keepers, with the claims that it had heard. If it had heard no successor of A, they take its place.
 That also covers voters that stop at the same moment, and rolling restarts while one is down.
 
-**What no rule among the voters can fix.** If B crashes instead, A [needs a third party](stopped-voter-waits-for-crashed-one.md). Suppose that either keeper alone would do:
+**What no rule can fix.** If B crashes instead, A still waits for B or for `trust-disks`. Suppose that either keeper alone would do:
 
 | History 1 | History 2 |
 | --- | --- |

@@ -1,16 +1,18 @@
-# A voter that was stopped cleanly waited for one that had crashed since
+# A voter that was stopped cleanly waits for one that has crashed since
 
-**Found by** a tester (a model).
+This bug is open. A fix was built, lost writes, and was undone.
 
-**How it showed.** A was stopped, B crashed, and A was started. A majority ran, and nothing was saved.
+**Found by** a tester (a model). Another broke the fix.
 
-**Cause.** A farewell needed every keeper. [If either would do](stopped-voter-cannot-return.md), A could use it with B, and then again with C and an old disk.
+**How it shows.** A is stopped, B crashes, and A is started. A majority runs, and nothing is saved until B returns or `trust-disks` is run.
 
-**Fix.** That proof has only voters in it. A farewell now names up to three shards, each of which grants it to one process and remembers that in memory. With most of them, keepers that make a quorum with A are enough.
-An earlier successor then either asked those shards too, or was heard by one of these keepers.
+**Cause.** A farewell needs every keeper. [If either would do](stopped-voter-cannot-return.md), A could use it with B, and then again with C and an old disk.
 
-If most of those shards have restarted since the stop, the proof applies again, and A waits for B or for `trust-disks`.
+**The attempt.** That proof has only voters in it. So a farewell named up to three shards, each of which granted it to one process. With most of them, C alone was enough. The model, which lacks `trust-disks`, found no fault.
 
-**Test.** `one_log::arbiters` in the simulation, `farewells_are_safe` in the model, and `tests/bugs/fixed/stopped_voter_waits_for_crashed_one.py`.
+**Why it failed.** With C paused, A and B go on by `trust-disks`, which asks neither C nor the shards. B is then paused, C wakes, and A returns with an old disk. The shards grant the first farewell, and A and C overwrite confirmed writes and seals.
 
-**Cost.** A stop calls up to three shards, beside its call to the voters.
+Telling the shards would not close this. They may be out of reach along with C, and `trust-disks` exists for when a site is. C, those shards and A's old disk then get the same messages as if B had merely crashed.
+So waiting for B is the only safe rule.
+
+**Test.** `tests/bugs/open/stopped_voter_waits_for_crashed_one.py` is expected to fail. `one_log::a_farewell_is_void_once_its_voter_has_gone_on_by_an_operators_word` plays the loss.

@@ -35,6 +35,5 @@ pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError}
 pub use format::FormatError;
 pub use group::{Draft, Group, GroupId, Position, StateMachine, Status};
 pub use raft::Retention;
-pub use recovery::arbiter::arbitrate;
 pub use storage::reserve::reserved_bytes;
 pub use voter::Voter;

@@ -265,6 +265,8 @@ pub(crate) struct Greet {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Greeting {
+    /// Of the groups on which a recovery has been forced.
+    pub forced: Vec<(GroupId, Lineage)>,
     pub clock: Timestamp,
     pub claim: Claim,
     /// Of the voters.

@@ -55,7 +55,6 @@ impl Voter {
             retention,
             acquaintances: Arc::default(),
             possible_voters: Arc::default(),
-            possible_arbiters: Arc::default(),
             forgotten: Arc::default(),
             consent: Arc::default(),
             followed: Arc::default(),
@@ -124,11 +123,6 @@ impl Voter {
     /// Names the acquaintances that vote or could be made voters. A sole voter that starts waits for their answers.
     pub fn set_possible_voters(&self, nodes: BTreeSet<Address>) {
         *self.0.host.possible_voters.lock() = nodes;
-    }
-
-    /// Names the nodes that [`crate::arbitrate`], the most suitable first.
-    pub fn set_possible_arbiters(&self, nodes: Vec<Address>) {
-        *self.0.host.possible_arbiters.lock() = nodes;
     }
 
     /// Has a recovery that is forced on this node wait for `consent`, which is given the deadline. Call it once.
@@ -246,6 +240,9 @@ impl Voter {
         let deadline = asked + clock::TIMEOUT;
         if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
             claims.learn(greeting.claims);
+            for (group, lineage) in greeting.forced {
+                self.replica(group).into_iter().for_each(|replica| replica.stop_if_superseded(lineage));
+            }
             if let Some(ago) = greeting.gateway_contact {
                 contact.note(&voter, ago);
             }
@@ -289,7 +286,10 @@ impl Voter {
         let mut greetings = greetings.lock();
         greetings.retain(|node, _| voters.contains(node));
         greetings.insert(from, Instant::now());
+        drop(greetings);
+        let forced = |it: &Arc<Replica>| Some((it.group, it.lineage().filter(|lineage| lineage.era > 0)?));
         Greeting {
+            forced: self.replicas().iter().filter_map(forced).collect(),
             clock: env.now(),
             claim: *claims.own.borrow(),
             claims: claims.about(&voters),

@@ -192,7 +192,10 @@ impl LogNode {
         );
         let group = opened.keyword.group.clone();
         router.route(move |_: GetRequiredErasure, _| {
-            std::future::ready(Ok(group.read(|state| state.erasures().required)))
+            // One that has just started may have an old disk, or have yet to apply its log.
+            let is_ready = group.status().borrow().ready;
+            let required = is_ready.then(|| group.read(|state| state.erasures().required));
+            std::future::ready(required.ok_or_else(|| Refusal::NotReady("the voter is recovering".into())))
         });
         let asked = cleaner.clone();
         router.route(move |call: Clean, _| asked.clone().clean(call).map(Ok));

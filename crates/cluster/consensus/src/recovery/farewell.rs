@@ -1,8 +1,8 @@
 //! What a voter leaves with the others when it is stopped in good order, so that it can return while some are away.
 //!
 //! Once its Raft has stopped, the voter knows its last ballot and entry exactly. It gives these to the other voters that
-//! are ready, its *keepers*, which keep the farewell in memory alone. The next process at that address takes the farewell
-//! for its bounds, if every keeper still honours it, and they make a quorum together with it.
+//! are ready, its *keepers*, provided that they make a quorum together with it. They keep the farewell in memory alone.
+//! The next process at that address takes the farewell for its bounds, if every keeper still honours it.
 //!
 //! The bounds are wrong only if another process has taken part in between. That one needed bounds too. It got them from
 //! a roll call or this farewell, which asks every keeper, or by admission, whose quorum lacks the voter and so includes a
@@ -12,11 +12,7 @@
 //!
 //! A keeper that is stopped in good order passes on the farewells that it keeps, and its own says which claims it had
 //! heard. If it had heard no successor of the voter, its own keepers take its place. Those that are left must still make
-//! a quorum with the voter. A keeper that has crashed may have served a successor, so only [arbiters](super::arbiter) excuse it.
-//!
-//! A *dormant* voter counts towards that quorum too: one that has left its own farewell with these keepers alone, and whose
-//! successor they have not heard. The first unheard successor of any of them would have needed admission by a quorum, so by a
-//! keeper, or by a dormant voter before it stopped and passed on what it had heard.
+//! a quorum with the voter. A keeper that has crashed is never excused, since it alone may have served a successor.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_wire::Address;
 use tokio::time::Instant;
 
-use super::{Bounds, Holding, arbiter::Arbiters};
+use super::{Bounds, Holding};
 use crate::{
     admin,
     claims::{Claim, Claims, Known},
@@ -37,7 +33,7 @@ use crate::{
 };
 
 /// A voter that is silent for this long is not made a keeper. Both calls fit into the time that a node has to stop.
-pub(super) const CALL_TIME: Duration = Duration::from_millis(500);
+const CALL_TIME: Duration = Duration::from_millis(500);
 
 /// Each keeper, with its incarnation. One that has restarted since may have forgotten a later process, and refuses.
 pub(crate) type Keepers = BTreeMap<Address, u64>;
@@ -48,16 +44,13 @@ pub(crate) struct Farewell {
     /// The entry that made the roster of which the voter and its keepers are a quorum.
     pub roster: Option<LogId>,
     pub keepers: Keepers,
-    /// The keepers that the voter chose itself.
-    pub first_keepers: Keepers,
-    pub arbiters: Arbiters,
-    pub claim: Claim,
 }
 
 /// A farewell as its voter left it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Left {
     farewell: Farewell,
+    claim: Claim,
     /// The highest claims that the voter had heard by then.
     heard: Known,
 }
@@ -71,8 +64,7 @@ impl Farewells {
     pub fn add(&mut self, more: Self, claims: &Claims) {
         let mut all = std::mem::take(&mut self.0);
         all.extend(more.0);
-        let unused =
-            all.iter().filter(|((voter, _), left)| claims.highest(voter) <= Some(left.farewell.claim));
+        let unused = all.iter().filter(|((voter, _), left)| claims.highest(voter) <= Some(left.claim));
         let mut needed = Vec::from_iter(unused.map(|(leaver, _)| leaver.clone()));
         while let Some(leaver) = needed.pop() {
             if let Some(left) = all.remove(&leaver) {
@@ -90,31 +82,18 @@ impl Farewells {
         claims: &Claims,
     ) -> Option<Farewell> {
         let mut of_asker = self.0.iter().filter(|((voter, _), _)| voter == asker).map(|(_, left)| left);
-        let left = of_asker.find(|left| claims.is_next(asker, left.farewell.claim, claim))?;
+        let left = of_asker.find(|left| claims.is_next(asker, left.claim, claim))?;
         let keepers = self.present_keepers(asker, left)?;
-        let is_dormant = |voter: &Address| {
-            self.0.iter().filter(|((leaver, _), _)| leaver == voter).any(|(_, other)| {
-                let is_among_keepers = |(keeper, its): (&Address, &u64)| keepers.get(keeper) == Some(its);
-                claims.highest(voter) == Some(other.farewell.claim)
-                    && other.farewell.roster == left.farewell.roster
-                    && other.heard.iter().all(|(node, heard)| node != asker || *heard <= left.farewell.claim)
-                    && self
-                        .present_keepers(voter, other)
-                        .is_some_and(|its| its.contains_key(me) && its.iter().all(is_among_keepers))
-            })
-        };
-        let is_accounted_for =
-            |voter: &Address| voter == asker || keepers.contains_key(voter) || is_dormant(voter);
         let is_honoured = keepers.get(me) == Some(&own.incarnation)
             && left.farewell.roster == own.newest_roster
-            && own.rosters.last()?.is_quorum(is_accounted_for);
+            && own.rosters.last()?.is_quorum(|voter| voter == asker || keepers.contains_key(voter));
         is_honoured.then(|| Farewell { keepers, ..left.farewell.clone() })
     }
 
     /// `None` if two have one address, since one of those has crashed.
     fn present_keepers(&self, voter: &Address, left: &Left) -> Option<Keepers> {
         let has_passed_it_on = |keeper: &&Left| {
-            keeper.heard.contains(&(voter.clone(), left.farewell.claim))
+            keeper.heard.contains(&(voter.clone(), left.claim))
                 && keeper.farewell.roster == left.farewell.roster
         };
         let (mut present, mut seen) = (Keepers::new(), BTreeSet::new());
@@ -145,26 +124,20 @@ pub(crate) async fn find_keepers(replica: &Replica) -> Keepers {
 }
 
 /// The replica's Raft must have stopped for good. `floor` is that of the replica's own recovery.
-pub(crate) async fn bid(replica: &Replica, floor: LogId, keepers: Keepers, arbiters: Arbiters) {
+pub(crate) async fn bid(replica: &Replica, floor: LogId, keepers: Keepers) {
     let own = replica.holding();
     let (Some(lineage), [roster]) = (own.lineage, &own.rosters[..]) else { return };
-    if own.committed_roster != own.newest_roster {
+    let are_enough = roster.is_quorum(|voter| *voter == replica.me || keepers.contains_key(voter));
+    if !are_enough || own.committed_roster != own.newest_roster {
         return;
     }
     let floor = own.last.into_iter().fold(floor, LogId::max);
     let bounds = Bounds { lineage, ballot: own.ballot, floor, committed: None };
-    let (claim, claims, first_keepers) = (replica.claim(), replica.claims(), keepers.clone());
-    let farewell = Farewell {
-        bounds,
-        roster: own.newest_roster,
-        keepers: keepers.clone(),
-        first_keepers,
-        arbiters,
-        claim,
-    };
+    let farewell = Farewell { bounds, roster: own.newest_roster, keepers: keepers.clone() };
+    let (claim, claims) = (replica.claim(), replica.claims());
     // In one step, so that this voter honours no farewell towards a claim that its own leaves out.
     let farewells = replica.with_farewells(|kept| {
-        let left = Left { farewell, heard: claims.about(&roster.members) };
+        let left = Left { farewell, claim, heard: claims.about(&roster.members) };
         kept.0.insert((replica.me.clone(), own.incarnation), left);
         kept.clone()
     });

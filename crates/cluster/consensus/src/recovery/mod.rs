@@ -29,7 +29,6 @@
 //! may have been made voters. Nodes that joined later it can't know of, but shards and gateways remind it, and it then
 //! waits for those too. It keeps asking those who call, and sets its files aside once one of them has a later roster.
 
-pub(crate) mod arbiter;
 pub(crate) mod farewell;
 mod rule;
 
@@ -130,12 +129,6 @@ pub(crate) async fn call_the_roll(replica: &Replica) -> Bounds {
                 }
             }
             Err(wait) => {
-                if let Wait::Absent(_) = wait
-                    && let Some(farewell) = rule::farewell_for_arbiters(&replica.me, &answers)
-                    && arbiter::grants(replica, farewell).await
-                {
-                    return farewell.bounds.clone();
-                }
                 match &wait {
                     Wait::Absent(members) => members.iter().for_each(|member| replica.note_contact(member)),
                     Wait::Superseded(lineage) => replica.note_lineage(*lineage),

@@ -203,25 +203,6 @@ fn without_the_absent(
     Some(Bounds { lineage, ballot: own.ballot.clone(), floor: own.last.clone()?, committed: None })
 }
 
-/// The farewell that enough of its first keepers honour for its [arbiters](super::arbiter) to decide.
-pub(super) fn farewell_for_arbiters<'a>(
-    me: &Address,
-    answers: &'a BTreeMap<Address, Holding>,
-) -> Option<&'a Farewell> {
-    answers.values().find_map(|answer| {
-        let farewell = answer.farewell.as_ref()?;
-        let honours = |voter: &Address| {
-            answers.get(voter).is_some_and(|it| {
-                it.farewell.as_ref() == Some(farewell)
-                    && farewell.first_keepers.get(voter) == Some(&it.incarnation)
-            })
-        };
-        let is_latest = answers.values().all(|it| it.lineage <= Some(farewell.bounds.lineage));
-        (is_latest && answer.rosters.last()?.is_quorum(|voter| voter == me || honours(voter)))
-            .then_some(farewell)
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

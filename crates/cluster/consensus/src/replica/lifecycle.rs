@@ -21,7 +21,6 @@ use crate::{
     raft::{self, Ballot, Encoded, Entry, HEARTBEAT, LEASE, LogId, Metrics, Name, Raft, Types, Vote},
     recovery::{
         self, Bounds,
-        arbiter::{self, Arbiters},
         farewell::{self, Keepers},
     },
     roster::Roster,
@@ -44,7 +43,7 @@ pub(super) enum Order {
     },
     /// Another process may have spoken for this address, so the replica may lack what was promised in its name.
     Recover,
-    Stop(Keepers, Arbiters),
+    Stop(Keepers),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,12 +96,12 @@ impl Replica {
                     self.set_aside(lineage, incarnation, reason).await
                 }
                 Order::Recover => Ok(()),
-                Order::Stop(keepers, arbiters) => {
+                Order::Stop(keepers) => {
                     // The disk must have the floor, or no voter that is left may be able to reach it.
                     if let Some(running) = running
                         && self.storage.log.flush().await.is_ok()
                     {
-                        farewell::bid(&self, running.floor, keepers, arbiters).await;
+                        farewell::bid(&self, running.floor, keepers).await;
                     }
                     return;
                 }
@@ -129,13 +128,10 @@ impl Replica {
 
     /// Hands over the lead, if this replica has it, stops for good, and bids the others farewell.
     pub async fn stop(&self) {
-        let (_, keepers, arbiters) = tokio::join!(
-            timeout(2 * LEASE, self.hand_over(|_| true)),
-            farewell::find_keepers(self),
-            arbiter::find(self)
-        );
+        let (_, keepers) =
+            tokio::join!(timeout(2 * LEASE, self.hand_over(|_| true)), farewell::find_keepers(self));
         // A stalled disk can hold Raft up for ever.
-        let _ = timeout(2 * LEASE, self.order(Order::Stop(keepers, arbiters))).await;
+        let _ = timeout(2 * LEASE, self.order(Order::Stop(keepers))).await;
     }
 
     fn close(&self) -> Option<Running> {

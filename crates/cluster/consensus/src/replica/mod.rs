@@ -59,8 +59,6 @@ pub(crate) struct Host {
     pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
     /// See [`crate::Voter::set_possible_voters`].
     pub possible_voters: Arc<Mutex<BTreeSet<Address>>>,
-    /// See [`crate::Voter::set_possible_arbiters`].
-    pub possible_arbiters: Arc<Mutex<Vec<Address>>>,
     /// A roster that a shard or a gateway has seen, and that is later than this node's disk.
     pub forgotten: Arc<Mutex<Option<SeenRoster>>>,
     /// See [`crate::Voter::force_only_with`].
@@ -172,10 +170,6 @@ impl Replica {
 
     pub fn round_trip_to(&self, voter: &Address) -> Option<Duration> {
         self.host.round_trips.to(voter)
-    }
-
-    pub fn possible_arbiters(&self) -> Vec<Address> {
-        self.host.possible_arbiters.lock().clone()
     }
 
     pub fn has_taken_part(&self) -> bool {

@@ -111,6 +111,13 @@ impl Replica {
         Ok(())
     }
 
+    /// Stops Raft and keeps the log, if a fellow voter has been forced. Either log may be the wanted one, so both can't go on.
+    pub fn stop_if_superseded(&self, other: Lineage) {
+        if self.running().is_some() && self.lineage().is_some_and(|own| other.supersedes(own)) {
+            let _ = self.orders.try_send((Order::Recover, oneshot::channel().0));
+        }
+    }
+
     /// As [`Self::yield_to`], if this node follows that history.
     pub fn note_lineage(&self, other: Lineage) {
         if other.era <= self.host.followed.lock().get() {

@@ -20,10 +20,6 @@ async fn a_majority_serves_in_whichever_order_voters_were_stopped() {
         ("abc", "-a -b +b -c +c -b +a -c +b", "ab"),
         ("abcde", "-a -b -c +a", "ade"),
         ("abcde", "-abc +b", "bde"),
-        ("abcde", "-a -b -c -d +cd", "cde"),
-        ("abcde", "-a -b -c -d +ab", "abe"),
-        ("abcde", "-a -b -c -d +bcd", "bcde"),
-        ("abcde", "-abcd +ad", "ade"),
         ("abcde", "-a -b -c +c -d +b -e +a", "abc"),
     ] {
         let cluster = Cluster::new(1, voters).await;
@@ -67,25 +63,4 @@ async fn a_keeper_that_is_only_silent_is_still_awaited() {
     assert!(!cluster.writes_within(10_000).await);
     cluster.testbed.network.heal();
     cluster.settle("abc").await;
-}
-
-/// The three that were stopped have returned, and may have admitted the fourth out of its keeper's sight.
-#[tokio::test(start_paused = true)]
-async fn voters_that_have_returned_no_longer_back_a_farewell() {
-    let cluster = Cluster::new(1, "abcde").await;
-    for name in ["a", "b", "c", "d"] {
-        stop(&cluster, name).await;
-    }
-    let old = cluster.disk('d').snapshot();
-    cluster.start("abc").await;
-    cluster.settle("abce").await;
-    cluster.isolate("e");
-    cluster.start("d").await;
-    cluster.settle("abcd").await;
-    cluster.kill("abcd");
-    cluster.testbed.network.heal();
-    cluster.disk('d').restore(&old);
-    cluster.start("d").await;
-    pause(10_000).await;
-    assert!(cluster.describe().contains("waiting for a leader, or else"), "{}", cluster.describe());
 }

@@ -24,7 +24,7 @@ pub enum Flaw {
     FarewellToAMinority,
     /// Keepers honour a farewell though a later process at its address has taken part.
     FarewellUsedLate,
-    /// A farewell is taken from any keepers that make a quorum with its node, and no arbiter is asked.
+    /// A farewell is taken from any keepers that make a quorum with its node.
     FarewellOfSomeKeepers,
 }
 
@@ -68,10 +68,6 @@ pub enum Action {
         keepers: Nodes,
     },
     TakeFarewell {
-        node: usize,
-        present: Nodes,
-    },
-    AskArbiters {
         node: usize,
         present: Nodes,
     },
@@ -131,7 +127,6 @@ impl Protocol {
         for farewell in &mut state.farewells {
             farewell.take_if(|farewell| has(farewell.keepers, node));
         }
-        state.ungranted.iter_mut().flatten().for_each(|farewell| farewell.keepers &= !(1 << node));
         let gate =
             if self.flaw == Some(Flaw::TrustTheDisk) { Gate::Ready } else { Gate::Closed(state.restarts) };
         (state.nodes[node].role, state.nodes[node].gate) = (Role::Follower, gate);
@@ -147,13 +142,10 @@ impl Protocol {
 
     /// The `hearers` learn that a new process at the node's address takes part.
     fn hear_claim(&self, state: &mut State, node: usize, hearers: Nodes) {
-        state.ungranted[node].iter_mut().for_each(|farewell| farewell.keepers &= !hearers);
-        state.ungranted[node].take_if(|farewell| farewell.keepers == 0);
         if self.flaw == Some(Flaw::FarewellOfSomeKeepers) {
             state.farewells[node].iter_mut().for_each(|farewell| farewell.keepers &= !hearers);
         } else if self.flaw != Some(Flaw::FarewellUsedLate) {
             state.farewells[node].take_if(|farewell| farewell.keepers & hearers != 0);
-            state.farewells[node].iter_mut().for_each(|farewell| farewell.hearers |= hearers);
         }
     }
 
@@ -258,11 +250,9 @@ impl Protocol {
                 let fit =
                     roster.voters() & nodes_where(|it| it != node && state.nodes[it].gate == Gate::Ready);
                 require(keepers & !fit == 0)?;
-                for leaver in self.each_node() {
-                    if state.farewells[leaver].is_some_and(|farewell| has(farewell.hearers, node)) {
-                        self.hear_claim(state, leaver, keepers);
-                    }
-                }
+                require(
+                    roster.is_quorum(keepers | 1 << node) || self.flaw == Some(Flaw::FarewellToAMinority),
+                )?;
                 for (leaver, kept) in state.farewells.iter_mut().enumerate() {
                     if let Some(kept) =
                         kept.as_mut().filter(|it| has(it.keepers, node) && it.roster == log.roster())
@@ -271,25 +261,12 @@ impl Protocol {
                     }
                 }
                 self.recover(state, Action::Restart(node))?;
-                state.farewells[node] =
-                    Some(Farewell { keepers, hearers: 0, ballot, floor, roster: log.roster() });
-                state.ungranted[node] = state.farewells[node];
-            }
-            Action::AskArbiters { node, present } => {
-                let Farewell { keepers, ballot, floor, roster, .. } = state.ungranted[node].take()?;
-                let honouring = keepers & nodes_where(|keeper| state.nodes[keeper].log.roster() == roster);
-                require(state.nodes[node].is_closed() && present & !honouring == 0)?;
-                require(self.rosters[roster as usize].is_quorum(present | 1 << node))?;
-                self.open(&mut state.nodes[node], ballot, floor);
-                self.hear_claim(state, node, present);
+                state.farewells[node] = Some(Farewell { keepers, ballot, floor, roster: log.roster() });
             }
             Action::TakeFarewell { node, present } => {
-                let Farewell { mut keepers, ballot, floor, roster, .. } = state.farewells[node]?;
+                let Farewell { mut keepers, ballot, floor, roster } = state.farewells[node]?;
                 keepers &= present;
-                let is_dormant =
-                    |it: Farewell| it.keepers != 0 && it.keepers & !keepers == 0 && it.roster == roster;
-                let dormant = nodes_where(|other| state.farewells[other].is_some_and(is_dormant));
-                let are_enough = self.rosters[roster as usize].is_quorum(keepers | dormant | 1 << node);
+                let are_enough = self.rosters[roster as usize].is_quorum(keepers | 1 << node);
                 require(are_enough || self.flaw == Some(Flaw::FarewellToAMinority))?;
                 let honouring = nodes_where(|keeper| state.nodes[keeper].log.roster() == roster);
                 require(state.nodes[node].is_closed() && keepers & !honouring == 0)?;
@@ -398,7 +375,6 @@ impl Model for Protocol {
             restarts: 0,
             lost: 0,
             farewells: [None; MAX_NODES],
-            ungranted: [None; MAX_NODES],
             committed: log,
             confirmed,
             diverged: false,
@@ -414,9 +390,6 @@ impl Model for Protocol {
                 let fewest = if self.flaw == Some(Flaw::FarewellOfSomeKeepers) { 1 } else { self.everyone() };
                 actions
                     .extend((fewest..=self.everyone()).map(|present| Action::TakeFarewell { node, present }));
-            }
-            if state.ungranted[node].is_some() {
-                actions.extend((1..=self.everyone()).map(|present| Action::AskArbiters { node, present }));
             }
             match role {
                 Role::Follower => {}
@@ -455,7 +428,6 @@ impl Model for Protocol {
             Action::Restart(_)
             | Action::Stop { .. }
             | Action::TakeFarewell { .. }
-            | Action::AskArbiters { .. }
             | Action::LoseDisk { .. }
             | Action::Admit { .. }
             | Action::RollCall { .. } => {

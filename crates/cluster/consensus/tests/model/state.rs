@@ -163,8 +163,6 @@ impl Node {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Farewell {
     pub keepers: Nodes,
-    /// The others that have heard a successor.
-    pub hearers: Nodes,
     pub ballot: Ballot,
     pub floor: LogId,
     pub roster: u8,
@@ -179,8 +177,6 @@ pub struct State {
     /// Nodes that have not been ready since they forgot something.
     pub lost: Nodes,
     pub farewells: [Option<Farewell>; MAX_NODES],
-    /// The same, with those first keepers that still honour it, until the arbiters have granted it.
-    pub ungranted: [Option<Farewell>; MAX_NODES],
     pub committed: Log,
     /// The most that each node has ever applied while ready, and so may have confirmed.
     pub confirmed: [u8; MAX_NODES],

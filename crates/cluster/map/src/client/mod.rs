@@ -159,7 +159,6 @@ impl MapClient {
     pub fn routes(&self, router: &Router) {
         let start = self.0.start;
         router.route(move |_: WhichStart, _| std::future::ready(Ok(start)));
-        tidemark_consensus::arbitrate(router, start);
     }
 
     /// Waits until the cluster exists and its map lists this node. A shard's partition can change later.

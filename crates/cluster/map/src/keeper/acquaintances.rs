@@ -7,7 +7,7 @@ use tidemark_consensus::Voter;
 use tidemark_env::{Env, Lane, state_file};
 use tidemark_wire::{
     Address,
-    map::{ClusterMap, NodeState, Role},
+    map::{NodeState, Role},
 };
 
 use crate::MapClient;
@@ -34,7 +34,6 @@ async fn follow(env: Env, voter: Voter, client: MapClient, mut saved: BTreeSet<A
     loop {
         let logs = Vec::from_iter(map.borrow_and_update().with_role(Role::Log).cloned());
         voter.set_acquaintances(logs.iter().map(|node| node.address.clone()).collect());
-        voter.set_possible_arbiters(arbiters(&map.borrow()));
         // A spare that is down or drained must not hold up a sole voter's next start.
         let possible_voters =
             logs.into_iter().filter(|node| node.voter || (node.state != NodeState::Down && !node.draining));
@@ -53,12 +52,4 @@ async fn follow(env: Env, voter: Voter, client: MapClient, mut saved: BTreeSet<A
             return;
         }
     }
-}
-
-/// The shards that are up and will stay, with one of each zone first.
-fn arbiters(map: &ClusterMap) -> Vec<Address> {
-    let mut zones = BTreeSet::new();
-    let shards = map.with_role(Role::Shard).filter(|shard| shard.state != NodeState::Down && !shard.draining);
-    let (first, rest): (Vec<_>, Vec<_>) = shards.partition(|shard| zones.insert(shard.zone.clone()));
-    first.into_iter().chain(rest).map(|shard| shard.address.clone()).collect()
 }

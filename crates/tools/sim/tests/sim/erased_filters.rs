@@ -68,3 +68,23 @@ fn an_erasure_takes_a_filter_from_voters_former_voters_absent_voters_and_files_s
         assert_eq!(files_with_name(&cluster, away), [""; 0]);
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_has_not_recovered_does_not_deny_a_finished_erasure() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let voter = &cluster.with_role(Role::Log)[0];
+    let (disk, request) = (cluster.bed.disk(voter), tidemark_wire::erasure::GetRequiredErasure);
+    let old = disk.snapshot();
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let ask = async || cluster.operator.call(voter, &request, tokio::time::Instant::now() + seconds(1)).await;
+    within(seconds(200), async || ask().await.unwrap().ok_or("unfinished")).await.unwrap();
+    cluster.cut_power(voter);
+    disk.restore(&old);
+    cluster.bed.network.set_bandwidth(voter, Some(1_000_000));
+    cluster.boot(voter);
+    for _ in 0..1000 {
+        assert!(!matches!(ask().await, Ok(None)), "it says that no erasure has finished");
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(within(seconds(60), ask).await.unwrap().is_some());
+}

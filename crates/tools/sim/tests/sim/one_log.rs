@@ -1,6 +1,5 @@
 //! No mistake or old disk makes a second log, and one that exists all the same acknowledges nothing.
 
-mod arbiters;
 mod mistakes;
 
 use std::{sync::Arc, time::Duration};
@@ -503,5 +502,31 @@ async fn a_new_gateway_follows_a_restarted_sole_voter_on_the_word_of_a_shard_or_
             tidemark_map::adopt(&cluster.operator, &logs, Instant::now() + seconds(20)).await.unwrap();
         }
         within(seconds(5), async || delete(&client, 0).await).await.unwrap();
+    }
+}
+
+/// journal/bugs/stopped-voter-waits-for-crashed-one.md
+#[tokio::test(start_paused = true)]
+async fn a_farewell_is_void_once_its_voter_has_gone_on_by_an_operators_word() {
+    let (cluster, client) = loaded(shape(3, 0)).await;
+    let logs = cluster.with_role(Role::Log);
+    cluster.stop(&logs[0]).await;
+    sleep(seconds(3)).await;
+    let image = cluster.bed.disk(&logs[0]).snapshot();
+    cluster.bed.network.isolate(&logs[2]);
+    cluster.kill(&logs[1]);
+    logs[..2].iter().for_each(|voter| cluster.boot(voter));
+    sleep(seconds(3)).await;
+    tidemark_map::trust_disks(&cluster.operator, &logs[..2], Instant::now() + seconds(20)).await.unwrap();
+    within(seconds(15), async || delete(&client, 0).await).await.unwrap();
+    sleep(seconds(2)).await;
+    logs[..2].iter().for_each(|voter| cluster.kill(voter));
+    sleep(seconds(30)).await;
+    cluster.bed.network.heal();
+    cluster.bed.network.isolate(&logs[1]);
+    return_with(&cluster, &logs[0], &image);
+    for _ in 0..20 {
+        sleep(seconds(1)).await;
+        assert!(!leads(&cluster, &logs[0]).await && !leads(&cluster, &logs[2]).await);
     }
 }

@@ -35,13 +35,15 @@ async fn assert_mistake_is_undone(
 }
 
 #[tokio::test(start_paused = true)]
-async fn running_nodes_stay_with_the_working_voters() {
+async fn working_voters_that_meet_the_forced_one_stop_and_lose_nothing() {
     let (cluster, client, logs) = with_a_forced_voter().await;
     let session = delete(&client, 0).await.unwrap();
     cluster.bed.network.heal();
-    for _ in 0..60 {
-        client.search(SearchRequest { session: Some(session), ..filings::query(0) }).await.unwrap();
-        sleep(seconds(1)).await;
+    // A rightful recovery looks the same, and the forced log may be serving searches.
+    sleep(seconds(3)).await;
+    for _ in 0..4 {
+        assert!(delete(&client, 1).await.is_err(), "one of two logs took a seal");
+        sleep(seconds(10)).await;
     }
     assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
 }
