@@ -32,6 +32,8 @@ pub enum Held {
     Other,
     /// A veil stands for a later put of its revision, which need not be stored.
     Veil,
+    /// A row of its revision that another index has deleted. It can't be compared, but still counts in this one's statistics.
+    Sealed,
 }
 
 pub struct Found {
@@ -78,7 +80,9 @@ pub async fn look_up(
             };
             index == Index::Keyword && now.veils.iter().any(hides)
         };
-        if now.sealed >= put.revision || now.held[index] > Some(put.revision) {
+        if now.sealed >= put.revision && now.held[index] == Some(put.revision) {
+            held.insert(put.key, Held::Sealed);
+        } else if now.sealed >= put.revision || now.held[index] > Some(put.revision) {
             held.insert(put.key, Held::Nothing);
         } else if now.held[index] == Some(put.revision) && now.stamps[index] >= stamp {
             to_compare.push(put);

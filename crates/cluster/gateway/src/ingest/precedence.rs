@@ -5,6 +5,7 @@
 //! | Nothing, or the same content | Saved | Saved | Saved |
 //! | Other content | The batch is refused | Saved | Reported |
 //! | Nearly the same vectors, or only a veil | Saved with stamp 0, and reported | Saved | Reported |
+//! | A row that another index has deleted | Saved with stamp 0 | Saved | Saved |
 //!
 //! A copy of the held content takes its own stamp, since it may be meant to cancel an edit that is still on its way. If it was only
 //! a retry, that edit loses and is reported.
@@ -35,6 +36,8 @@ enum Fate {
     Unchecked,
     /// Final, since an index's version of a document only rises.
     Lost,
+    /// Final too. A delete accounts for it, so it needs no report.
+    Sealed,
 }
 
 pub struct Precedence {
@@ -113,8 +116,9 @@ impl Precedence {
                 }
                 // A rival may have given way since to an acknowledged correction, of which this put is a copy.
                 let newest = services.views.barriers.saved()[self.index];
-                let has_rival =
-                    |put: &&Put| !matches!(held.get(&put.key), None | Some(Held::Nothing | Held::Same));
+                let has_rival = |put: &&Put| {
+                    !matches!(held.get(&put.key), None | Some(Held::Nothing | Held::Same | Held::Sealed))
+                };
                 let rivalled = Vec::from_iter(self.open().filter(has_rival));
                 if !self.stamp.is_writers && found.at < newest && !rivalled.is_empty() {
                     let again = look_up(services, self.index, rivalled, false, newest).await;
@@ -125,7 +129,8 @@ impl Precedence {
         let mut beaten = Vec::new();
         for (put, place) in &self.contenders {
             let fate = match held.get(&put.key) {
-                _ if self.fates.get(&put.key) == Some(&Fate::Lost) => continue,
+                _ if self.is_decided(put.key) => continue,
+                Some(Held::Sealed) => Fate::Sealed,
                 Some(Held::Other) if !self.stamp.is_writers => return Err(self.needs_stamp(put, *place)),
                 Some(Held::Other | Held::NearlySame | Held::Veil) => Fate::Lost,
                 Some(Held::Same) => {
@@ -175,7 +180,11 @@ impl Precedence {
     }
 
     fn open(&self) -> impl Iterator<Item = &Put> {
-        self.contenders.iter().map(|(put, _)| put).filter(|put| self.fates.get(&put.key) != Some(&Fate::Lost))
+        self.contenders.iter().map(|(put, _)| put).filter(|put| !self.is_decided(put.key))
+    }
+
+    fn is_decided(&self, key: DocKey) -> bool {
+        matches!(self.fates.get(&key), Some(Fate::Lost | Fate::Sealed))
     }
 
     fn stamp_of(&self, key: DocKey) -> PutStamp {

@@ -395,3 +395,25 @@ async fn a_write_that_must_ask_an_overloaded_shard_waits_for_it() {
         tokio::join!(send(), send(), client.write(INDEX, searchable), relief);
     assert_eq!((first, second, searchable.is_ok()), (true, true, true));
 }
+
+/// Nobody can read the sealed row, but its words count in the other filings' scores until the keyword index has the delete.
+#[tokio::test(start_paused = true)]
+async fn a_late_draft_replaces_no_correction_that_another_index_has_sealed() {
+    let (_cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let score = async |session| {
+        let search = serde_json::from_value(serde_json::json!({"text": "petition", "session": session}));
+        client.search(search.unwrap()).await.unwrap().hits[0].scores.keyword.unwrap()
+    };
+    write(&client, INDEX, Op::put_text(tidemark_sim::filings::id(0), Revision(2), "petition", None))
+        .await
+        .unwrap();
+    client.write(INDEX, put("a", "a draft petition")).await.unwrap();
+    correct(&client, "a").await;
+    write(&client, Index::Token, Op::delete("a", Revision(1))).await.unwrap();
+    sleep(seconds(1)).await;
+    let before = score(None).await;
+
+    let late = client.write(INDEX, put("a", "a draft petition")).await.unwrap();
+    assert_eq!(score(Some(late.session)).await, before);
+    assert!(late.lost.is_empty() && late.unchecked.is_empty(), "{late:?}");
+}
