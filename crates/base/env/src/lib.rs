@@ -199,6 +199,10 @@ impl Env {
 
     /// The job takes effect at one random moment of its time, so its caller can be dropped before or after.
     async fn run_inline<T>(&self, lane: Lane, job: impl FnOnce() -> T) -> T {
+        let search_time = self.0.speed.as_ref().map_or(Duration::ZERO, |speed| speed.search_time());
+        if matches!(lane, Lane::Search) && !search_time.is_zero() {
+            tokio::time::sleep(search_time).await;
+        }
         let longest = self.0.speed.as_ref().map_or(Duration::ZERO, |speed| speed.longest_job(lane));
         let half_the_time = async || {
             let millis = longest.as_millis() as u64 / 2;

@@ -51,9 +51,13 @@ impl Speed {
         self.state.lock().cpu_time = longest;
     }
 
-    /// The same for searches and look-ups alone.
-    pub fn set_search_time(&self, longest: Duration) {
-        self.state.lock().search_time = longest;
+    /// Each search or look-up first waits for just this long.
+    pub fn set_search_time(&self, time: Duration) {
+        self.state.lock().search_time = time;
+    }
+
+    pub(crate) fn search_time(&self) -> Duration {
+        self.state.lock().search_time
     }
 
     /// Each job that waits for the disk takes a random time, up to this.
@@ -74,8 +78,6 @@ impl Speed {
         let state = self.state.lock();
         if matches!(lane, Lane::Io(_) | Lane::Raft | Lane::Compact(_)) {
             state.disk_time
-        } else if matches!(lane, Lane::Search) {
-            state.cpu_time.max(state.search_time)
         } else {
             state.cpu_time
         }

@@ -10,16 +10,12 @@ use crate::support::{loaded, replicas, seconds};
 fn a_listing_for_a_seal_waits_for_a_shard_that_is_only_slow() {
     block_on(async {
         let (cluster, client) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
-        let (shard, mut longest) = (cluster.bed.speed(&replicas(&cluster, 0).await[0]), seconds(0));
         sleep(seconds(5)).await;
-        shard.set_search_time(seconds(20));
-        for _ in 0..5 {
-            let (request, began) =
-                (from_value(json!({"filter": {"docket": "sealed"}})).unwrap(), Instant::now());
-            let caller = tidemark_gateway::Caller::Operator;
-            client.call(move |gateway| async move { gateway.list(caller, request).await }).await.unwrap();
-            longest = longest.max(began.elapsed());
-        }
-        assert!(longest > seconds(10), "no pass was slow");
+        cluster.bed.speed(&replicas(&cluster, 0).await[0]).set_search_time(seconds(20));
+        let (request, began) = (from_value(json!({"filter": {"docket": "sealed"}})).unwrap(), Instant::now());
+        let caller = tidemark_gateway::Caller::Operator;
+        let page = client.call(move |gateway| async move { gateway.list(caller, request).await }).await;
+        assert_eq!(page.unwrap().cursor, None);
+        assert!(began.elapsed() >= seconds(20), "no pass was slow");
     });
 }
