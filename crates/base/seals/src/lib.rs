@@ -37,7 +37,7 @@ pub use fact::{Fact, InvalidFact};
 pub use import::{Additions, ExportedVeil, OwnFiling, OwnRow};
 pub use order::{End, EndedOrder, Extent, OrderId, RuleId, SealOrder, StandingOrder};
 pub use orders::{Edition, EndedOrders, Orders, StandingOrders};
-pub use puts::{Delivery, Filing};
+pub use puts::{Delivery, Filing, is_doubted_edit};
 pub use screen::Screen;
 pub use tidemark_core::{MatchedValues, Seals, Veil};
 pub use transfer::ExportedFact;

@@ -105,9 +105,19 @@ impl Orders {
         verdict: &mut Verdict,
     ) {
         let found = row.veil_for(order);
+        let is_remade = || {
+            order.order.is_rule()
+                && self
+                    .standing
+                    .matching(row.fields)
+                    .iter()
+                    .any(|it| it.may_be_lifted() && it.order.rule() == order.order.rule())
+        };
         // A sweep passes over a veiled filing, so an edit that overtakes it must get the verdict that the filing would have had.
         let awaits_sweep = !order.is_swept
             && filing.is_unsealed
+            && !(filing.held.is_some_and(|held| is_doubted_edit(filing.doubts, held.revision))
+                && is_remade())
             && filing.held_fields.is_some_and(|fields| order.order.filter.matches_json(fields));
         let is_behind = delivery.watermark.is_some_and(|reached| reached < order.order.created);
         if awaits_sweep || filing.is_new_revision(row) {
@@ -176,6 +186,12 @@ impl Row<'_> {
     fn doubt(&self, cause: Cause, if_sealed: Sealing) -> Doubt {
         doubt(self.key, self.version, self.version.revision, cause, if_sealed)
     }
+}
+
+/// Whether an imported rule has doubted this revision in place of a veil. Making it this cluster's own must not delete the filing.
+pub fn is_doubted_edit(doubts: &[Doubt], revision: Revision) -> bool {
+    let of_rules = doubts.iter().filter(|doubt| matches!(doubt.cause, Cause::Rule(_)));
+    of_rules.map(|doubt| doubt.through).max() == Some(revision)
 }
 
 /// A retry of the put or sweep that `raised` it raises the same doubt, and a later put raises another.

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode, ListedDocument, SweepProgress};
 use tidemark_core::{Cause, Commit, DocKey, Index, PerIndex, PutVersion, Timestamp};
 use tidemark_log::Submission;
-use tidemark_seals::{End, Fact, OrderChange, OrderId, StandingOrder, Veil};
+use tidemark_seals::{End, Fact, OrderChange, OrderId, StandingOrder, Veil, is_doubted_edit};
 use tidemark_wire::{
     log::Look,
     shard::{Doubted, Listed},
@@ -345,10 +345,10 @@ impl Services {
     /// The filings that an imported rule has doubted in place of a veil. Making it this cluster's own must not delete them.
     async fn edited_under_rule(&self, found: &[Listed], at: Commit) -> Result<BTreeSet<DocKey>, ApiError> {
         let standings = self.standings_from(at, &Vec::from_iter(found.iter().map(|it| it.key))).await?;
-        let edited = found.iter().zip(standings).filter(|(listed, standing)| {
-            let of_rules = standing.doubts.iter().filter(|doubt| matches!(doubt.cause, Cause::Rule(_)));
-            of_rules.map(|doubt| doubt.through).max() == Some(listed.revision)
-        });
+        let edited = found
+            .iter()
+            .zip(standings)
+            .filter(|(listed, standing)| is_doubted_edit(&standing.doubts, listed.revision));
         Ok(edited.map(|(listed, _)| listed.key).collect())
     }
 
