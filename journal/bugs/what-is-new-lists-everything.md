@@ -6,12 +6,9 @@
 
 **Cause.** Plain words match a filing that has any of them. A ranking buries such matches, and a list by date does not.
 
-**Fix.** The console sends a narrower query, shows it, and links to the whole list. A name needs a word of each party in one paragraph, or its citation, and a question all but its small words.
-No frequency takes part. Over HTTP, `since` still lists every new match of the text.
+**Still open.** Two fixes were tried and undone. [The second](what-is-new-drops-citing-filings.md) narrowed the query in the console.
 
-**Cost.** A filing that names only one party, or rewords the question, is only in the whole list.
-
-**Tried first.** A search with `since` took an option, `relevant`, which the console sent. For a name, a filing needed each party's rarest word within 8 words of a `v.` For other words, it needed a share of their weight in one passage.
+**Tried.** A search with `since` took an option, `relevant`, which the console sent. For a name, a filing needed each party's rarest word within 8 words of a `v.` For other words, it needed a share of their weight in one passage.
 
 These are the opinions, of 2,000, that have a share of a query's weight in one passage. A script apart from the product counted them, and nobody judged their relevance.
 
@@ -29,6 +26,8 @@ At a half, one word of two is enough. At three quarters, a lesser word of four i
 - It told whether a word was only in sealed filings. Words that no filing has were dropped from the share, and frequencies count sealed rows.
 - It missed filings that cite the case. The rule for names knew no abbreviations or long parties, and took a subject after the name for a party.
 
+Another try must not let frequencies decide what is listed.
+
 **Rejected.** Listing what now ranks among the first hits would miss nearly every new filing that cites a famous case.
 
-**Test.** `test_unrelated_filings_are_not_new` in `test_console_models.py`, and the test after it.
+**Test.** `test_unrelated_filings_are_not_new` in `test_console_models.py`, which is expected to fail.
