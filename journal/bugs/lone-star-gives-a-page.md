@@ -6,7 +6,7 @@
 
 **Cause.** One mark made a series, and `n1` was no known label.
 
-**Fix.** A mark with no neighbour needs other evidence, and marks that are all quoted count for nothing. `n1` begins the notes. The paragraph that the first mark interrupts begins a page earlier.
+**Fix.** A mark with no neighbour needs other evidence, and marks that are all quoted count for nothing. `n1` begins the notes. Text before the first mark has a page [only by its caption](page-before-the-first-page.md).
 
 **Test.** Three in `pin_cites.rs`, and `lone_star_gives_a_page.py`.
 

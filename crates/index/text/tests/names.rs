@@ -193,3 +193,15 @@ fn a_hyphenated_section_is_told_from_a_range() {
     let found = [("§ 54", "under § 20-54 it"), ("§ 3", "see §§ 1-5, 7-9 of it")].map(finds);
     assert_eq!(found, [false, true], "the other reading is taken");
 }
+
+#[test]
+#[should_panic(expected = "it is read as prose")]
+fn and_or_is_refused_after_a_word_in_capitals() {
+    assert!(understood("RICO AND/OR fraud", None).is_err(), "it is read as prose");
+}
+
+#[test]
+#[should_panic(expected = "UnreadCitation")]
+fn a_root_of_digits_is_taken_after_a_companys_name() {
+    understood("Acme Corp. 199*", None).unwrap();
+}

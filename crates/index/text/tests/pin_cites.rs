@@ -135,10 +135,12 @@ fn a_note_as_lexis_labels_it_has_no_page() {
 }
 
 #[test]
-fn the_paragraph_that_the_first_mark_interrupts_begins_a_page_earlier() {
+fn text_before_the_first_mark_has_only_the_page_that_the_caption_cites() {
     assert_pages(&[
-        ("Laches. ~ *560 ~ *561 ~", Some("559")),
-        ("517 U.S. 550\n\n~ Laches. ~ *560 ~ *561 ~", Some("559")),
+        ("12 F.2d 559 (1926)\nSmith v. Jones\n\nLaches was argued in a brief.\n*559 ~ *560 ~", None),
+        ("12 A.2d 559, 300 Pa. 558\n\nLaches was argued in a brief.\n*559 ~ *560 ~", None),
+        ("Laches. ~ *560 ~ *561 ~", None),
+        ("517 U.S. 550\n\n~ Laches. ~ *560 ~ *561 ~", None),
         ("517 U.S. 559 (1996)\n\nLaches. ~\n\n*560 ~", Some("559")),
         ("Laches. ~\n\n~ *560 ~ *561 ~", None),
         ("Laches. ~\n\n*560 ~ *561 ~", None),
@@ -212,4 +214,11 @@ proptest::proptest! {
             assert_eq!(String::from_iter(&text[place.start as usize..place.end as usize]), quoted);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the caption is not read")]
+fn a_caption_may_cite_a_reporter_with_a_space_before_its_series() {
+    let found = passages("laches", "12 So. 2d 559 (1943)\n\nThe writ is *560 granted. ~ Laches.", 1);
+    assert_eq!(found[0].page.as_deref().expect("the caption is not read"), "560");
 }

@@ -59,7 +59,7 @@ fn passages_come_best_first_with_their_pages() {
     let found = passages("\"punitive damage\" jury", &text, 3);
     assert_eq!(
         Vec::from_iter(found.iter().map(|it| (&it.text[..8], it.page.as_deref()))),
-        [("Punitive", Some("6")), ("A jury s", Some("4"))]
+        [("Punitive", Some("6")), ("A jury s", None)]
     );
     assert_eq!(found[0].highlights, [[0, 16], [29, 33]]);
     assert_eq!(passages("estoppel", &text, 3).len(), 1);

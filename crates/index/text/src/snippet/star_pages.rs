@@ -2,7 +2,7 @@
 //!
 //! Treatises and unreported cases are cited by star page too, marks get lost, and footnotes are moved to the end. So a
 //! mark alone proves little. A stretch has a page if it lies between the marks of that page and the next, or if it is
-//! where the opinion ends and is no longer than a page. The paragraph that the first mark interrupts begins a page earlier.
+//! where the opinion ends and is no longer than a page. Text before the first mark needs a caption that cites its page.
 
 use std::{borrow::Cow, ops::Range};
 
@@ -154,22 +154,15 @@ fn caption_cites(text: &str, page: u32) -> bool {
     caption.any(|line| Vec::from_iter(line.split_whitespace()).windows(2).any(is_citation))
 }
 
-/// All before the first mark if the caption cites that page, and otherwise the start of the paragraph that the mark
-/// interrupts. Earlier text may then be from any page, since a syllabus is often left out. So may a caption that no blank
-/// line ends, which is known by its numbers.
+/// All before the first mark, if the caption cites the page before it. A caption that has the mark's own number too may
+/// cite two reporters, and the opinion may begin at the mark.
 fn page_before(text: &str, own: &[StarMark<'_>]) -> Option<Page<'static>> {
     let first = own.first().filter(|it| matches!(it.order, (2.., None)) && it.look == Look::Own)?;
-    let from = |start| Page { bytes: start..first.at, label: (first.order.0 - 1).to_string().into() };
-    if first.at <= PAGE_BYTES && caption_cites(&text[..first.at], first.order.0 - 1) {
-        return Some(from(0));
-    }
-    let before = paragraph_before(text, first.at);
-    let may_have_caption = before.len() == first.at && before.contains(|it: char| it.is_ascii_digit());
-    let is_prose =
-        before.split_whitespace().filter(|word| word.starts_with(char::is_lowercase)).nth(2).is_some();
-    let is_whole = before.len() < PAGE_BYTES / 2;
-    (own.get(1)?.follows(first) && is_prose && is_whole && !may_have_caption)
-        .then(|| from(first.at - before.len()))
+    let (before, page) = (&text[..first.at], first.order.0 - 1);
+    let mut numbers =
+        before[..before.floor_char_boundary(CAPTION_BYTES)].split(|it: char| !it.is_ascii_digit());
+    (first.at <= PAGE_BYTES && caption_cites(before, page) && numbers.all(|it| it != first.label))
+        .then(|| Page { bytes: 0..first.at, label: page.to_string().into() })
 }
 
 #[derive(Clone, Copy)]
