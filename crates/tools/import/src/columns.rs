@@ -147,7 +147,11 @@ fn may_be_day(text: &str) -> bool {
         }
         // With its year first, as in `2019 UKSC 5`, it is a citation.
         [day, year, ref time @ ..] if is_year(year) => {
-            is_up_to(31, day) && (time.is_empty() || has_time) && text.contains(char::is_alphabetic)
+            let after_day = text.split_once(day).map_or("", |(_, rest)| rest);
+            let between = after_day.split_once(year).map_or("", |(between, _)| between);
+            is_up_to(31, day)
+                && (time.is_empty() || has_time)
+                && between.split(|c: char| !c.is_alphabetic()).any(may_be_month)
         }
         [first, middle, last, ref time @ ..] if time.is_empty() || has_time => {
             is_up_to(31, middle)
@@ -155,4 +159,17 @@ fn may_be_day(text: &str) -> bool {
         }
         _ => false,
     }
+}
+
+/// Any long or accented word may be a month in some language. A short one is more often a code, as `CV` and `CFR` are.
+fn may_be_month(word: &str) -> bool {
+    const ROMAN: &str = "i ii iii iv v vi vii viii ix x xi xii";
+    const STARTS: &str = "abr ago agu aou apr ara aug avr cze dec des dez dic eki ene eyl feb fev gen giu gru haz ian \
+        iul iun jan jui jul jun kas kwi lip lis lug lut mag mai maj mar may mei mrt nis nov oca oct okt ott out paz \
+        sep set sie sty tem wrz";
+    let word = word.to_lowercase();
+    word.len() > 4
+        || !word.is_ascii()
+        || ROMAN.split(' ').any(|it| it == word)
+        || STARTS.split(' ').any(|it| word.starts_with(it))
 }

@@ -338,3 +338,15 @@ fn a_column_of_dates_in_an_unknown_form_is_refused_under_any_name() {
         assert!(read("f.csv", table(others), &[]).is_ok(), "{others:?}");
     }
 }
+
+#[test]
+fn a_column_of_statutes_or_dockets_is_not_one_of_dates() {
+    for value in
+        ["28 U.S.C. 1915", "19-CV-2034", "28:1983 Civil Rights", "19 Civ. 1875", "29 CFR 1910", "Q1 2019"]
+    {
+        assert_eq!(
+            each("/fields/about", "f.csv", format!("id,text,about\na,x,{value}\n"), ""),
+            json!([value])
+        );
+    }
+}

@@ -302,3 +302,52 @@ fn text_under_another_element_is_refused() {
         "<p>Jane</p><div style='position:absolute;top:0;width:99em;height:9em;background:black'></div>";
     assert!(read("f.html", html, &[]).is_err(), "the covered text is stored");
 }
+
+#[test]
+fn a_name_under_a_black_bar_is_refused_whatever_ink_came_before() {
+    let pages = [
+        "<style>body{color:#222}</style><body><p>A minor,",
+        "<p style='color:#333'>A minor,",
+        "<style>span{color:#231f20}</style><p>A minor,",
+        "<table><tr><th style='color:red'>Minor<td>",
+        "<table><tr style='color:red'><td>Sealed<tr><td>",
+        "<table><tr style='color:white;background:gray'><td>Sealed<tr><td>",
+        "<p style='color:red'>REDACTED<div>A minor,",
+    ];
+    for page in pages {
+        let html = format!("{page} <span style='background:black'>Jane</span>");
+        let refusal = read("f.html", &html, &[]).expect_err(page);
+        assert!(refusal.contains("Jane") && refusal.contains("--keep-hidden"), "{refusal}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the white text is stored")]
+fn white_text_is_refused_after_a_coloured_row_with_no_end_tag() {
+    let html = "<table><tr bgcolor=gray><td>Minor<tr><td><font color=white>Jane</font></table>";
+    assert!(read("f.html", html, &[]).is_err(), "the white text is stored");
+}
+
+#[test]
+fn only_a_scale_that_may_shrink_text_away_hides_it() {
+    let page = |scale| format!("<style>a:hover{{transform:{scale}}}</style><p><a href=x>See</a>");
+    for scale in ["scale(1.05)", "scale(.98, 1)", "scaleX(110%)"] {
+        assert_converted(&[(&page(scale), "See")]);
+    }
+    for scale in ["scale(0)", "scale(1, 0)", "scaleY(1%)", "scale(2) scale(0)", "scale(var(--a))"] {
+        assert_refused("f.html", page(scale), "", "--keep-hidden");
+    }
+}
+
+#[test]
+#[should_panic(expected = "which a browser may hide")]
+fn a_rule_that_reaches_no_element_hides_nothing() {
+    read("f.html", "<style>.footer p{color:#fff}</style><p>Shown", &[]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the clear text is stored")]
+fn clear_ink_is_refused_after_another_colour_in_its_rule() {
+    let html = "<p style='color:black;color:transparent'>Jane";
+    assert!(read("f.html", html, &[]).is_err(), "the clear text is stored");
+}

@@ -20,6 +20,8 @@ pub struct Shades(u16);
 impl Shades {
     pub const CLEAR: Self = Self(0);
     const BLACK: Self = Self(1);
+    /// Up to a quarter of white, as `#333` is.
+    const DARK: Self = Self(0b1111);
     const WHITE: Self = Self(1 << (LEVELS - 1));
     const ANY: Self = Self(u16::MAX);
 
@@ -88,8 +90,13 @@ impl Shades {
         Self(self.0 | other.0)
     }
 
-    pub fn may_match(self, other: Self) -> bool {
-        (self.0 | self.0 << 1 | self.0 >> 1) & other.0 != 0
+    fn common(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    fn may_vanish_on(self, grounds: Self) -> bool {
+        let black = if self.common(Self::DARK) == Self::CLEAR { Self::CLEAR } else { Self::BLACK };
+        Self(self.0 | self.0 << 1 | self.0 >> 1).or(black).common(grounds) != Self::CLEAR
     }
 }
 
@@ -163,7 +170,9 @@ impl Pairs {
     }
 
     fn painted(self, Paint { ink, ground }: Paint) -> Self {
-        self.iter().fold(Self::default().and(ink.shades, ground.shades), |pairs, (old_ink, old_ground)| {
+        // A black bar needs ink of its own, since an outer element's may have ended with no end tag.
+        let bar = Self::default().and(ink.kept(Shades::BLACK), ground.unpaired.common(Shades::BLACK));
+        self.iter().fold(bar.and(ink.shades, ground.shades), |pairs, (old_ink, old_ground)| {
             let (old_ink, old_ground) = (ink.kept(old_ink), ground.kept(old_ground));
             pairs.and(old_ink, old_ground).and(ink.unpaired, old_ground).and(old_ink, ground.unpaired)
         })
@@ -185,7 +194,7 @@ impl Colours {
         let mut may_hide = self.may_hide_text();
         if paint != Paint::default() {
             pairs = pairs.painted(paint);
-            may_hide = pairs.iter().any(|(ink, grounds)| ink.may_match(grounds));
+            may_hide = pairs.iter().any(|(ink, grounds)| ink.may_vanish_on(grounds));
         }
         self.0.push((element, pairs, may_hide));
     }

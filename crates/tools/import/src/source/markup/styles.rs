@@ -166,6 +166,11 @@ impl Styles {
                     tokens.clear();
                 }
                 Ok(Token::WhiteSpace(_) | Token::CDO | Token::CDC) if tokens.is_empty() => {}
+                Ok(Token::Function(name)) if name.to_lowercase().starts_with("scale") => {
+                    if css.parse_nested_block(|css| css.parse_comma_separated(legible_factor)).is_err() {
+                        tokens.push(Token::Function(name));
+                    }
+                }
                 Ok(token) => {
                     self.is_incomplete |=
                         matches!(&token, Token::AtKeyword(it) if it.eq_ignore_ascii_case("import"));
@@ -189,6 +194,15 @@ impl Styles {
 
 fn attribute(tag: &StartTag<()>, name: &str) -> Option<String> {
     Some(String::from_utf8_lossy(tag.attributes.get(name.as_bytes())?).to_lowercase())
+}
+
+/// Reads one argument of `scale()`, and fails if it may shrink text away.
+fn legible_factor(css: &mut Parser) -> Result<(), ParseError<()>> {
+    const LEAST: f32 = 0.5;
+    match *css.next()? {
+        Token::Number { value, .. } | Token::Percentage { unit_value: value, .. } if value >= LEAST => Ok(()),
+        _ => Err(ParseError::custom(())),
+    }
 }
 
 fn is_for_print(prelude: &[Token]) -> bool {

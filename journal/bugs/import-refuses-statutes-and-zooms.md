@@ -1,0 +1,15 @@
+# Import took statutes for dates, and enlarged text for hidden
+
+**Found by** a tester, a model, before any release had it.
+
+**How it showed.** It refused a column of `28 U.S.C. 1915` or `19-CV-2034`, and a page with `a:hover{transform:scale(1.05)}`.
+
+**Cause.** Any letter beside a day and a year counted as a month, and the arguments of `scale()` were not read.
+
+**Fix.** A word that may be a month must stand between the day and the year. A scale of a half or more hides nothing.
+
+**Test.** `a_column_of_statutes_or_dockets_is_not_one_of_dates` and `only_a_scale_that_may_shrink_text_away_hides_it`.
+
+**Cost.** A column with a short month that is not in the list is stored as text.
+
+**What remains.** Other visible text is refused, since a rule is taken to reach more than it does. `a_rule_that_reaches_no_element_hides_nothing` is expected to fail.

@@ -1,0 +1,16 @@
+# Import stored a name under a black bar
+
+**Found by** a tester, a model.
+
+**How it showed.** A name on `background:black` became searchable if the page's ink was `#222`, or if an earlier red cell or paragraph had no end tag.
+
+**Cause.** Ink had to be within a sixteenth of its background's lightness, and it was inherited from elements that a browser had closed.
+
+**Fix.** Text on black is refused unless its ink is set on that element or within it, and is lighter than a quarter of white.
+
+**Test.** `a_name_under_a_black_bar_is_refused_whatever_ink_came_before`.
+
+**Cost.** Light ink that a black element only inherits needs `--keep-hidden`.
+
+**What remains.** A background outlasts an element with no end tag too. `white_text_is_refused_after_a_coloured_row_with_no_end_tag` is expected to fail.
+So is `clear_ink_is_refused_after_another_colour_in_its_rule`, for `color:black;color:transparent`.
