@@ -1,8 +1,23 @@
 # What the corrections of 0.5.0 cost
 
-Against 0.4.0 (a666f93b), a write at a172a89d takes 19% more CPU and is acknowledged 10-13% later at p50; in both, every run is worse than every run of 0.4.0.
-A search takes 4% longer at p50, 16% longer at p99 and 8% more CPU: those medians lie above 0.4.0's ranges, though the ranges overlap. A small import shows no change.
+Against 0.4.0 (a666f93b), a search at 0470990a takes 2% longer at p50, 12% longer at p99 and 4% more CPU. A keyword write is acknowledged 6% later at p50, and a write takes 5% more CPU.
+Only the acknowledgements' ranges don't overlap. Both commits slowed from run to run, and the new one always ran second, so drift may explain a part.
 The fixes were timed together, so no cost is traced to any one of them.
+
+| Each of three runs | a666f93b | 0470990a |
+| --- | --- | --- |
+| Search p50, ms | 10.0 / 10.4 / 11.0 | 10.6 / 10.6 / 11.4 |
+| Search p99, ms | 21.9 / 22.5 / 23.8 | 23.3 / 25.3 / 26.6 |
+| Keyword acknowledged p50, ms | 20.4 / 21.6 / 22.3 | 22.7 / 23.0 / 23.9 |
+| Keyword acknowledged p99, ms | 35.8 / 36.1 / 37.9 | 38.4 / 39.4 / 40.7 |
+| CPU per search, µs | 4,255 / 4,170 / 4,287 | 4,120 / 4,559 / 4,420 |
+| CPU per write, µs | 161 / 172 / 189 | 182 / 178 / 203 |
+| Unfiltered recall@100 | 0.980 / 0.983 / 0.976 | 0.980 / 0.981 / 0.983 |
+
+Testers measured two more costs at 1594e1e0, on a busy machine. Reading HTML for import takes 1.6 to 2.7 times 0.4.0's CPU (medians of three runs of `import --dry-run`).
+A sorted collapse over 330,000 groups takes 1.5 to 2.7 times (one run).
+
+The table above is of the workload alone. The other tables are of earlier commits, before the new seals and stamps.
 
 ## Method
 
@@ -25,7 +40,7 @@ Each import puts 2,000 published US court opinions and orders, 30 MB of text, in
         kill $p; wait $p; rm -rf $d
     done
 
-## The workload
+## The workload, at a172a89d
 
 | | a666f93b, each run | Median | a172a89d, each run | Median | Change | Ranges overlap |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -83,9 +98,11 @@ and 154.3 µs above, while the new code's was 181.6 and 183.3 µs. 6be948fd and 
 
 ## Not timed
 
-- Commits after a172a89d.
+- Commits after 0470990a.
+- A request with `at` or a cursor on a partition that has had a veil. It makes a second round to the shard, which waits up to 250 ms.
+- Writes after a forced recovery, which always look their filings up, and retries without `stamp`, which rewrite their rows.
 - Capacity, since the rates were fixed. Also larger collections, minutes of steady compaction and clusters on several machines.
 - Searches on real text or with legal syntax, and searches under a standing rule or a veil.
 - Many rules, or a rule that matches: the one rule here names a docket that no filing has.
-- Imports of CSV, Parquet, HTML or text files, and imports that make vectors.
+- Imports of CSV, Parquet or text files, and imports that make vectors.
 - Seals, erasures, holds and their replays, saved searches, backups, restores, splits, recoveries and the Python client.
