@@ -11,3 +11,5 @@
 **Test.** `slow_listings` in the simulation.
 
 **Cost.** Such a page wastes its first 5 s.
+
+**What remains.** A longer pass never ends. `a_listing_that_is_repeated_ends_however_long_a_pass_takes` is expected to fail.

@@ -283,6 +283,17 @@ mod tests {
         assert!(orders.matching(r#"{"case": 18446744073709551617}"#).is_empty());
     }
 
+    /// An open bug: see journal/bugs/new-rule-rounds-long-numbers.md.
+    #[test]
+    #[should_panic(expected = "a neighbour is withheld")]
+    fn an_imported_rule_of_0_4_0_rounds_nothing() {
+        let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Float(2f64.powi(64))]))]);
+        let unmarked_nonce = 1;
+        let order = SealOrder::new(filter.into(), Extent::Forever, Timestamp(5), unmarked_nonce);
+        let orders = StandingOrders::new(RulesVersion::default(), 1, vec![StandingOrder::foreign(order)]);
+        assert!(orders.matching(r#"{"case": 18446744073709551617}"#).is_empty(), "a neighbour is withheld");
+    }
+
     #[test]
     fn a_rule_that_is_made_here_rounds_nothing_and_no_rule_rounds_another_field() {
         let is = |field: &str, value| (field.to_owned(), Condition::AnyOf(vec![value]));

@@ -3,11 +3,15 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::StdRng};
-use tidemark_api::{ErasurePhase, ErrorCode, HoldRequest, Op, SearchRequest, Session, Tokens};
+use serde_json::{from_value, json};
+use tidemark_api::{
+    DoubtQuery, ErasurePhase, ErrorCode, Finding, HoldRequest, Op, SealOrderRequest, SearchRequest, Session,
+    SettleRequest, Tokens,
+};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
 use tidemark_env::{Disk, disk::DiskImage};
-use tidemark_sim::{Client, Cluster, DIMENSIONS, Secret, Shape, filings, within};
+use tidemark_sim::{Client, Cluster, DIMENSIONS, Secret, Shape, block_on, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
@@ -716,4 +720,72 @@ async fn distinct_words_or_names_that_fill_their_share_of_memory_stop_keyword_pu
         put(next).await.unwrap();
         next += 1;
     }
+}
+
+/// Fills a disk with short filings, seals them by filter, and settles as sealed those that a refill left in doubt.
+async fn fill_and_seal_by_filter(vectors: &[Index], is_refilling: bool) {
+    const BATCH: u64 = 200;
+    let (cluster, client) = loaded(small(1)).await;
+    cluster.bed.disk(&cluster.with_role(Role::Shard)[0]).set_capacity(CAPACITY);
+    let put = async |from| {
+        let short = |number| json!({"op": "put", "id": filings::id(number), "revision": 1, "text": "denied", "fields": {"docket": "sealed"}});
+        for &index in vectors {
+            let puts = (from..from + BATCH).map(|number| filings::put(index, number, 1));
+            client.write(index, Vec::from_iter(puts).into()).await?;
+        }
+        let request = json!({"ops": Vec::from_iter((from..from + BATCH).map(short))});
+        client.write(Index::Keyword, from_value(request).unwrap()).await
+    };
+    let mut next = FIRST_BIG;
+    while within(seconds(15), async || put(next).await).await.is_ok() {
+        next += BATCH;
+    }
+    let seal = client.call(move |gateway| async move {
+        let refill = if is_refilling { Some(gateway.begin_refill().await?) } else { None };
+        let mut cursor = None;
+        loop {
+            let request = from_value(json!({"filter": {"docket": "sealed"}, "forever": true})).unwrap();
+            cursor = gateway.seal(SealOrderRequest { cursor, ..request }).await?.cursor;
+            if cursor.is_none() {
+                break;
+            }
+        }
+        let Some(refill) = refill else { return Ok(()) };
+        gateway.end_refill(refill).await?;
+        loop {
+            let page = gateway.doubts(DoubtQuery { id: None, cursor }).await?;
+            for filings in page.filings.chunks(SettleRequest::MAX_LOOKS) {
+                let looks = filings.iter().map(|it| it.look.clone()).collect();
+                gateway.settle(SettleRequest { finding: Finding::Sealed, looks }).await?;
+            }
+            cursor = page.cursor;
+            if cursor.is_none() {
+                return Ok(());
+            }
+        }
+    });
+    seal.await.unwrap();
+    sleep(seconds(120)).await;
+    if let Err(failure) = put_big(&client, next + BATCH).await {
+        assert!(failure.to_string().contains("disks are nearly full"), "{failure}");
+        panic!("the seal freed nothing");
+    }
+}
+
+#[test]
+fn a_seal_by_filter_frees_a_disk_that_short_filings_have_filled() {
+    block_on(fill_and_seal_by_filter(&[Index::Dense, Index::Token], false));
+}
+
+/// An open bug: see journal/bugs/doubts-wedge-a-full-shard.md.
+#[test]
+#[should_panic(expected = "the seal freed nothing")]
+fn a_seal_by_filter_frees_a_full_disk_once_its_doubts_are_settled() {
+    block_on(fill_and_seal_by_filter(&[Index::Dense, Index::Token], true));
+}
+
+#[test]
+#[should_panic(expected = "the seal freed nothing")]
+fn a_seal_by_filter_frees_a_full_disk_of_filings_that_have_no_tokens() {
+    block_on(fill_and_seal_by_filter(&[Index::Dense], false));
 }

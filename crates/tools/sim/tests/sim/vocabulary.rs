@@ -1,6 +1,8 @@
 //! The log should save no more new words than a shard has memory for.
 
-use tidemark_api::{ErrorCode, Op};
+use serde_json::{Value, json};
+use tidemark_api::{ErrorCode, HoldRequest, Op};
+use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_sim::{Shape, filings};
 use tidemark_wire::map::Role;
@@ -28,4 +30,46 @@ async fn puts_wait_while_the_words_that_are_yet_to_be_applied_may_fill_a_shard()
         sleep(seconds(1) / 10).await;
     }
     panic!("every put was saved");
+}
+
+/// Fills the shard's share with names of fields, deletes those filings, and puts another.
+async fn fill_with_names_and_delete(is_held: bool) {
+    let shape = Shape { voters: 1, partitions: 1, replicas: 1, retention: seconds(5), ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    cluster.limit_memory(&cluster.with_role(Role::Shard)[0], 4 << 20);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    let put = async |number: u64| {
+        let fields = Value::from_iter((0..1000).map(|name| (format!("f{number}x{name}"), 1)));
+        let op = json!({"op": "put", "id": filings::id(number), "revision": 1, "text": "denied", "fields": fields});
+        write(&client, Index::Keyword, serde_json::from_str(&op.to_string()).unwrap()).await
+    };
+    let mut next = 1000;
+    while put(next).await.is_ok() {
+        next += 1;
+        assert!(next < 1015, "puts went on past the bound");
+        sleep(seconds(2)).await;
+    }
+    if is_held {
+        client.place_hold(HoldRequest { ttl_seconds: 3600, ..HoldRequest::default() }).await.unwrap();
+    }
+    for number in 1000..next {
+        delete(&client, number).await.unwrap();
+    }
+    sleep(seconds(120)).await;
+    if let Err(failure) = put(next).await {
+        assert!(failure.to_string().contains("distinct words"), "{failure}");
+        panic!("deleted names still count");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_free_the_memory_of_names() {
+    fill_with_names_and_delete(false).await;
+}
+
+/// An open bug: see journal/bugs/hold-keeps-deleted-names.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "deleted names still count")]
+async fn deletes_free_the_memory_of_names_under_a_hold() {
+    fill_with_names_and_delete(true).await;
 }

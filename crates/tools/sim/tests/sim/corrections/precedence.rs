@@ -277,3 +277,20 @@ async fn an_unchecked_put_that_a_delete_has_taken_is_not_called_lost() {
     let write = WriteRequest { wait: Some(Wait::Searchable), ..put("a", "text") };
     assert_eq!(tokio::join!(outcome(&client, INDEX, write), boot).0, "sealed");
 }
+
+/// An open bug: see journal/bugs/copy-of-a-correction-is-refused.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy got a needless 409")]
+async fn a_copy_of_a_correction_is_not_refused_however_far_the_index_lags() {
+    let (cluster, client) = loaded(one_shard()).await;
+    restart_log(&cluster).await;
+    client.write(INDEX, WriteRequest { wait: Some(Wait::Searchable), ..put("a", "draft") }).await.unwrap();
+    cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(20));
+    sleep(seconds(60)).await;
+    client.write(INDEX, stamped(&client, put("a", "corrected")).await).await.unwrap();
+    assert_ne!(
+        outcome(&client, INDEX, put("a", "corrected")).await,
+        "refused",
+        "the copy got a needless 409"
+    );
+}

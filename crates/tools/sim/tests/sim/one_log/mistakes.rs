@@ -106,3 +106,15 @@ async fn true_voters_keep_their_logs_though_the_forced_ones_clock_is_ahead() {
     let map = tidemark_map::current_map(&cluster.operator, &logs[..1], Instant::now() + seconds(5)).await;
     assert!(!map.unwrap().member(&logs[1]).unwrap().voter, "the true voters went over");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_voter_that_restarts_among_the_true_ones_does_not_pass_for_healthy() {
+    let (cluster, client, logs) = with_a_forced_voter().await;
+    cluster.kill(&logs[0]);
+    cluster.bed.network.heal();
+    let session = delete(&client, 0).await.unwrap();
+    cluster.boot(&logs[0]);
+    sleep(seconds(20)).await;
+    assert!(!logs.iter().all(|log| cluster.is_ready(log)), "every voter is ready");
+    assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
+}
