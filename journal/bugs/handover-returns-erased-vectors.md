@@ -8,6 +8,6 @@
 
 **Fix.** A replica that has missed an erasure's cut leaves out the puts that a veil hides. If it hands them over while an erasure is still in `deleting`, they may stay until the next.
 
-**Test.** `last_copies::a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile`.
+**Test.** `last_copies::a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile`. `an_erasure_takes_veiled_vectors_that_are_handed_over_while_it_deletes` is expected to fail.
 
 **Cost.** One more call for each batch of a handover.

@@ -300,6 +300,17 @@ async fn an_index_gets_back_its_own_delete_though_another_index_has_the_same() {
 
 #[tokio::test(start_paused = true)]
 async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile() {
+    hand_over_veiled_vectors(false).await;
+}
+
+/// An open bug: see journal/bugs/handover-returns-erased-vectors.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "veiled content stayed")]
+async fn an_erasure_takes_veiled_vectors_that_are_handed_over_while_it_deletes() {
+    hand_over_veiled_vectors(true).await;
+}
+
+async fn hand_over_veiled_vectors(is_while_deleting: bool) {
     let (kept, lost) = (Secret(5), Secret(1001));
     let story =
         Story::after_recovery(Shape { partitions: 1, replicas: 3, ..Shape::default() }, async |client| {
@@ -315,15 +326,27 @@ async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_me
         correct_text(client, secret.0, "a draft", "sealed").await;
     }
     client.call(|it| async move { it.remove_writer(Index::Keyword, "forced-recovery").await }).await.unwrap();
+    if is_while_deleting {
+        for shard in story.cluster.with_role(Role::Shard).iter().filter(|it| **it != story.witness) {
+            story.cluster.kill(shard);
+            story.cluster.boot(shard);
+        }
+        sleep(seconds(20)).await;
+    }
     client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    if is_while_deleting {
+        story.cluster.boot(&story.witness);
+    }
     let has_finished = async || {
         client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().finished.ok_or("not yet")
     };
     within(seconds(200), has_finished).await.unwrap();
-    story.cluster.boot(&story.witness);
+    if !is_while_deleting {
+        story.cluster.boot(&story.witness);
+    }
     story.until_healthy().await;
     for secret in [kept, lost] {
-        secret.ensure_gone(&story.cluster).unwrap();
+        secret.ensure_gone(&story.cluster).expect("veiled content stayed");
     }
 }
 
