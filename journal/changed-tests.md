@@ -401,4 +401,14 @@ A second reader, a model, found these weaker than before.
 | `veils::an_erasure_waits_for_the_correction_…` | Only a correction that the old cluster had was spared | A second test has none there, with and without a fleet |
 | `strays` | A shard that waits to be adopted closed nothing | [An expected failure](bugs/waiting-stray-closes-nothing.md) |
 | The scripts' `carry_seals`, and two scripts | Any import failed, or nothing was settled | A failed import must name its filing or rule, and a settlement must take |
-| `bench`'s tests | They failed instead, when retried writes left no answer of a run decidable | Runs of 12 and 48 s then follow. Every run must keep the promises, and one must judge an answer |
+| `bench`'s tests | They failed instead, when retried writes left no answer of a run decidable | Each run lasts 20 s in place of 3, and must judge an answer |
+| `correction_refused_at_new_leader` | The correction got any other refusal | It must get 200, and is read back |
+| Three scripts that import seals | The import withheld a filing, after which nothing was checked | They go on to their last check |
+
+Three of the store's tests changed with the product:
+
+| Test | Change |
+|-|-|
+| `vectors_under_a_doubt_leave_no_index_stale` | It asserted a bug. `a_revision_above_a_doubt_is_missing_…` asserts the reverse, of `missing` and of a search's gaps |
+| `model.rs` | Its `missing` follows that fix, and is still exact |
+| `veils.rs` | Two tests give their veil a mark, as a gateway does. A veil without one has its own test |

@@ -23,9 +23,15 @@ for n in range(6):
         leader.kill()
     correction = {"ops": [c.put("keyword", f"a{n}", text="corrected")], "stamp": stamp}
     code, answer = c.call("POST", PATH, correction, 1)
+    # The gateway may have sent it to the dead leader.
+    if code == 503 and "It may have been saved" in str(answer):
+        code, answer = c.call("POST", PATH, correction, 1)
     print(code, answer)
-    refused += "other content" in str(answer) or "superseded" in answer
+    refused += code != 200 or "superseded" in answer
     if "--control" not in sys.argv:
         leader.start()
     c.ready(20)
+    if code == 200:
+        read = c.must("POST", "/v1/indexes/keyword/read", {"ids": [f"a{n}"], "session": answer["session"]})
+        refused += read["documents"][0]["text"] != "corrected"
 sys.exit(int(refused > 0))

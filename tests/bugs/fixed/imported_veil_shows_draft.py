@@ -16,8 +16,7 @@ def case():
     if not CONTROL:
         new.file("a", 2, "motion with the name removed", "24-2000")
     assert new.ids("informant") == []
-    if not carry_seals(new, old):
-        return False
+    assert carry_seals(new, old)
     code, opened = old.call("POST", "/v1/receipts/open", {"receipt": receipt})
     print("receipt ->", code, opened.get("hits"))
     return bool(shown(old, "informant") or opened.get("hits"))

@@ -34,8 +34,8 @@ def case():
     new.client("open")
     assert new.ids("informant") == [] and new.read("a").get("veiled"), new.read("a")
 
-    if not carry_seals(new, old):
-        return False
+    # It may withhold the filing and fail. The draft must be hidden either way.
+    carry_seals(new, old)
     code, opened = old.call("POST", "/v1/receipts/open", {"receipt": receipt})
     print("receipt ->", code, opened.get("hits"))
     return bool(shown(old, "informant") or opened.get("hits"))

@@ -134,4 +134,5 @@ fn a_revision_above_a_doubt_is_missing_from_the_indexes_that_have_only_doubted_o
         store.missing(&request).unwrap().pop().map(|it| it.since)
     });
     assert_eq!(since, PerIndex { keyword: None, dense: Some(edited.time), token: Some(edited.time) });
+    assert_ne!(Search::default().run(&store, history.view()).gaps, PerIndex::default());
 }

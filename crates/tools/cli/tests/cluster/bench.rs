@@ -16,6 +16,8 @@ use tokio::{
 use crate::{commands::tidemark, harness::*};
 
 const TRAFFIC: &str = "--writes 200 --searches 20 --pagers 1 --warm-up 2 --checks 5 --writers 2";
+/// No answer can be judged while a write is being retried, which takes seconds on a slow disk. A run must outlast several of those.
+const SECONDS: u64 = 20;
 
 struct Bench {
     cluster: Cluster,
@@ -43,41 +45,20 @@ impl Bench {
         tidemark(&self.arguments(line).iter().map(String::as_str).collect::<Vec<_>>()).await
     }
 
-    /// A broken promise fails the command. Returns whether any answer could be judged.
-    async fn is_checked(&self, line: &str) -> bool {
+    /// A broken promise fails the command. This makes sure that something was checked.
+    async fn assert_checked(&self, line: &str) {
         let shown = self.run(&format!("{line} --json FILES/report")).await.unwrap();
-        assert!(shown.trim_end().ends_with("The run does not count."), "{shown}");
         let report: Value =
             serde_json::from_slice(&std::fs::read(self.folder.path().join("report")).unwrap()).unwrap();
-        let has = |answers: &str| report["verification"][answers].as_u64().unwrap() > 0;
-        assert!(has("answers_checked") || has("undecidable"), "{shown}");
-        has("answers_checked")
+        assert!(report["verification"]["answers_checked"].as_u64() > Some(0), "{shown}");
+        assert!(shown.trim_end().ends_with("The run does not count."), "{shown}");
     }
-
-    async fn assert_checked(&self, options: &str) {
-        let run = async |seconds| {
-            let line = format!("run URL {TRAFFIC} --seconds {seconds} {options}");
-            self.is_checked(line.trim_end()).await.then_some(())
-        };
-        until_checked(run).await;
-    }
-}
-
-/// No answer can be judged while a write is being retried, and on a slow disk retries may cover a short run.
-/// Longer runs then follow, each of which must keep every promise too.
-async fn until_checked<T>(run: impl AsyncFn(u64) -> Option<T>) -> T {
-    for seconds in [3, 12, 48] {
-        if let Some(outcome) = run(seconds).await {
-            return outcome;
-        }
-    }
-    panic!("every answer of every run was undecidable");
 }
 
 #[tokio::test]
 async fn with_two_bits_the_check_and_the_benchmark_judge_the_vectors_as_stored() {
     let bench = Bench::start_with(TokenBits::Two).await;
-    bench.assert_checked("--documents 2000").await;
+    bench.assert_checked(&format!("run URL {TRAFFIC} --documents 2000 --seconds {SECONDS}")).await;
     let history = format!("--history={}/history", bench.folder.path().display());
     let report = tidemark(&["check", "--url", &bench.cluster.url, "--duration=4s", &history]).await.unwrap();
     assert!(report.contains("PASSED"), "{report}");
@@ -93,7 +74,7 @@ async fn runs_follow_one_another_also_after_an_interruption() {
             .unwrap_err()
             .contains("--seconds")
     );
-    bench.assert_checked("--documents 2000").await;
+    bench.assert_checked(&format!("run URL {TRAFFIC} --documents 2000 --seconds {SECONDS}")).await;
     assert!(bench.run("load URL --documents 3000").await.unwrap_err().contains("another corpus"));
 
     let mut interrupted = Command::new(PROGRAM);
@@ -115,31 +96,29 @@ async fn runs_follow_one_another_also_after_an_interruption() {
     };
     timeout(PATIENCE, writing).await.unwrap();
     interrupted.kill().await.unwrap();
-    bench.assert_checked("--no-watermarks --phrases 0.3 --proximity 0.3 --snippets 0.5").await;
+    bench
+        .assert_checked(&format!(
+            "run URL {TRAFFIC} --seconds {SECONDS} --no-watermarks --phrases 0.3 --proximity 0.3 --snippets 0.5"
+        ))
+        .await;
 }
 
 #[tokio::test]
 async fn an_aged_cluster_has_its_tombstones_and_answers_rightly() {
-    let first_run = async |seconds| {
-        let bench = Bench::start().await;
-        assert!(bench.run("age URL").await.unwrap_err().contains("empty"));
-        let line = format!("run URL {TRAFFIC} --documents 2000 --seconds {seconds} --fresh-load");
-        bench.is_checked(&line).await.then_some(bench)
-    };
-    let bench = until_checked(first_run).await;
+    let bench = Bench::start().await;
+    assert!(bench.run("age URL").await.unwrap_err().contains("empty"));
+    bench
+        .assert_checked(&format!("run URL {TRAFFIC} --documents 2000 --seconds {SECONDS} --fresh-load"))
+        .await;
     assert!(bench.run("age URL --days 0.25").await.unwrap().contains("12960 tombstones"));
     let read = bench.cluster.read("dense", serde_json::json!({"ids": ["d10000012959"]})).await;
     assert_eq!(read["documents"][0]["deleted_revision"], 1);
     assert!(bench.run("run URL --fresh-load").await.unwrap_err().contains("has had a run"));
-    bench.assert_checked("").await;
+    bench.assert_checked(&format!("run URL {TRAFFIC} --seconds {SECONDS}")).await;
 }
 
 #[tokio::test]
 async fn a_run_splits_into_parts_and_merges() {
-    until_checked(run_in_parts).await;
-}
-
-async fn run_in_parts(seconds: u64) -> Option<()> {
     let bench = Bench::start().await;
     let load = async |part| bench.run(&format!("load URL --documents 2000 --part {part}/2")).await;
     tokio::try_join!(load(1), load(2)).unwrap();
@@ -148,13 +127,13 @@ async fn run_in_parts(seconds: u64) -> Option<()> {
     let run = async |part| {
         bench
             .run(&format!(
-                "run URL {TRAFFIC} --seconds {seconds} --part {part}/2 --start-at {start} --record FILES/{part}"
+                "run URL {TRAFFIC} --seconds {SECONDS} --part {part}/2 --start-at {start} --record FILES/{part}"
             ))
             .await
     };
     tokio::try_join!(run(1), run(2)).unwrap();
     assert!(bench.run("report FILES/1").await.unwrap_err().contains("2 parts"));
-    bench.is_checked("report FILES/2 FILES/1").await.then_some(())
+    bench.assert_checked("report FILES/2 FILES/1").await;
 }
 
 #[tokio::test]
@@ -164,7 +143,7 @@ async fn a_corpus_is_loaded_in_steps_with_runs_between_them() {
     assert!(load("--up-to 7000").await.unwrap_err().contains("at most --documents"));
     assert!(load("--up-to 1500").await.unwrap().contains("Loaded 1500 "));
     assert!(bench.run("run URL --burst dense").await.unwrap_err().contains("whole corpus"));
-    bench.assert_checked("").await;
+    bench.assert_checked(&format!("run URL {TRAFFIC} --seconds {SECONDS}")).await;
 
     assert!(load("--up-to 1000").await.unwrap_err().contains("went up to 1500"));
     assert!(load("--up-to 5000 --part 2/2").await.unwrap().contains("Loaded 1500 "));
@@ -173,7 +152,7 @@ async fn a_corpus_is_loaded_in_steps_with_runs_between_them() {
     assert!(load("--up-to 5000 --part 1/2").await.unwrap().contains("Loaded 2000 "));
 
     tokio::try_join!(load("--part 1/2"), load("--part 2/2")).unwrap();
-    bench.assert_checked("").await;
+    bench.assert_checked(&format!("run URL {TRAFFIC} --seconds {SECONDS}")).await;
 }
 
 #[tokio::test]
