@@ -204,8 +204,14 @@ pub async fn force_recovery(
     let passed = Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await;
     passed.map_err(|error| AdminError::NotResumed(error.index))?;
     loop {
-        let is_last = is_followed_by_all(rpc, survivors, deadline).await?;
-        adopt(rpc, survivors, deadline).await?;
+        let map = current_map(rpc, survivors, deadline).await?;
+        let is_last = is_followed_by_all(rpc, survivors, &map, deadline).await;
+        // Every recovery adopts the gateways. Any other stranger shows that the map may lack more.
+        let is_gateway = |node: &Address| map.member(node).is_some_and(|it| it.role == Role::Gateway);
+        let adopted = ask_leader(rpc, survivors, &Adopt, deadline).await?;
+        if !adopted.iter().all(is_gateway) {
+            adopt_more(rpc, survivors, adopted, deadline).await?;
+        }
         if is_last || Instant::now() >= all_have_called {
             return Ok(());
         }
@@ -215,8 +221,7 @@ pub async fn force_recovery(
 
 /// Whether the leader among `voters` hears from every shard and log node on its map that answers, and from every gateway.
 /// Those can't be called.
-async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], deadline: Instant) -> Result<bool, AdminError> {
-    let map = current_map(rpc, voters, deadline).await?;
+async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], map: &ClusterMap, deadline: Instant) -> bool {
     let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
     let replies = join_all(voters.iter().map(|voter| rpc.call(voter, &GetCallers, soon))).await;
     let following = BTreeSet::from_iter(replies.into_iter().flatten().flat_map(|callers| callers.following));
@@ -224,7 +229,7 @@ async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], deadline: Instant) ->
     let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
     let callable = absent(Role::Shard).chain(absent(Role::Log));
     let answers = join_all(callable.map(|node| rpc.call(&node.address, &WhichStart, soon))).await;
-    Ok(answers.iter().all(Result::is_err) && absent(Role::Gateway).next().is_none())
+    answers.iter().all(Result::is_err) && absent(Role::Gateway).next().is_none()
 }
 
 /// Lets the nodes that are looking for a leader follow the forced log of `log_nodes`, though they had other voters.
@@ -234,8 +239,17 @@ pub async fn adopt(
     log_nodes: &[Address],
     deadline: Instant,
 ) -> Result<BTreeSet<Address>, AdminError> {
-    let mut adopted = BTreeSet::new();
-    let mut end = Instant::now();
+    adopt_more(rpc, log_nodes, BTreeSet::new(), deadline).await
+}
+
+async fn adopt_more(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    mut adopted: BTreeSet<Address>,
+    deadline: Instant,
+) -> Result<BTreeSet<Address>, AdminError> {
+    let mut end =
+        if adopted.is_empty() { Instant::now() } else { deadline.min(Instant::now() + CALLS_WITHIN) };
     loop {
         for node in ask_leader(rpc, log_nodes, &Adopt, deadline).await? {
             if adopted.insert(node) {

@@ -38,10 +38,16 @@ pub async fn try_opening_past_down_shards(cluster: &Cluster, client: &Client) ->
     match client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await {
         Err(refusal) if refusal.to_string().contains("these shards are down") => {
             let refusal = refusal.to_string();
+            let is_running = |shard: &Address| cluster.all().contains(shard) && cluster.is_running(shard);
             let is_named_and_down =
-                |shard: &Address| refusal.contains(&shard.to_string()) && !cluster.is_running(shard);
-            cluster.with_role(Role::Shard).iter().any(is_named_and_down).then_some(()).ok_or(())?;
-            let (_sender, map) = tokio::sync::watch::channel(Arc::new(cluster.map().await.map_err(drop)?));
+                |shard: &Address| refusal.contains(&shard.to_string()) && !is_running(shard);
+            // Only the map still has the shards that were retired.
+            let map = cluster.map().await.map_err(drop)?;
+            map.with_role(Role::Shard)
+                .any(|shard| is_named_and_down(&shard.address))
+                .then_some(())
+                .ok_or(())?;
+            let (_sender, map) = tokio::sync::watch::channel(Arc::new(map));
             let log =
                 tidemark_log::LogClient::new(cluster.bed.env("recovery:1"), cluster.operator.clone(), map);
             log.open(since, Instant::now() + seconds(10)).await.map_err(drop)
