@@ -14,7 +14,7 @@ Shards and log nodes are judged by wall clocks. If the forced node's is ahead by
 
 **Test.** `one_log::mistakes` in the simulation.
 
-**Cost.** A recovery waits until the running gateways follow it. It wins that time back by restarting the indexes, and asking silent log nodes for batches, all at once.
+**Cost.** A recovery waits until the running gateways follow it, and 1.5 s more for them to save that. It wins some time back by restarting the indexes, and asking silent log nodes for batches, all at once.
 A gateway that was paused or cut off meanwhile waits for `admin forget` or `admin adopt`. While a voter is down, each shard writes a small file every 2 s.
 
 **What failed.** Asking the operator's word for every shard and log node needs no clocks. But no late shard or stopped voter then returned by itself after a rightful recovery, as the runbooks say that they do. Some thirty simulated tests showed that.

@@ -28,6 +28,9 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 const ADOPTION_PAUSE: Duration = Duration::from_millis(250);
 
+/// A node saves the voters within this long of following them. A gateway that restarts before that must be adopted again.
+const SAVING_TIME: Duration = Duration::from_millis(1500);
+
 /// As many as the largest cluster has machines.
 const MAX_REPLICAS: u16 = 1000;
 
@@ -213,6 +216,7 @@ pub async fn force_recovery(
             adopt_more(rpc, survivors, adopted, deadline).await?;
         }
         if is_last || Instant::now() >= all_have_called {
+            sleep(SAVING_TIME.min(deadline.saturating_duration_since(Instant::now()) / 2)).await;
             return Ok(());
         }
         sleep(ADOPTION_PAUSE).await;
