@@ -300,17 +300,22 @@ async fn an_index_gets_back_its_own_delete_though_another_index_has_the_same() {
 
 #[tokio::test(start_paused = true)]
 async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile() {
-    hand_over_veiled_vectors(false).await;
+    hand_over_veiled_vectors(None).await;
 }
 
 /// An open bug: see journal/bugs/handover-returns-erased-vectors.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "veiled content stayed")]
 async fn an_erasure_takes_veiled_vectors_that_are_handed_over_while_it_deletes() {
-    hand_over_veiled_vectors(true).await;
+    // The phase is short, so the witness starts at several times around it.
+    for lead_ms in [0, 250, -250, 500, -500, 100, -100, 750, -750, 1000, -1000] {
+        hand_over_veiled_vectors(Some(lead_ms)).await;
+    }
 }
 
-async fn hand_over_veiled_vectors(is_while_deleting: bool) {
+/// The witness starts `lead_ms` before the erasure, or else once that has finished.
+async fn hand_over_veiled_vectors(lead_ms: Option<i64>) {
+    let is_while_deleting = lead_ms.is_some();
     let (kept, lost) = (Secret(5), Secret(1001));
     let story =
         Story::after_recovery(Shape { partitions: 1, replicas: 3, ..Shape::default() }, async |client| {
@@ -333,8 +338,13 @@ async fn hand_over_veiled_vectors(is_while_deleting: bool) {
         }
         sleep(seconds(20)).await;
     }
+    if let Some(lead_ms @ 1..) = lead_ms {
+        story.cluster.boot(&story.witness);
+        sleep(Duration::from_millis(lead_ms.unsigned_abs())).await;
+    }
     client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
-    if is_while_deleting {
+    if let Some(lead_ms @ ..=0) = lead_ms {
+        sleep(Duration::from_millis(lead_ms.unsigned_abs())).await;
         story.cluster.boot(&story.witness);
     }
     let has_finished = async || {
