@@ -1,9 +1,42 @@
 # What was checked of 0.5.0
 
-All of this ran once, on a release build of a172a89d unless it says otherwise. Later commits removed an option and a warning, and mended four faults.
 [Costs](cost-of-0.5.0.md), [changed tests](changed-tests-of-0.5.0.md) and [leads](leads-of-0.5.0.md) have their own entries.
 
-## The reviewers' scripts
+## With the new seals and stamps
+
+These ran once, on 506b0334 unless another commit is named. Later commits changed import, pin cites, the console, a remade rule's sweep and the end of `force-recovery`. They had no tester.
+
+Of the reviewers' 236 scripts, 223 behave: 25 of 25, 22 of 25, 16 of 16 and 8 of 9 in the four parts, and 152 of 161 earlier ones.
+
+| The rest | Why |
+| --- | --- |
+| Three of part 2 | Outdated. Their copies in `tests/bugs/fixed` pass, and a second reader found them as strict |
+| `citations_missed`, `force_recovery_not_refused` | As on 0.4.0 |
+| `stale_when_sent`, `late_batch_undoes_correction` | They correct without a stamp. A copy of the second passed on an earlier build; the first has none |
+| `seals_import_seals_moved_filing` | The import now fails for a doubt. No copy |
+| `recovery_skips_inherited_receipts`, `erase_wait_takes_older_erasure` | A gateway that missed the recovery does not join. No copies |
+| `children_wait_for_each_other_after_recovery` | No verdict. Not traced |
+| `full_disk_never_frees` | Puts were refused before the disk filled, with 351 of 500 MB free. Not traced |
+| `late_tick_hides_outage` | Its `init` failed. Not traced or rerun |
+
+**The record** had 78 faults and 2.2 million checks, of 145 of the 287 promises. Of its flags, 48 are [an open bug](../tests/bugs/open/import_forgets_public_finding.py). The other 2,147 were the judge lagging
+the docs on pages and warnings; four of six records were judged again without them. The judge allows a pause of 6 s where 2 s is promised.
+
+**Simulation.** The race of two writers and a sweep passed 1,000 new seeds. On 0d2ca51f, 24 new seeds of each of six loads passed. Seed 5 of `splits` found a wrong score, and 240 seeds passed after its fix.
+Six of 80 `stories` seeds failed before 0d2ca51f, and were not run again.
+
+**Undone.** Two ways for stopped voters to return, one of which lost confirmed writes. The console's narrowing of what is new. The veil at a public finding.
+
+**Changed tests.** Two second readers, models, found 18 weakenings up to 1e37bde5. Three are not mended: two tests of `beyond_the_copies.rs` gained a `forget` step, the stories' `may_be_doubted` excuses too much,
+and `pin_cites.rs` lost an input. Later edits had no second reader: among them the benchmark's tests now run 20 s, and an expected failure in `last_copies.rs` tries 11 start times.
+
+**Unsteady, and not traced.** Each failed once on a busy machine: `check::an_erasure_raises_no_alarm…`, and a sorted page of `test_collapse_keeps_each_groups_first_hit_on_every_page`, which missed its deadline.
+
+**Not done.** 5,000 seeds, the tests on two cores, `scripts/package`, and stored clusters of 0.5.0. Many new unit tests were never seen to fail, though most of their bugs' scripts were.
+
+## Before them, at a172a89d
+
+### The reviewers' scripts
 
 | Part | Behave | The rest |
 | --- | --- | --- |
@@ -13,7 +46,7 @@ All of this ran once, on a release build of a172a89d unless it says otherwise. L
 | 4. Crashes and hangs | 9 of 9 | |
 | Earlier bugs | 159 of 161 | `citations_missed` shows and `force_recovery_not_refused` gives no verdict, both as on 0.4.0 |
 
-## A record of clients under faults
+### A record of clients under faults
 
 A tester, a model, wrote a recorder and checker for 146 of the 287 promises. Its ten scenarios made 4.8 million checks, under 172 faults.
 
@@ -25,16 +58,16 @@ A tester, a model, wrote a recorder and checker for 146 of the 287 promises. Its
 
 It also counted 16 cases of known bugs: a late unstamped copy, and 15 of `superseded` omitting a put, in the scenario that starts on 0.4.0.
 
-## Simulation
+### Simulation
 
 A test build passed 80 new plain seeds and 40 of rules. The race of two writers and a sweep passed its 9 seeds; a run of 1,000 was stopped unfinished, with no failure.
 
-## Fixes that were undone
+### Fixes that were undone
 
 Testers tried each group of fixes and found about 25 faults in them. Three fixes were worse than their bugs: withholding a put in doubt, an option for relevant news, and a warning for groups that a seal removed.
 The last mends had no tester: a sweep's lost commit, Python's deletes past a put in doubt, indented siblings, and repeated vectors.
 
-## Not done
+### Not done
 
 - The stored clusters of 0.4.0 have no veils, cold tombstones or split.
 - Several tests were never seen to fail without their fixes. Among them are those of signed cursors, erasure under lag, tombstones and parked files, and S3's settings.
