@@ -59,6 +59,8 @@ def test_collapse_keeps_each_groups_first_hit_on_every_page(url, word, order):
     groups = load_dockets(url, word)
     with Client(url) as client:
         whole = client.search(word, limit=100, **order)
+        # A page takes many rounds to the shards, which can outlast the default deadline on a busy machine.
+        order = {**order, "timeout_ms": 60_000}
         query = {"collapse": "docket", "at": whole.at, "total": True, "folded": True, **order}
         expected = firsts(whole.hits, groups)
         for limit in (1, 4, len(expected)):
