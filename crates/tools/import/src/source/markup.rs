@@ -6,7 +6,9 @@
 mod colours;
 mod events;
 mod layout;
+mod nesting;
 mod outline;
+mod selectors;
 mod styles;
 mod tags;
 mod writer;
@@ -41,6 +43,11 @@ pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<St
         Fault::Hidden(text) => format!(
             "`{column}` has {}, which a browser may hide; remove it, or give --keep-hidden to make it public",
             excerpt(text.trim())
+        ),
+        Fault::Cover(cover) => format!(
+            "`{column}` has {}, which is placed so that it may cover text; remove it and any text under it, or give \
+             --keep-hidden to make all its text public",
+            excerpt(cover.trim())
         ),
         Fault::UnreadSheet => format!(
             "`{column}` has a style sheet in another file, which may hide some of its text; put the sheet into the page, \

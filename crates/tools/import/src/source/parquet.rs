@@ -2,6 +2,7 @@
 
 mod arrow;
 mod counts;
+mod footer;
 mod pages;
 mod pandas;
 mod times;
@@ -34,7 +35,8 @@ pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
 
 fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let opened = File::open(&file.file).map_err(|error| file.bad(error))?;
-    let reader = SerializedFileReader::new(opened).map_err(|error| file.bad(error))?;
+    let copy = opened.try_clone().map_err(|error| file.bad(error))?;
+    let reader = SerializedFileReader::new(copy).map_err(|error| file.bad(error))?;
     counts::check(&reader).map_err(|error| file.bad(format_args!("the file is damaged: {error}")))?;
     let about = reader.metadata().file_metadata();
     let schema = about.schema();
@@ -64,6 +66,8 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
         return Err(file.bad("it has no columns to read"));
     }
     let (times, frame) = writers_notes(about, is_wanted).map_err(|cause| file.bad(cause))?;
+    footer::check(&opened, about.schema_descr())
+        .map_err(|cause| file.bad(format_args!("the file is damaged: {cause}")))?;
     let mut ranges = Vec::new();
     for range in frame.ranges().filter(|range| !has_column(about, &range.name)) {
         if is_wanted(&range.name) {

@@ -17,6 +17,20 @@ fn assert_converted(cases: &[(&str, &str)]) {
     }
 }
 
+#[track_caller]
+fn assert_hidden(pages: &[&str]) {
+    for html in pages {
+        let refusal = read("f.html", html, &[]).expect_err(html);
+        assert!(refusal.contains("--keep-hidden"), "{refusal}");
+        assert!(each("/text", "f.html", html, "--keep-hidden")[0].as_str().unwrap().contains("Jane"));
+    }
+}
+
+#[track_caller]
+fn assert_shown(pages: &[&str]) {
+    pages.iter().for_each(|html| assert_converted(&[(html, "Shown")]));
+}
+
 #[test]
 fn markup_keeps_its_words_and_paragraphs() {
     assert_converted(&[
@@ -292,15 +306,28 @@ fn text_that_stands_out_from_its_background_is_taken() {
         "<style>body{background:#000}p{color:rgb(100% 100% 100% / 90%)}</style><body><p>Shown",
         "<style>table.a th{background:black;color:white}</style><table><tr><th><b>Shown",
     ];
-    assert_converted(&pages.map(|html| (html, "Shown")));
+    assert_shown(&pages);
 }
 
 #[test]
-#[should_panic(expected = "the covered text is stored")]
 fn text_under_another_element_is_refused() {
-    let html =
-        "<p>Jane</p><div style='position:absolute;top:0;width:99em;height:9em;background:black'></div>";
-    assert!(read("f.html", html, &[]).is_err(), "the covered text is stored");
+    assert_hidden(&[
+        "<p>Jane</p><div style='position:absolute;top:0;width:99em;height:9em;background:black'></div>",
+        "<div style='position:fixed;top:0'><img src=bar.png></div><p>Jane",
+        "<p>Jane<img src=bar.png style='margin-left:-3em'>",
+        "<style>.a{position:relative}.b{top:-1em;background:#fff}</style><p>Jane<div class='a b'></div>",
+        "<style>b::after{content:'';position:absolute;inset:0;background:url(a.png)}</style><p><b>Jane</b>",
+        "<p>Jane<div style='transform:translateY(-2em);border-top:2em solid'></div>",
+        "<p>Jane<span style='position:absolute;left:0'>████</span>",
+        "<p style='position:absolute;z-index:-1'>Jane</p><img src=scan.png>",
+        "<svg><text y='9'>Jane</text><rect width='99' height='20'/></svg>",
+    ]);
+    assert_shown(&[
+        "<div style='position:relative'><img src=page.png><p style='position:absolute;top:9px'>Shown</div>",
+        "<img src=seal.png style='position:absolute;z-index:-1'><p>Shown",
+        "<p>Shown<img src=a.png style='position:relative;top:2px'>",
+        "<style>li::before{content:'-';position:absolute}</style><ul><li>Shown</ul>",
+    ]);
 }
 
 #[test]
@@ -322,10 +349,34 @@ fn a_name_under_a_black_bar_is_refused_whatever_ink_came_before() {
 }
 
 #[test]
-#[should_panic(expected = "the white text is stored")]
 fn white_text_is_refused_after_a_coloured_row_with_no_end_tag() {
-    let html = "<table><tr bgcolor=gray><td>Minor<tr><td><font color=white>Jane</font></table>";
-    assert!(read("f.html", html, &[]).is_err(), "the white text is stored");
+    for before in [
+        "<table><tr bgcolor=gray><td>Minor<tr><td>",
+        "<table><tr><th bgcolor=gray><b>Minor<td>",
+        "<table><thead bgcolor=gray><tr><td>Minor<tbody><tr><td>",
+        "<table><caption style='background:gray'>Minor<tr><td>",
+        "<table bgcolor=gray><tr><td>Minor</td></tr>",
+        "<ul><li style='background:gray'><p>Minor<li>",
+        "<dl><dt style='background:gray'>Minor<dd>",
+        "<p style='background:gray'><span>Minor<div>",
+        "<h1 style='background:gray'>Minor</h2>",
+        "<a style='background:gray'>Minor<a>",
+        "<div bgcolor=gray>",
+        "<tr bgcolor=gray><td>",
+    ] {
+        assert_hidden(&[&format!("{before}<font color=white>Jane</font></table>")]);
+    }
+    assert_hidden(&[
+        "<p style='background:gray'><font color=white>Minor</p>Jane",
+        "<span><div style='color:white'></span>Jane",
+        "<b><div style='color:white'></b>Jane",
+        "<div><table><tr><td style='color:white'></div>Jane",
+    ]);
+    assert_shown(&[
+        "<table><tr bgcolor=gray><td><table><tr><td></table><td><font color=white>Shown</table>",
+        "<table><tr bgcolor=black><td><font color=white><tr><td>Shown</table>",
+        "<ul><li style='background:gray'><ul><li><font color=white>Shown",
+    ]);
 }
 
 #[test]
@@ -340,14 +391,44 @@ fn only_a_scale_that_may_shrink_text_away_hides_it() {
 }
 
 #[test]
-#[should_panic(expected = "which a browser may hide")]
 fn a_rule_that_reaches_no_element_hides_nothing() {
-    read("f.html", "<style>.footer p{color:#fff}</style><p>Shown", &[]).unwrap();
+    assert_shown(&[
+        "<style>.footer p{color:#fff}</style><p>Shown",
+        "<style>nav > p, p.a.b{display:none}</style><nav></nav><p class=b>Shown",
+        "<style>.top{background:#000}.top p{color:#fff}</style><div class=top><p>Shown</div>",
+    ]);
+    for selector in
+        [".a p", "body .a>*", "html > * p", "h1 + div p", "div h2 ~ p", ":is(.a) p", "p::first-line"]
+    {
+        assert_hidden(&[&format!(
+            "<style>{selector}{{color:#fff}}</style><h1></h1><div class=a><h2></h2><p>Jane"
+        )]);
+    }
+    let unused = String::from_iter((0..40).map(|class| format!(".c{class} p{{color:red}}")));
+    assert_hidden(&[
+        "<style>table > tbody td{color:#fff}</style><table><td>Jane",
+        &format!("<style>{unused}div p{{color:#fff}}</style><div><p>Jane"),
+        &format!("<style>.a p{{color:#fff}}</style><div class=a>{}<p>Jane", "<div>".repeat(300)),
+    ]);
 }
 
 #[test]
-#[should_panic(expected = "the clear text is stored")]
 fn clear_ink_is_refused_after_another_colour_in_its_rule() {
-    let html = "<p style='color:black;color:transparent'>Jane";
-    assert!(read("f.html", html, &[]).is_err(), "the clear text is stored");
+    assert_hidden(&[
+        "<p style='color:black;color:transparent'>Jane",
+        "<p style='color:#0000!important;color:red'>Jane",
+        "<p style='color:white;background:black;background:none'>Jane",
+        "<style>p{color:white;background:black}</style><p style='background-color:transparent'>Jane",
+        "<p style='background:black;color:white;color:inherit'>Jane",
+    ]);
+}
+
+#[test]
+fn words_that_a_style_sets_apart_stay_apart() {
+    assert_converted(&[
+        ("<style>.l{display:block}</style><div>A<span class=l>DOE</span>Plaintiff</div>", "A DOE Plaintiff"),
+        ("<div style='display:flex'><span><b>D</b>ocket</span><span>24</span></div>", "Docket 24"),
+        ("<style>i{position:absolute}</style><p><i>qualified</i><i>immunity</i>", "qualified immunity"),
+        ("<style>div div{display:inline}</style><div><div>Com</div><div>pany</div></div>So", "Company\n\nSo"),
+    ]);
 }

@@ -215,7 +215,6 @@ fn a_damaged_name_of_a_column_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the damage is not seen")]
 fn a_damaged_name_is_refused_in_a_file_without_arrows_schema() {
     let sound = include_bytes!("../types.parquet");
     assert!(read("f.parquet", sound, &[]).is_ok());

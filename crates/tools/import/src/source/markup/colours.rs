@@ -10,8 +10,6 @@ use cssparser::{
 const LEVELS: usize = u16::BITS as usize;
 /// Ink that is no more opaque than this can't be read.
 pub const FAINT: f32 = 0.1;
-/// How many open elements an end tag can close. It keeps the cost of stray end tags in step with their number.
-const MAX_UNCLOSED: usize = 256;
 
 /// The levels of lightness that a colour may have, with black in the lowest bit. A clear colour has none.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -19,7 +17,7 @@ pub struct Shades(u16);
 
 impl Shades {
     pub const CLEAR: Self = Self(0);
-    const BLACK: Self = Self(1);
+    pub const BLACK: Self = Self(1);
     /// Up to a quarter of white, as `#333` is.
     const DARK: Self = Self(0b1111);
     const WHITE: Self = Self(1 << (LEVELS - 1));
@@ -115,12 +113,14 @@ struct Layer {
     unpaired: Shades,
     /// Whether one of the rules is known to reach the element, so that its parent's colour is gone.
     is_sure: bool,
+    /// Whether one of them takes the colour away, as `background: none` does.
+    may_be_undone: bool,
 }
 
 impl Layer {
     fn new(shades: Shades, other: Shades) -> Self {
         let unpaired = if other == Shades::CLEAR { shades } else { Shades::CLEAR };
-        Self { shades, unpaired, is_sure: shades != Shades::CLEAR }
+        Self { shades, unpaired, is_sure: shades != Shades::CLEAR, may_be_undone: false }
     }
 
     fn with(self, other: Self) -> Self {
@@ -128,11 +128,17 @@ impl Layer {
             shades: self.shades.or(other.shades),
             unpaired: self.unpaired.or(other.unpaired),
             is_sure: self.is_sure || other.is_sure,
+            may_be_undone: self.may_be_undone || other.may_be_undone,
         }
     }
 
     fn kept(self, parents: Shades) -> Shades {
-        if self.is_sure { Shades::CLEAR } else { parents }
+        if self.is_sure && !self.may_be_undone { Shades::CLEAR } else { parents }
+    }
+
+    /// Its colours that may meet what the `other` layer inherits.
+    fn alone(self, other: Self) -> Shades {
+        if other.may_be_undone { self.shades } else { self.unpaired }
     }
 }
 
@@ -143,6 +149,13 @@ impl Paint {
 
     pub fn with(self, other: Self) -> Self {
         Self { ink: self.ink.with(other.ink), ground: self.ground.with(other.ground) }
+    }
+
+    /// The same, but perhaps without its ink, or without its background.
+    pub fn undoing(mut self, ink: bool, ground: bool) -> Self {
+        self.ink.may_be_undone |= ink;
+        self.ground.may_be_undone |= ground;
+        self
     }
 
     /// The same from a rule that may not reach the element.
@@ -171,41 +184,40 @@ impl Pairs {
 
     fn painted(self, Paint { ink, ground }: Paint) -> Self {
         // A black bar needs ink of its own, since an outer element's may have ended with no end tag.
-        let bar = Self::default().and(ink.kept(Shades::BLACK), ground.unpaired.common(Shades::BLACK));
+        let bar = Self::default().and(ink.kept(Shades::BLACK), ground.alone(ink).common(Shades::BLACK));
         self.iter().fold(bar.and(ink.shades, ground.shades), |pairs, (old_ink, old_ground)| {
             let (old_ink, old_ground) = (ink.kept(old_ink), ground.kept(old_ground));
-            pairs.and(old_ink, old_ground).and(ink.unpaired, old_ground).and(old_ink, ground.unpaired)
+            pairs.and(old_ink, old_ground).and(ink.alone(ground), old_ground).and(old_ink, ground.alone(ink))
         })
     }
 }
 
-/// The open elements, each with its colours and whether those may hide its text. A page begins black on white.
-#[derive(Default)]
-pub struct Colours(Vec<(String, Pairs, bool)>);
+/// The colours that an element's text may have.
+#[derive(Clone, Copy)]
+pub struct Colours {
+    pairs: Pairs,
+    may_hide_text: bool,
+}
+
+impl Default for Colours {
+    /// A page begins black on white.
+    fn default() -> Self {
+        let mut pairs = Pairs::default();
+        pairs.0[0] = Shades::WHITE;
+        Self { pairs, may_hide_text: false }
+    }
+}
 
 impl Colours {
-    pub fn open(&mut self, element: String, paint: Paint) {
-        // These need no end tag.
-        if ["dd", "dt", "li", "p", "td", "th"].contains(&&*element) {
-            self.0.pop_if(|(last, ..)| *last == element);
+    pub fn painted(self, paint: Paint) -> Self {
+        if paint == Paint::default() {
+            return self;
         }
-        let page = || Pairs::default().and(Shades::BLACK, Shades::WHITE);
-        let mut pairs = self.0.last().map_or_else(page, |&(_, pairs, _)| pairs);
-        let mut may_hide = self.may_hide_text();
-        if paint != Paint::default() {
-            pairs = pairs.painted(paint);
-            may_hide = pairs.iter().any(|(ink, grounds)| ink.may_vanish_on(grounds));
-        }
-        self.0.push((element, pairs, may_hide));
+        let pairs = self.pairs.painted(paint);
+        Self { pairs, may_hide_text: pairs.iter().any(|(ink, grounds)| ink.may_vanish_on(grounds)) }
     }
 
-    pub fn close(&mut self, element: &str) {
-        if let Some(inner) = self.0.iter().rev().take(MAX_UNCLOSED).position(|(name, ..)| name == element) {
-            self.0.truncate(self.0.len() - inner - 1);
-        }
-    }
-
-    pub fn may_hide_text(&self) -> bool {
-        self.0.last().is_some_and(|&(.., may_hide)| may_hide)
+    pub fn may_hide_text(self) -> bool {
+        self.may_hide_text
     }
 }

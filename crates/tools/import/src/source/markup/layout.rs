@@ -9,8 +9,8 @@ use html5gum::StartTag;
 use tidemark_core::spelling::is_digits;
 
 use super::{
-    colours::Colours,
     events::{Event, events},
+    nesting::Nesting,
     outline::Outline,
     styles::Effects,
     tags::Role,
@@ -25,6 +25,8 @@ pub enum Fault {
     EndlessTag,
     /// A reader may never have seen this text.
     Hidden(String),
+    /// This element or bar may lie over some text.
+    Cover(String),
     /// A style sheet in another file may hide any text.
     UnreadSheet,
     /// These letters are struck in part. They may be one word, as "unpaid" is, or an old word and its new one.
@@ -36,12 +38,17 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
     if !keeps_hidden && (outline.styles.is_incomplete || html.contains("<?xml-stylesheet")) {
         return Err(Fault::UnreadSheet);
     }
-    let mut colours = Colours::default();
+    let mut nesting = Nesting::default();
     let (mut hidden, mut struck, mut was_struck) = (Extent::default(), Extent::default(), false);
     for event in events(html) {
         match event.ok_or(Fault::EndlessTag)? {
             Event::Open(name, tag) => {
-                let effects = outline.styles.of(&name, &tag);
+                nesting.make_way_for(&name);
+                let (keys, effects) = outline.styles.of(&name, &tag, nesting.keys());
+                let styled = if name == "br" { None } else { nesting.open(&name, keys, effects) };
+                if !keeps_hidden && nesting.may_cover() {
+                    return Err(Fault::Cover(format!("<{name}>")));
+                }
                 hidden.open(&name, effects.hides && !keeps_hidden);
                 // Word hides a run by one of its properties.
                 if name == "w:vanish" && !keeps_hidden && !hidden.is_open() {
@@ -53,23 +60,26 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
                 if outline.may_be_paragraph(&name) {
                     layout.part_blocks();
                 }
-                layout.open(&name, role(&name, &tag, effects), is_of_parallel_reporter(&tag));
-                colours.open(name, effects.paint);
+                let own = role(&name, &tag, effects);
+                let role = styled.filter(|_| Role::of(&name) == Some(own)).unwrap_or(own);
+                layout.open(&name, role, is_of_parallel_reporter(&tag));
             }
             Event::Close(name) => {
                 hidden.close(&name);
-                colours.close(&name);
                 let content = if struck.close(&name) { Content::Struck } else { Content::of(&name) };
                 layout.seam.closed = layout.seam.closed.max(Some(content));
-                layout.close(&name);
+                layout.close(&name, nesting.close(&name));
             }
             Event::Text(text)
-                if (hidden.is_open() || (!keeps_hidden && colours.may_hide_text()))
+                if (hidden.is_open() || (!keeps_hidden && nesting.may_hide_text()))
                     && !text.trim().is_empty() =>
             {
                 return Err(Fault::Hidden(text));
             }
             Event::Text(text) => {
+                if nesting.add_text(&text) && !keeps_hidden {
+                    return Err(Fault::Cover(text));
+                }
                 if mem::replace(&mut was_struck, struck.is_open()) != was_struck
                     && let Some(word) = layout.word_continued_by(&text)
                 {
@@ -183,12 +193,17 @@ impl Layout {
         }
     }
 
-    fn close(&mut self, element: &str) {
+    /// `styled` is the role that CSS gave the element.
+    fn close(&mut self, element: &str, styled: Option<Role>) {
         if self.mark.as_ref().is_some_and(|mark| mark.element == element) {
             return self.end_mark();
         }
-        let role =
-            self.preformatted.take_if(|_| element == "pre").or(Role::of(element)).unwrap_or(Role::Words);
+        let role = self
+            .preformatted
+            .take_if(|_| element == "pre")
+            .or(styled)
+            .or(Role::of(element))
+            .unwrap_or(Role::Words);
         self.part(role);
         self.open_paragraphs =
             self.open_paragraphs.saturating_sub(usize::from(holds_one_paragraph(element, role)));

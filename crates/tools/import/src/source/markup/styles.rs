@@ -1,18 +1,55 @@
 //! What a page's own CSS may do to the text of an element.
 //!
-//! Nothing here works out which rule wins. A rule is taken to reach every element with the id, class, name or attribute
-//! that its selector ends in, so an effect is sometimes supposed where a browser shows none, and never the reverse.
+//! Nothing here works out which rule wins. Every rule that may reach an element counts, so an effect is sometimes
+//! supposed where a browser shows none, and never the reverse.
 
 use std::collections::HashMap;
 
 use cssparser::{ParseError, Parser, Token};
 use html5gum::StartTag;
 
-use super::colours::{FAINT, Paint, Shades};
+use super::{
+    colours::{FAINT, Paint, Shades},
+    selectors::{Keys, Reach, Selector},
+    tags::Role,
+};
 
 /// Text that is moved this many pixels up or aside may lie off the page.
 const FAR_PIXELS: f32 = 500.0;
 const OFFSETS: [&str; 7] = ["left", "margin", "margin-left", "margin-top", "right", "text-indent", "top"];
+/// A line that is this thick, or a shift that is this long, can cover letters.
+const COVERING_PIXELS: f32 = 6.0;
+/// Elements that hide what lies under them, with no background.
+const OPAQUE: [&str; 12] = [
+    "button", "canvas", "embed", "hr", "iframe", "img", "input", "object", "select", "svg", "textarea",
+    "video",
+];
+/// The elements on which a browser heeds `bgcolor`.
+const WITH_BGCOLOR: [&str; 9] = ["body", "marquee", "table", "tbody", "td", "tfoot", "th", "thead", "tr"];
+/// Further rules for one key may reach any element with it. It keeps the cost of a page in step with its length.
+const MAX_SELECTORS: usize = 32;
+
+/// How CSS sets an element among its neighbours. Of several rules, the highest counts.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Display {
+    #[default]
+    Usual,
+    Inline,
+    Box,
+    /// Each of its children is a box too.
+    Boxes,
+}
+
+impl Display {
+    /// Nothing, if the element keeps its own.
+    pub fn role_of(self, name: &str) -> Option<Role> {
+        match (self, Role::of(name)?) {
+            (Self::Inline, Role::Paragraph) if name == "div" => Some(Role::Inline),
+            (Self::Box | Self::Boxes, Role::Inline) => Some(Role::Cell),
+            _ => None,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Effects {
@@ -20,6 +57,17 @@ pub struct Effects {
     pub raises: bool,
     pub strikes: bool,
     pub paint: Paint,
+    pub display: Display,
+    /// It hides what lies under it.
+    pub is_opaque: bool,
+    /// It leaves the place that the flow of text gives it.
+    is_displaced: bool,
+    /// So it does with both of these, which different rules may give.
+    is_relative: bool,
+    has_offset: bool,
+    /// Whether a rule gives it a `z-index` below the text's, and whether one gives it another.
+    is_lowered: bool,
+    is_lifted: bool,
 }
 
 /// What a block gives one property. A function counts as a word.
@@ -28,7 +76,21 @@ struct Value {
     words: Vec<String>,
     /// A length is in pixels, roughly.
     numbers: Vec<f32>,
-    shades: Option<Shades>,
+    shades: Shades,
+    /// One of its declarations has a clear colour.
+    may_be_clear: bool,
+    /// One has only a word such as `none` or `inherit`.
+    may_be_unset: bool,
+}
+
+impl Value {
+    fn add(&mut self, property: &str, written: &[Token], shades: Option<Shades>) {
+        self.words.extend(written.iter().filter_map(word_of));
+        self.numbers.extend(written.iter().filter_map(|it| number_of(it, property)));
+        self.shades = self.shades.or(shades.unwrap_or_default());
+        self.may_be_clear |= shades == Some(Shades::CLEAR);
+        self.may_be_unset |= shades.is_none() && !written.iter().filter_map(word_of).any(|it| it == "url(");
+    }
 }
 
 impl Effects {
@@ -38,7 +100,34 @@ impl Effects {
             raises: self.raises || other.raises,
             strikes: self.strikes || other.strikes,
             paint: self.paint.with(other.paint),
+            display: self.display.max(other.display),
+            is_opaque: self.is_opaque || other.is_opaque,
+            is_displaced: self.is_displaced || other.is_displaced,
+            is_relative: self.is_relative || other.is_relative,
+            has_offset: self.has_offset || other.has_offset,
+            is_lowered: self.is_lowered || other.is_lowered,
+            is_lifted: self.is_lifted || other.is_lifted,
         }
+    }
+
+    /// The same from a rule that may not reach the element.
+    fn unsure(self) -> Self {
+        let display = if self.display == Display::Inline { Display::Usual } else { self.display };
+        Self { paint: self.paint.unsure(), display, is_lowered: false, ..self }
+    }
+
+    /// What a box beside the element's text, such as its `::after`, can do to that text.
+    fn beside_text(self) -> Self {
+        let is_opaque = self.is_opaque && !self.is_behind();
+        Self { is_opaque, is_displaced: self.moves(), ..Self::default() }
+    }
+
+    pub fn moves(self) -> bool {
+        self.is_displaced || (self.is_relative && self.has_offset)
+    }
+
+    pub fn is_behind(self) -> bool {
+        self.is_lowered && !self.is_lifted
     }
 
     fn of(values: &HashMap<String, Value>) -> Self {
@@ -50,9 +139,20 @@ impl Effects {
         let is_at_most = |property: &str, most| {
             values.get(property).is_some_and(|it| it.numbers.iter().any(|&number| number <= most))
         };
-        let shades = |property| values.get(property).and_then(|it: &Value| it.shades);
+        let any = |properties: &[&str], holds: fn(&Value) -> bool| {
+            properties.iter().filter_map(|it| values.get(*it)).any(holds)
+        };
+        // Of a property, or of any that it is the shorthand for.
+        let has_number = |shorthand: &str, fits: fn(f32) -> bool| {
+            let is_of_it = |name: &str| name.starts_with(shorthand) && !name.ends_with("radius");
+            values.iter().any(|(name, value)| is_of_it(name) && value.numbers.iter().copied().any(fits))
+        };
+        let shades = |property| values.get(property).map(|it: &Value| it.shades).unwrap_or_default();
         let grounds = ["background", "background-color", "background-image", "mso-highlight"];
         let is_cut = ["overflow", "overflow-x", "overflow-y"].iter().any(|it| values.contains_key(*it));
+        let ink = shades("color").or(if has("color", &["initial"]) { Shades::BLACK } else { Shades::CLEAR });
+        let ground = grounds.into_iter().map(shades).fold(Shades::CLEAR, Shades::or);
+        let (is_placed, is_lowered) = (has("position", &["absolute", "fixed"]), is_at_most("z-index", -1.0));
         Self {
             hides: has("display", &["none", "var("])
                 || has("visibility", &["hidden", "collapse", "var("])
@@ -68,12 +168,43 @@ impl Effects {
                 || has("clip-path", &["circle(", "inset(", "polygon("])
                 || has("filter", &["blur(", "opacity("])
                 || has("transform", &["scale(", "scalex(", "scaley("])
-                || ["color", "-webkit-text-fill-color"].map(shades).contains(&Some(Shades::CLEAR))
+                || any(&["color", "-webkit-text-fill-color"], |it| it.may_be_clear)
+                || is_lowered
                 || grounds.iter().any(|it| has(it, &["currentcolor"])),
-            paint: Paint::new(
-                shades("color").unwrap_or_default(),
-                grounds.into_iter().filter_map(shades).fold(Shades::CLEAR, Shades::or),
+            paint: Paint::new(ink, ground).undoing(
+                any(&["color"], |it| it.may_be_unset),
+                any(&["background", "background-color"], |it| it.may_be_clear || it.may_be_unset),
             ),
+            display: if has("display", &["flex", "grid", "inline-flex", "inline-grid"]) {
+                Display::Boxes
+            } else if is_placed
+                || has("display", &["block", "flow-root", "list-item", "table", "table-cell", "table-row"])
+            {
+                Display::Box
+            } else if has("display", &["inline"]) && !values.contains_key("float") {
+                Display::Inline
+            } else {
+                Display::Usual
+            },
+            is_opaque: ground != Shades::CLEAR
+                || grounds.iter().chain(&["content"]).any(|it| has(it, &["url("]))
+                || values.contains_key("backdrop-filter")
+                || ["border", "box-shadow", "outline"]
+                    .iter()
+                    .any(|it| has_number(it, |width| width >= COVERING_PIXELS)),
+            is_displaced: is_placed
+                || has_number("margin", |length| length <= -COVERING_PIXELS)
+                || has("transform", &["matrix(", "translate(", "translate3d(", "translatex(", "translatey("])
+                || any(&["grid-area", "grid-row", "grid-row-start", "translate"], |it| {
+                    !it.numbers.is_empty()
+                })
+                || has("box-shadow", &["inset"]),
+            is_relative: has("position", &["relative"]),
+            has_offset: ["bottom", "inset", "left", "right", "top"].iter().any(|it| {
+                has_number(it, |length| length.abs() >= COVERING_PIXELS) || has(it, &["calc(", "var("])
+            }),
+            is_lowered,
+            is_lifted: has_number("z-index", |level| level >= 0.0) || has("z-index", &["auto"]),
             raises: has("vertical-align", &["super"]),
             strikes: has("text-decoration", &["line-through"])
                 || has("text-decoration-line", &["line-through"]),
@@ -83,8 +214,8 @@ impl Effects {
 
 #[derive(Default)]
 pub struct Styles {
-    /// By `#id`, `.class`, `name`, `[attribute` or `*`, in lower case.
-    rules: HashMap<String, Effects>,
+    /// By [`Selector::key`].
+    rules: HashMap<String, Vec<(Selector, Effects)>>,
     /// Whether the page has a style sheet in another file.
     pub is_incomplete: bool,
 }
@@ -99,7 +230,13 @@ impl Styles {
             && attribute(tag, "media").is_none_or(|it| it != "print");
     }
 
-    pub fn of(&self, name: &str, tag: &StartTag<()>) -> Effects {
+    /// The `ancestors` of the element come with the outermost first.
+    pub fn of<'a>(
+        &self,
+        name: &str,
+        tag: &StartTag<()>,
+        ancestors: impl ExactSizeIterator<Item = &'a Keys> + Clone,
+    ) -> (Keys, Effects) {
         let value = |name| attribute(tag, name);
         let read = |css: String| Self::default().read_block(&mut Parser::new(&css), false);
         let mut own = value("style").map(read).unwrap_or_default();
@@ -112,15 +249,26 @@ impl Styles {
             "font" => shades("color"),
             _ => Shades::CLEAR,
         };
-        own.paint = own.paint.with(Paint::new(ink, shades("bgcolor")));
+        let ground = if WITH_BGCOLOR.contains(&name) { shades("bgcolor") } else { Shades::CLEAR };
+        own.paint = own.paint.with(Paint::new(ink, ground));
+        own.is_opaque |= ground != Shades::CLEAR || OPAQUE.contains(&name);
         if self.rules.is_empty() {
-            return own;
+            return (Keys::new(), own);
         }
         let mut keys = vec!["*".into(), name.into()];
         keys.extend(value("id").map(|id| format!("#{id}")));
         keys.extend(value("class").unwrap_or_default().split_whitespace().map(|class| format!(".{class}")));
         keys.extend(tag.attributes.keys().map(|name| format!("[{}", String::from_utf8_lossy(name))));
-        keys.iter().filter_map(|key| self.rules.get(key).copied()).fold(own, Effects::with)
+        keys.sort_unstable();
+        keys.dedup();
+        for (selector, effects) in keys.iter().filter_map(|key| self.rules.get(key)).flatten() {
+            match selector.reach(&keys, ancestors.clone()) {
+                Reach::None => {}
+                Reach::Possible => own = own.with(effects.unsure()),
+                Reach::Sure => own = own.with(*effects),
+            }
+        }
+        (keys, own)
     }
 
     /// Notes the block's rules, and returns the effects of its own declarations.
@@ -133,10 +281,9 @@ impl Styles {
                 Ok(Token::CurlyBracketBlock) => {
                     let effects =
                         css.parse_nested_block(|css| Ok::<_, ParseError<()>>(self.read_block(css, false)));
-                    let mut effects = effects.unwrap_or_default();
+                    let effects = effects.unwrap_or_default();
                     if matches!(tokens[..], [Token::AtKeyword(_), ..]) {
-                        effects.paint = effects.paint.unsure();
-                        nested = nested.with(effects);
+                        nested = nested.with(effects.unsure());
                     } else if effects != Effects::default() {
                         for selector in tokens.split(|token| *token == Token::Comma) {
                             self.add_rule(selector, effects, is_sheet);
@@ -155,10 +302,7 @@ impl Styles {
                 end @ (Ok(Token::Semicolon) | Err(_)) => {
                     if let [Token::Ident(property), written @ ..] = &tokens[..] {
                         let value: &mut Value = values.entry(property.to_lowercase()).or_default();
-                        value.words.extend(written.iter().filter_map(word_of));
-                        value.numbers.extend(written.iter().filter_map(|it| number_of(it, property)));
-                        value.shades =
-                            shades.map(|it: Shades| it.or(value.shades.unwrap_or_default())).or(value.shades);
+                        value.add(property, written, shades);
                     }
                     if end.is_err() {
                         return nested.with(Effects::of(&values));
@@ -182,13 +326,16 @@ impl Styles {
         }
     }
 
-    fn add_rule(&mut self, selector: &[Token], mut effects: Effects, is_unconditional: bool) {
-        let Some(key) = key_of(selector) else { return };
-        let parts = selector.iter().filter(|it| !matches!(it, Token::WhiteSpace(_) | Token::Delim('.')));
-        if !is_unconditional || parts.count() > 1 {
-            effects.paint = effects.paint.unsure();
+    fn add_rule(&mut self, selector: &[Token], effects: Effects, is_unconditional: bool) {
+        let Some(selector) = Selector::parse(selector) else { return };
+        let effects = if selector.is_beside_text { effects.beside_text() } else { effects };
+        let effects = if is_unconditional { effects } else { effects.unsure() };
+        let rules = self.rules.entry(selector.key().into()).or_default();
+        let selector = if rules.len() < MAX_SELECTORS { selector } else { Selector::default() };
+        match rules.iter_mut().find(|(known, _)| *known == selector) {
+            Some((_, known)) => *known = known.with(effects),
+            None => rules.push((selector, effects)),
         }
-        self.rules.entry(key).and_modify(|it| *it = it.with(effects)).or_insert(effects);
     }
 }
 
@@ -213,6 +360,7 @@ fn word_of(token: &Token) -> Option<String> {
     Some(match token {
         Token::Ident(word) => word.to_lowercase(),
         Token::Function(name) => name.to_lowercase() + "(",
+        Token::UnquotedUrl(_) => "url(".into(),
         _ => return None,
     })
 }
@@ -231,23 +379,4 @@ fn number_of(token: &Token, property: &str) -> Option<f32> {
         | Token::Percentage { unit_value: value, .. } => *value,
         _ => return None,
     })
-}
-
-/// The rarest thing that an element must have for the selector to reach it. Nothing if it reaches no text of the page.
-fn key_of(selector: &[Token]) -> Option<String> {
-    let is_combinator = |token: &Token| matches!(token, Token::WhiteSpace(_) | Token::Delim('>' | '+' | '~'));
-    let subject = selector.rsplit(is_combinator).find(|compound| !compound.is_empty())?;
-    let mut keys = vec![(0, "*".into())];
-    for end in 1..=subject.len() {
-        keys.push(match &subject[..end] {
-            [.., Token::Colon, Token::Colon] => return None,
-            [.., Token::Colon, Token::Ident(part)] if ["before", "after"].contains(&&**part) => return None,
-            [.., Token::SquareBracketBlock, Token::Ident(attribute)] => (1, format!("[{attribute}")),
-            [Token::Ident(name)] => (2, name.to_string()),
-            [.., Token::Delim('.'), Token::Ident(class)] => (3, format!(".{class}")),
-            [.., Token::IDHash(id)] => (4, format!("#{id}")),
-            _ => continue,
-        });
-    }
-    keys.into_iter().max().map(|(_, key)| key.to_lowercase())
 }
