@@ -12,4 +12,4 @@
 
 **Cost.** A last party such as `Port & Harbor Authority` is read with AND, as in 0.4.0.
 
-**What remains.** `Roe v. Wade & School Board` and `Antitrust & Standard Oil Co. v. Ohio` have the very form of real titles, and are read as one name. `AND` is always the operator.
+[A later fix](ampersand-before-a-company-is-lost.md) tells legal subjects from parts of names.

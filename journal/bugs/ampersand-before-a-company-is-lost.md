@@ -6,12 +6,14 @@
 
 **Cause.** Any `&` in a party that ends as a company does was taken for part of the name.
 
-**Fix.** The query is refused, with both remedies, if the first party has at least two full words after the `&`, and more than before it. A railroad's name, or one with a citation, is still one name.
-To refuse every such `&` would refuse many titles that are pasted as they stand.
+**Fix.** An `&` beside a word from a list of legal subjects is the operator. With another word, it still is if the first party has at least two full words after it, and more than before it.
+The name's words then stay loose, as in 0.4.0, which loses no filing about `Jones & Laughlin Steel Corp. v. Pfeifer`. A railroad's name, or one with a citation, is one name.
 
-**Test.** `an_ampersand_that_may_part_a_subject_from_a_companys_name_is_refused`.
+**Tried.** Refusing that shape also refused real titles that 0.4.0 had answered.
 
-**Cost.** `Jones & Laughlin Steel Corp. v. Pfeifer` needs quotes.
+**Test.** `an_ampersand_beside_a_legal_subject_is_the_operator`, and `an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_before_it`.
 
-**What remains.** `Libel & Gannett Co. v. DePasquale` has the shape of `Procter & Gamble Co. v. United States`, and is still one name.
-`an_ampersand_beside_a_name_is_read_as_it_is_meant` is expected to fail.
+**Cost.** A list of words to keep.
+
+**What remains.** `Press & Gannett Co. v. DePasquale` has the shape of `Procter & Gamble Co. v. United States`, and no list has every subject.
+`Hishon v. King & Spalding` has that of `Roe v. Wade & Blackmun`, and requires both sides. `an_ampersand_beside_a_name_is_read_as_it_is_meant` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** Most pages that are saved from the web now need the option. A rule is taken to reach more elements than it does, so some visible text is refused.
 
-**What remains.** Nothing lays the page out or runs its scripts, so text under an image or another element is stored. `text_under_another_element_is_refused` is expected to fail.
+[Covered text](import-stores-covered-text.md) was fixed later.

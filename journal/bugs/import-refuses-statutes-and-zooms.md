@@ -12,4 +12,5 @@
 
 **Cost.** A column with a short month that is not in the list is stored as text.
 
-**What remains.** Other visible text is refused, since a rule is taken to reach more than it does. `a_rule_that_reaches_no_element_hides_nothing` is expected to fail.
+**Unused rules.** A rule was taken to reach every element that its selector ends in, so `.footer p{color:#fff}` refused any page. `selectors.rs` now compares all of an element's
+classes, and its ancestors. `a_rule_that_reaches_no_element_hides_nothing` failed before. Which rule wins is still not worked out: a page in that doubt is refused.

@@ -12,4 +12,14 @@
 
 **Cost.** Every export of Spark or Trino needs the option.
 
-**What remains.** A renamed file that pyarrow wrote for an old release of delta-rs has no sign at all.
+**What has no fix.** A renamed file that pyarrow wrote for an old release of delta-rs is byte for byte an export.
+With deltalake 0.17.4 and pyarrow 16.1.0, these three calls each wrote one file, and all had the SHA-256 `88e951d1…2a82b4dd`:
+
+```python
+table = pyarrow.table({"id": ["a", "b"], "text": ["public", "deleted"]})
+deltalake.write_deltalake("delta", table, engine="pyarrow")
+pyarrow.dataset.write_dataset(table, "export", format="parquet")
+pyarrow.parquet.write_table(table, "export.parquet")
+```
+
+The digests were taken after `DeltaTable("delta").delete("id = 'b'")`. To refuse that file, import would have to refuse every export of pyarrow. The manual says so.

@@ -12,5 +12,4 @@
 
 **Cost.** Light ink that a black element only inherits needs `--keep-hidden`.
 
-**What remains.** A background outlasts an element with no end tag too. `white_text_is_refused_after_a_coloured_row_with_no_end_tag` is expected to fail.
-So is `clear_ink_is_refused_after_another_colour_in_its_rule`, for `color:black;color:transparent`.
+A background outlasted its element too, which [a later fix](white-text-after-a-row.md) ended.

@@ -12,4 +12,7 @@
 
 **Cost.** None that was measured.
 
-**What remains.** Spark and DuckDB write no such copy. Each column chunk repeats its name, but the Parquet library skips that. `a_damaged_name_is_refused_in_a_file_without_arrows_schema` is expected to fail.
+**Without Arrow's schema.** Spark and DuckDB write no such copy. Each column chunk repeats its name and physical type, but the Parquet library skips those, so `footer.rs` reads them.
+`a_damaged_name_is_refused_in_a_file_without_arrows_schema` failed without it. The footer is now read twice.
+
+**What has no fix.** Some writers store an annotation, such as a decimal's scale, only once. With another valid value there, the file is what they write for other data.

@@ -110,7 +110,7 @@ def test_a_count_follows_a_seal(url, page):
     expired = {"error": {"code": "view_expired", "message": "the commit is no longer kept"}}
     page.route("**/v1/search", lambda route: route.fulfill(status=410, json=expired))
     seal(url, "easement-14")
-    expect(notices).to_contain_text("A match has been sealed since the count.")
+    expect(notices).to_contain_text("A match has been withheld since the count.")
     expect(page.locator("#counts td")).to_have_count(0)
     picture(page, "count-withdrawn")
 

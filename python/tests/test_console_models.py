@@ -27,7 +27,6 @@ def bring_in(url, tmp_path):
     return run
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one plain word, such as `v`, is a match")
 @pytest.mark.parametrize("text", ["Fernandez v. California", "can the occupant object to a search"])
 def test_unrelated_filings_are_not_new(page, bring_in, text):
     related = "Under Fernandez v. California, an absent occupant can not object to a search."

@@ -56,7 +56,7 @@ def test_a_sealed_hit_leaves_a_notice_where_it_was(url, page):
     page.goto(cite(page, 12))
     expect(page.locator(".cited")).to_be_in_viewport()
     seal(url, "dower-13")
-    expect(page.locator("#hits").get_by_text("Result 13 has been sealed")).to_be_in_viewport()
+    expect(page.locator("#hits").get_by_text("Result 13 is withheld")).to_be_in_viewport()
     picture(page, "sealed-in-place")
 
 
@@ -191,4 +191,4 @@ def test_pages_out_of_sight_are_checked_when_they_are_selected_and_for_as_long(u
     selected = page.evaluate(select)
     assert "socage-3 " in selected and "socage-2 " not in selected
     seal(url, "socage-3")
-    expect(page.locator("#notices")).to_contain_text("Result 3 has been sealed", timeout=15_000)
+    expect(page.locator("#notices")).to_contain_text("Result 3 is withheld", timeout=15_000)

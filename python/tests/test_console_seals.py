@@ -16,10 +16,10 @@ from console import (
 )
 from playwright.sync_api import expect
 
-from tidemark import Client
+from tidemark import Client, Put, Withheld
 
 CHECKS = "**/v1/receipts/open"
-SEALED = "This filing has been sealed."
+SEALED = "This filing is withheld: it has been sealed, or may have been."
 # The console takes 2 s, and a busy machine more.
 SOON = {"timeout": 15_000}
 
@@ -40,7 +40,7 @@ def list_twenty(url, page, word):
 
 
 def expect_gone(page, word, number):
-    notice = f"Result {number} has been sealed, and is not shown."
+    notice = f"Result {number} is withheld, as it is or may be sealed."
     expect(page.locator("#notices")).to_contain_text(notice, **SOON)
     assert f"Case {number}" not in page.content() and f"{word}-{number}" not in page.content()
 
@@ -194,3 +194,15 @@ def test_an_open_text_that_no_receipt_covers_goes_when_it_is_no_longer_current(u
     load(url, [{"id": id, "revision": last_revision, "text": "redacted", "fields": {"docket": "open"}}])
     expect(page.locator("article")).to_have_text("redacted", **SOON)
     expect(page.locator("#dialog-body")).to_contain_text("changed while it was open")
+
+
+def test_a_filing_in_doubt_is_not_said_to_be_sealed(url, page):
+    list_twenty(url, page, "champerty")
+    page.get_by_role("button", name="Case 13").click()
+    expect(page.locator("article")).to_be_visible()
+    with Client(url) as client:
+        client.seal({"docket": "24-cv-7001"}, through="forever")
+        with pytest.raises(Withheld):
+            client.write("keyword", [Put("champerty-13", 2, text="x", fields={"docket": "24-CV-7001"})])
+    expect_gone(page, "champerty", 13)
+    expect(page.locator("#dialog-body")).to_have_text(SEALED)

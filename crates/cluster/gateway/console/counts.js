@@ -55,7 +55,7 @@ export class Counts {
 
   /** If the commits have expired, the sentence stays. */
   recount() {
-    this.#sentence.textContent = "A match has been sealed since the count. Search again for a new one.";
+    this.#sentence.textContent = "A match has been withheld since the count. Search again for a new one.";
     this.#courts.replaceChildren();
     call("v1/search", this.#request).then((answer) => this.show(answer), () => {});
   }

@@ -27,7 +27,7 @@ const REASONS = new Map([
   ["has_citation", "Has the citation"],
   ["has_parallel_citation", "Has a parallel citation"],
 ]);
-const SEALED = "This filing has been sealed.";
+const SEALED = "This filing is withheld: it has been sealed, or may have been.";
 const GONE = "This filing's text is no longer available. It may have been sealed.";
 const REPLACED = "This filing was changed while it was open. This is its new text.";
 
@@ -171,7 +171,7 @@ export class Listing {
       const item = page.items.get(rank);
       if (this.#isInDialog(page) && this.#opened.rank === rank) byId("dialog-body").replaceChildren(notice("warning", SEALED));
       if (this.root.contains(item)) {
-        const said = `Result ${item.value} has been sealed, and is not shown.`;
+        const said = `Result ${item.value} is withheld, as it is or may be sealed.`;
         // The reader may be at the top of the list or at the hit, so both places say it.
         this.part("notices").append(notice("warning", said));
         item.before(notice("warning", said));

@@ -85,6 +85,7 @@ fn a_field_is_read_as_it_is_meant_or_refused() {
         ("ci(388 U.S. 218 and 1 U.S. 1)", Ok("ci({388 U.S. 218} AND {1 U.S. 1})")),
         ("ti(Roe v. Wade, 410 U.S. 113)", Err(Problem::MoreThanAName)),
         ("ti(Roe v. Wade (1973))", Err(Problem::MoreThanAName)),
+        ("ti(Jones & Laughlin Steel Corp. v. Doe)", Ok("ti(\"Jones & Laughlin Steel Corp. v. Doe\")")),
         ("ti(Doe v. Coal & Coke Co.)", Ok("ti(\"Doe v. Coal & Coke Co.\")")),
     ]);
     for text in
@@ -149,6 +150,16 @@ fn a_citation_with_no_number_is_a_subject() {
     assert_eq!(refusal.problem, Problem::SpacedField);
 }
 
+#[test]
+fn an_ampersand_beside_a_legal_subject_is_the_operator() {
+    assert_corrected(&[
+        ("Roe v. Wade & School Board", Ok("\"Roe v. Wade\" AND (school OR board)")),
+        ("Libel & Gannett Co. v. DePasquale", Ok("libel AND \"Gannett Co. v. DePasquale\"")),
+        ("Damages & Coal & Coke Co. v. Ohio", Ok("damages AND \"Coal & Coke Co. v. Ohio\"")),
+        ("Negligence & Erie R. Co. v. Tompkins", Ok("negligence AND \"Erie R. Co. v. Tompkins\"")),
+    ]);
+}
+
 /// The first two have the shapes of `Doe v. Port & Harbor Board` and `Procter & Gamble Co. v. Doe`, and the last that of
 /// `Roe v. Wade & Blackmun`.
 #[test]
@@ -156,7 +167,7 @@ fn a_citation_with_no_number_is_a_subject() {
 fn an_ampersand_beside_a_name_is_read_as_it_is_meant() {
     let binds = |text| Query::parse(text, Syntax::Legal).unwrap().binds();
     let texts =
-        ["Roe v. Wade & School Board", "Libel & Gannett Co. v. DePasquale", "Hishon v. King & Spalding"];
+        ["Roe v. Wade & Medical Board", "Press & Gannett Co. v. DePasquale", "Hishon v. King & Spalding"];
     assert_eq!(texts.map(binds), [true, true, false], "the other reading is taken");
 }
 
@@ -195,13 +206,64 @@ fn a_hyphenated_section_is_told_from_a_range() {
 }
 
 #[test]
-#[should_panic(expected = "it is read as prose")]
 fn and_or_is_refused_after_a_word_in_capitals() {
-    assert!(understood("RICO AND/OR fraud", None).is_err(), "it is read as prose");
+    for text in [
+        "RICO AND/OR fraud",
+        "RICO AND/OR ERISA",
+        "RICO AND/OR ERISA AND/OR FLSA claims",
+        "§ 1983 AND/OR Bivens",
+        "(RICO) AND/OR (fraud)",
+        "fraud and/or deceit /s bank",
+    ] {
+        assert_corrected(&[(text, Err(Problem::UnknownOperator))]);
+    }
+    for text in ["MOTION TO DISMISS AND/OR STRIKE", "\"RICO AND/OR fraud\" AND bank"] {
+        assert_eq!(understood(text, None).unwrap(), text);
+    }
 }
 
 #[test]
-#[should_panic(expected = "UnreadCitation")]
 fn a_root_of_digits_is_taken_after_a_companys_name() {
-    understood("Acme Corp. 199*", None).unwrap();
+    for text in ["Acme Corp. 199*", "Doe v. Acme Bros. 20!", "Acme, Inc. 10b!", "filed Jan. 199*"] {
+        assert_eq!(understood(text, None).unwrap(), text);
+    }
+    for text in ["Fed. R. Civ. P. 12*", "12 Wall. 45*", "U.S.C. 2000e!"] {
+        assert_eq!(understood(text, None), Err(Problem::UnreadCitation), "{text}");
+    }
+}
+
+#[test]
+fn a_section_that_is_numbered_by_its_title_goes_with_it() {
+    for name in ["Title XIX § 1902", "Title XVIII section 1862", "Title XVI § 1614(a)"] {
+        let query = Query::parse(&format!("benefits NOT {name}"), Syntax::Legal).unwrap();
+        assert!(query.matches("benefits of Title XVI, Title XVIII and Title XIX"), "{name}");
+        assert!(!query.matches(&format!("benefits of {name}")), "{name}");
+    }
+    assert!(
+        Query::parse("bias AND Title XIX § 1983", Syntax::Legal).unwrap().matches("bias, § 1983, Title XIX")
+    );
+}
+
+#[test]
+fn a_word_that_every_filing_has_is_no_news() {
+    let unrelated = "The tax of Acme Co. is due to a State. United States v. Roe; In re Doe.";
+    for (text, related) in [
+        ("Fernandez v. California", "Fernandez controls."),
+        ("United States v. Quill", "U.S. v. Quill"),
+        ("O'Hara v. Arden Co., 410 U.S. 113", "See 410 U. S. 113."),
+        ("In re Gault", "Gault controls."),
+        ("can the occupant object to a search", "One occupant left."),
+    ] {
+        for plurals in [false, true] {
+            let (query, _) =
+                Query::understand_as(text, Syntax::Legal, Manner { plurals, ..Manner::default() }).unwrap();
+            assert!(query.matches(unrelated), "{text}");
+            let news = query.needing_a_telling_word();
+            assert!(news.matches(related) && !news.matches(unrelated) && !news.binds(), "{text}");
+        }
+    }
+    for text in ["to be or not to be", "laches OR the", "laches waiver"] {
+        let query = Query::parse(text, Syntax::Legal).unwrap();
+        assert_eq!(query.clone().needing_a_telling_word(), query);
+    }
 }

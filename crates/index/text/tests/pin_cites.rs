@@ -75,6 +75,7 @@ fn a_page_may_end_anywhere() {
         ("*364 one *364A ~ Laches. ~ *365 ~", Some("364A")),
         ("*691 He came at *692 night. ~ Laches.", Some("692")),
         ("See Roe, 410 U.S., at *691 153. ~ Laches. ~ *692 ~", Some("691")),
+        ("*691 held that *700 it. ~ Laches.", Some("700")),
         ("*691 Syllabus.\n\n*700 It is so. ~ Laches.", Some("700")),
     ]);
 }
@@ -217,8 +218,25 @@ proptest::proptest! {
 }
 
 #[test]
-#[should_panic(expected = "the caption is not read")]
 fn a_caption_may_cite_a_reporter_with_a_space_before_its_series() {
-    let found = passages("laches", "12 So. 2d 559 (1943)\n\nThe writ is *560 granted. ~ Laches.", 1);
-    assert_eq!(found[0].page.as_deref().expect("the caption is not read"), "560");
+    for reporter in ["So. 2d", "F. Supp. 3d", "Cal. App. 4th"] {
+        assert_pages(&[
+            (&format!("12 {reporter} 559 (1943)\n\nThe writ is *560 granted. ~ Laches."), Some("560")),
+            (&format!("12 {reporter} 559 (1943)\n\nLaches. ~ *560 ~ *561 ~"), Some("559")),
+            (&format!("12 {reporter} 550 (1943)\n\nThe writ is *560 granted. ~ Laches."), None),
+        ]);
+    }
+}
+
+#[test]
+fn a_note_with_a_bare_number_has_no_page_whatever_else_looks_like_a_note() {
+    for (call, body) in [(1, "[1] the state must."), (1, "Footnote 4 is not to the contrary."), (2, "So.")] {
+        for gap in ["\n\n", " "] {
+            let opinion = format!("*103 It is so.[{call}] ~\n\n{body}\n\n*104 ~ *105 ~");
+            assert_pages(&[
+                (&format!("{opinion}\n\n{call}{gap}~ Laches. ~\n\n*106 ~"), None),
+                (&format!("{opinion} Laches.\n\n{call}{gap}~\n\n*106 ~"), Some("105")),
+            ]);
+        }
+    }
 }

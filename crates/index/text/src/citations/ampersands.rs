@@ -3,6 +3,7 @@
 use super::{
     Piece, Role,
     case_name::{BODIES, SUFFIXES, VERSUS},
+    subjects::is_subject,
 };
 
 /// Unlike `bank` or `union`, nobody searches for these alone.
@@ -30,17 +31,34 @@ pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
             || [before.word, after.word] == ["bank", "trust"]
             || (before.is_dotted() && after.is_dotted())
             || later.any(|piece| [SUFFIXES, BODIES, OTHER_BODIES].iter().any(|words| piece.is(words)));
-        is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded))
+        is_of_name(before)
+            && !is_beside_subject(pieces, at)
+            && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded))
     };
     names_one_case(pieces)
         && (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).all(is_in_company)
 }
 
-/// The offset of an `&` that may as well stand between a subject and a whole name: the first party has two full words after
+/// Whether the piece is an `&` with a legal subject on the side away from the case, as in `Libel & Gannett Co. v. Doe` or
+/// `Doe v. Acme & Zoning Board`.
+pub(super) fn is_beside_subject(pieces: &[Piece<'_>], at: usize) -> bool {
+    if pieces[at].role != Role::Ampersand {
+        return false;
+    }
+    let mut after =
+        pieces[at + 1..].iter().take_while(|piece| piece.is_loose() || piece.role == Role::Ampersand);
+    if after.clone().any(|piece| piece.is(VERSUS)) {
+        pieces[..at].last().is_some_and(is_subject)
+    } else {
+        after.clone().any(is_subject) && !after.any(|piece| piece.is(SUFFIXES))
+    }
+}
+
+/// Whether an `&` may as well stand between a subject and a whole name: the first party has two full words after
 /// it, and more than before it. `Libel & Ford Motor Co. v. Doe` has the shape of `Jones & Laughlin Steel Corp. v. Doe`.
-pub(crate) fn with_two_readings(pieces: &[Piece<'_>]) -> Option<usize> {
-    let party = &pieces[..pieces.iter().position(|piece| piece.is(VERSUS))?];
-    let at = party.iter().position(|piece| piece.role == Role::Ampersand)?;
+pub(crate) fn has_two_readings(pieces: &[Piece<'_>]) -> bool {
+    let party = &pieces[..pieces.iter().position(|piece| piece.is(VERSUS)).unwrap_or(0)];
+    let Some(at) = party.iter().position(|piece| piece.role == Role::Ampersand) else { return false };
     let is_ending =
         |piece: &Piece<'_>| [SUFFIXES, BODIES, OTHER_BODIES, PARTNERS].iter().any(|words| piece.is(words));
     let name = party[at + 1..].iter().take_while(|piece| !is_ending(piece));
@@ -48,7 +66,7 @@ pub(crate) fn with_two_readings(pieces: &[Piece<'_>]) -> Option<usize> {
     // With a citation, the name only improves the rank, and is likely to have been pasted whole.
     let is_plain = party.iter().any(|piece| piece.is(RAILROADS))
         || pieces.iter().any(|piece| matches!(piece.role, Role::Citation(_)));
-    (full_words > at.max(1) && !is_plain).then(|| party[at].place.start)
+    full_words > at.max(1) && !is_plain && !is_beside_subject(pieces, at) && names_one_case(pieces)
 }
 
 pub(crate) fn names_one_case(pieces: &[Piece<'_>]) -> bool {

@@ -28,6 +28,7 @@ mod names;
 mod pieces;
 mod provision;
 pub(crate) mod spellings;
+mod subjects;
 mod title;
 mod unread;
 
@@ -35,7 +36,7 @@ use std::ops::Range;
 
 pub(crate) use authority::is_party_and_section;
 pub(crate) use caption::part_parties;
-pub(crate) use case_name::VERSUS;
+pub(crate) use case_name::{SUFFIXES, VERSUS};
 pub(crate) use docket::part_initials;
 pub(crate) use items::{Item, goes_with};
 pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, is_year, split_series};
@@ -120,7 +121,7 @@ pub(crate) fn later_section<'q>(
 
 /// The case names and provisions among the pieces, in the order of the query.
 pub(crate) fn compounds(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
-    let mut all = case_name::find(pieces);
+    let mut all = case_name::find(pieces, release);
     let is_apart = |provision: &Compound| {
         all.iter()
             .all(|name| name.place.end <= provision.place.start || provision.place.end <= name.place.start)

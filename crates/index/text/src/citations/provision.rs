@@ -58,6 +58,14 @@ pub(super) fn is_division(pieces: &[Piece<'_>]) -> bool {
         }
 }
 
+/// Whether the section is numbered by its title, as Medicaid's `Title XIX § 1902` is. Sections 1981 to 1988 are the Code's
+/// civil rights laws.
+fn is_of_title(section: &str, title: &str) -> bool {
+    let titles = (16..).zip(["xvi", "xvii", "xviii", "xix", "xx", "xxi"]);
+    let is_own = |number: u32| titles.into_iter().any(|it| it == (number / 100, title));
+    section.parse().is_ok_and(|number| !(1981..=1988).contains(&number) && is_own(number))
+}
+
 pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
     let mut found = Vec::new();
     let mut end = 0;
@@ -75,7 +83,7 @@ pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compou
             let is_of_the_code = release.is_none()
                 && pieces[start].is(&["title"])
                 && is_roman(pieces[start + 1].word)
-                && number.get(..4).is_some_and(is_year);
+                && number.get(..4).is_some_and(|it| is_year(it) && !is_of_title(it, pieces[start + 1].word));
             let goes_on = if is_section { takes_section && !is_of_the_code } else { next.is(CLAUSES) };
             if !goes_on || !(is_signed || is_division(&pieces[end..])) {
                 break;

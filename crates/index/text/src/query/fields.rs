@@ -227,7 +227,15 @@ fn checked(written: &str, release: Option<Release>) -> Result<String, Problem> {
         return Err(Problem::EmptyPhrase);
     }
     // Any one of loose words is enough, and nearly every title has the `v.` of `title:(roe v. wade)`.
-    let name = CaseName::find(text, release).filter(|name| name.is_marked && !query.binds());
+    let name = CaseName::find(text, release).filter(|name| name.is_marked);
+    // Beside an `&` with two readings, the name's words would stay loose too.
+    let understood = if name.is_some() && query.binds() && release.is_none() && text.contains('&') {
+        let whole = Query::understand_as(text, Syntax::Legal, Manner { is_operand: true, ..manner });
+        whole.map_err(|error| error.problem)?.1
+    } else {
+        understood
+    };
+    let name = name.filter(|_| !query.binds());
     // A shard parses the field's text, and knows only today's grammar.
     if release.is_some()
         && Query::parse(&understood, Syntax::Legal).ok().as_ref() != Some(&query)

@@ -102,7 +102,7 @@ pub(super) fn last_stretch(text: &str) -> &str {
     nearby_end(text.trim_end()).split_whitespace().next_back().unwrap_or_default()
 }
 
-fn nearby_end(text: &str) -> &str {
+pub(super) fn nearby_end(text: &str) -> &str {
     &text[text.ceil_char_boundary(text.len().saturating_sub(MAX_STRETCH_BYTES))..]
 }
 

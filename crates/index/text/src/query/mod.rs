@@ -15,6 +15,7 @@ mod plurals;
 mod reading;
 mod sentence;
 mod spelling;
+mod telling;
 mod terms;
 mod unused;
 

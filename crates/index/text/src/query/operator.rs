@@ -5,8 +5,8 @@
 //! them, such as `5%`, `AT&T`, `Held: no` and `why?`, stay punctuation.
 
 use super::{
-    Connector, Problem, Reach,
-    lexer::{Token, is_quote, last_stretch},
+    Connector, Problem, Reach, citations_in,
+    lexer::{Token, is_quote, last_stretch, nearby_end},
 };
 use crate::{
     Unit,
@@ -314,9 +314,7 @@ pub(super) fn near_operator(context: Context<'_>) -> Option<Problem> {
     let is_tight = before.ends_with(|last| last == ')' || is_quote(last))
         && chunk.strip_prefix(['%', '&', '!']).is_some_and(|rest| rest.starts_with(char::is_alphanumeric));
     let is_either = chunk.eq_ignore_ascii_case("and/or")
-        && (before.trim_end().ends_with(is_quote)
-            || after.trim_start().starts_with(is_quote)
-            || (chunk == "AND/OR" && context.previous().contains(char::is_lowercase)));
+        && (before.trim_end().ends_with(is_quote) || after.trim_start().starts_with(is_quote));
     if is_tight || is_either {
         return Some(Problem::UnknownOperator);
     }
@@ -327,7 +325,15 @@ pub(super) fn near_operator(context: Context<'_>) -> Option<Problem> {
         let is_signed = chunk.starts_with('§') || before[lead.len()..].contains('§');
         let is_title =
             is_signed && name.starts_with(char::is_uppercase) && !is_any_of(name, &["and", "or", "not"]);
-        is_title || name.ends_with('.') || is_any_of(name, &["usc", "cfr"])
+        // Without its star, `Acme Corp. 199*` is no citation either.
+        let is_cited = || {
+            let whole = [nearby_end(before), chunk.trim_end_matches(['!', '*'])].concat();
+            citations_in(&whole).last().is_some_and(|it| it.len() > chunk.len() && whole.ends_with(it))
+        };
+        let is_initials = name.matches('.').count() > 1;
+        is_title
+            || (name.ends_with('.') && (is_signed || is_initials || is_cited()))
+            || is_any_of(name, &["usc", "cfr"])
     };
     (is_number && chunk.ends_with(['!', '*']) && follows_name()).then_some(Problem::UnreadCitation)
 }

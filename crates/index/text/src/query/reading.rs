@@ -20,9 +20,13 @@ pub(super) struct Reading {
 
 pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
     let mut loose = tokenize(text, terms, &[])?;
-    let unclear =
-        loose.has_only_ampersands(text).then(|| ampersands::with_two_readings(&loose.pieces(text))).flatten();
+    // Such an `&` stays an operator between loose words. A filing must have what stands before it under either reading.
+    let has_two_readings =
+        loose.has_only_ampersands(text) && ampersands::has_two_readings(&loose.pieces(text));
     if loose.has_only_ampersands(text) && ampersands::are_in_companies(&loose.pieces(text)) {
+        if has_two_readings {
+            return loose.join(text).map(|()| loose);
+        }
         loose.tokens.retain(|(_, token)| !token.is_operator());
     }
     if loose.terms.grammar() == Grammar::Current && loose.may_have_operator() {
@@ -35,13 +39,13 @@ pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
                 return outcome.map(|()| joined);
             }
             // The name stays words, so an `&` between its capitalised ones is no operator.
-            if loose.has_only_ampersands(text) && ampersands::names_one_case(&loose.pieces(text)) {
+            if !has_two_readings
+                && loose.has_only_ampersands(text)
+                && ampersands::names_one_case(&loose.pieces(text))
+            {
                 loose.tokens.retain(|token| !sentence::joins_name(text, token));
             }
         }
-    }
-    if let Some(at) = unclear.filter(|_| !loose.has_operator()) {
-        return Err(QueryError::new(text, at, Problem::UnclearAmpersand));
     }
     loose.join(text).map(|()| loose)
 }
@@ -103,9 +107,36 @@ impl Reading {
             Err(QueryError::new(text, at, Problem::UnreadCitation))
         } else if let Some(at) = self.partly_excluded_name(text) {
             Err(QueryError::new(text, at, Problem::PartlyExcluded))
+        } else if let Some(at) = self.and_or_as_operator(text) {
+            Err(QueryError::new(text, at, Problem::UnknownOperator))
         } else {
             Ok(())
         }
+    }
+
+    /// The offset of an `and/or` that is no prose: the query has an operator, or it stands out by its capitals. In a heading
+    /// such as `MOTION TO DISMISS AND/OR STRIKE`, its neighbours and one of theirs are in capitals too.
+    fn and_or_as_operator(&self, text: &str) -> Option<usize> {
+        let word = |place: usize| match self.tokens.get(place) {
+            Some((_, Token::Bare(phrase, _))) => &text[phrase.place.clone()],
+            _ => "",
+        };
+        let is_and_or = |place| ["and/or", "or/and"].iter().any(|it| word(place).eq_ignore_ascii_case(it));
+        let is_in_capitals =
+            |place| word(place).contains(char::is_uppercase) && !word(place).contains(char::is_lowercase);
+        let is_in_heading = |place: usize| {
+            let near = [-2, -1, 1, 2].map(|step| place.wrapping_add_signed(step));
+            matches!(
+                near.map(|it| is_in_capitals(it) && !is_and_or(it)),
+                [true, true, true, _] | [_, true, true, true]
+            )
+        };
+        let mut places =
+            (0..self.tokens.len()).filter(|&place| self.terms.release.is_none() && is_and_or(place));
+        let place = places.find(|&place| {
+            (is_in_capitals(place) && !is_in_heading(place)) || self.has_sure_operator(text)
+        })?;
+        Some(self.tokens[place].0)
     }
 
     /// The offset of capitalised words or numbers of which a `NOT` takes only the first. In `RICO NOT Puerto Rico`, the

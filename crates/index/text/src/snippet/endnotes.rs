@@ -19,6 +19,8 @@ pub(super) struct Endnotes {
 impl Endnotes {
     pub fn of(text: &str) -> Self {
         let (mut sure, mut possible) = (Vec::new(), Vec::new());
+        // Lines that begin as a called note does. They count whatever else the text has.
+        let mut answers = Vec::new();
         let mut called = HashSet::default();
         let (mut at, mut is_after_blank) = (0, false);
         for whole in text.split_inclusive('\n') {
@@ -33,6 +35,10 @@ impl Endnotes {
                     .is_some_and(|it| bare.starts_with(it) && (is_after_blank || called.contains(it)))
             {
                 sure.push(at);
+            } else if bare_label(line).is_some_and(|it| called.contains(it) && (is_after_blank || it == line))
+                || (is_after_blank && ["*", "†"].contains(&line) && !called.is_empty())
+            {
+                answers.push(at);
             } else if label.is_some() || may_be_first_note(line) {
                 possible.push(at);
             }
@@ -43,11 +49,11 @@ impl Endnotes {
             is_after_blank = line.is_empty();
         }
         // A numbered list looks like such notes, so they count only in a text that has no surer ones.
-        if !sure.is_empty() {
-            return Self { starts: sure, are_sure: true, may_be_unlabelled: false };
-        }
-        let has_calls = !called.is_empty() || has_bare_first_call(text);
-        Self { starts: possible, are_sure: has_calls, may_be_unlabelled: has_calls }
+        let is_labelled = !sure.is_empty();
+        let mut starts = [if is_labelled { sure } else { possible }, answers].concat();
+        starts.sort_unstable();
+        let may_be_unlabelled = !is_labelled && (!called.is_empty() || has_bare_first_call(text));
+        Self { starts, are_sure: is_labelled || may_be_unlabelled, may_be_unlabelled }
     }
 
     pub fn first_within(&self, bytes: Range<usize>) -> Option<usize> {
@@ -62,6 +68,14 @@ fn bracketed_label(text: &str) -> Option<&str> {
     let label = rest[..rest.floor_char_boundary(MAX_LABEL_BYTES + 1)].split_once(']')?.0;
     let is_number = label.len() <= 3 && label.bytes().all(|byte| byte.is_ascii_digit());
     (!label.is_empty() && (is_number || label.chars().all(|sign| "*†‡".contains(sign)))).then_some(label)
+}
+
+/// The `3` of a line that has only that, or that goes on with a sentence. A list has `3.`, and a citation `3 Wall. 1`.
+fn bare_label(line: &str) -> Option<&str> {
+    let mut words = line.split_whitespace();
+    let label = words.next()?;
+    let begins_sentence = |word: &str| word.starts_with(char::is_uppercase) && !word.contains('.');
+    words.next().is_none_or(begins_sentence).then_some(label)
 }
 
 /// Each word such as `n1`, with which Lexis both calls and labels a note.

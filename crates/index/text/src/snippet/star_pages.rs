@@ -59,6 +59,14 @@ impl<'a> Pages<'a> {
             if mark.look != Look::Own || Some(mark.order) <= highest {
                 continue;
             }
+            // Pages may be left out after a syllabus. A telephone's code, as in `dialed *69`, has only two digits.
+            let resumes = || {
+                let last =
+                    own[..place].last().filter(|last| last.look == Look::Own && last.order < mark.order);
+                mark.order.0 >= 100
+                    && last.is_some_and(|last| !is_quoted(text, last.at))
+                    && !is_quoted(text, mark.at)
+            };
             let next = own.get(place + 1);
             let until = next.map_or(text.len(), |next| next.at);
             let end = match (notes.first_within(mark.at..until), next) {
@@ -66,7 +74,7 @@ impl<'a> Pages<'a> {
                     start.filter(|_| notes.are_sure).unwrap_or(until)
                 }
                 (None, Some(_)) => continue,
-                _ if !(has_neighbour(mark) || is_set_as_a_page(text, mark)) => continue,
+                _ if !(has_neighbour(mark) || resumes() || is_set_as_a_page(text, mark)) => continue,
                 (start_of_notes, _) => {
                     let mut end = start_of_notes.unwrap_or(until);
                     if end - mark.at > longest || (start_of_notes.is_none() && notes.may_be_unlabelled) {
@@ -142,16 +150,21 @@ fn is_set_as_a_page(text: &str, mark: &StarMark<'_>) -> bool {
 /// Whether the text begins with a caption that has a citation of this first page, as `517 U.S. 559` is.
 fn caption_cites(text: &str, page: u32) -> bool {
     let is_citation = |words: &[&str]| {
-        words[0].starts_with(char::is_uppercase)
-            && words[0].contains('.')
-            && words[0] != "No."
-            && words[1].parse() == Ok(page)
+        let [name @ .., number] = words else { return false };
+        let is_series =
+            |word: &&&str| matches!(word.as_bytes(), [b'2'..=b'9', b'd'] | [b'2'..=b'9', _, b'd' | b'h']);
+        let name = name.iter().rev().take(2).find(|word| !is_series(word));
+        number.parse() == Ok(page)
+            && name.is_some_and(|it| it.starts_with(char::is_uppercase) && it.contains('.') && *it != "No.")
     };
     // A line of prose may cite any case.
     let is_prose = |word: &str| word.len() > 3 && word.starts_with(char::is_lowercase);
     let lines = text[..text.floor_char_boundary(CAPTION_BYTES)].lines();
     let mut caption = lines.take_while(|line| !line.split_whitespace().any(is_prose));
-    caption.any(|line| Vec::from_iter(line.split_whitespace()).windows(2).any(is_citation))
+    caption.any(|line| {
+        let words = Vec::from_iter(line.split_whitespace());
+        (1..=words.len()).any(|end| is_citation(&words[..end]))
+    })
 }
 
 /// All before the first mark, if the caption cites the page before it. A caption that has the mark's own number too may
