@@ -88,7 +88,9 @@ def test_a_sealed_filing_leaves_the_list_and_is_never_cited(url, page):
     for number, button in [(1, "Case 1"), (2, "Cite")]:
         seal(url, f"trover-{number}")
         page.locator("#hits li").first.get_by_role("button", name=button).click()
-        expect(page.locator("#dialog-body")).to_have_text("This filing is withheld: it has been sealed, or may have been.")
+        expect(page.locator("#dialog-body")).to_have_text(
+            "This filing is withheld: it has been sealed, or may have been."
+        )
         assert f"Case {number}" not in page.content() and f"trover-{number}" not in page.content()
         close_dialog(page)
     page.get_by_role("link", name="Cluster").click()

@@ -246,11 +246,11 @@ fn a_section_that_is_numbered_by_its_title_goes_with_it() {
 
 #[test]
 fn a_word_that_every_filing_has_is_no_news() {
-    let unrelated = "The tax of Acme Co. is due to a State. United States v. Roe; In re Doe.";
+    let unrelated = "The tax of Acme Co. is due to a State. United States v. Roe; In re Doe (1973).";
     for (text, related) in [
         ("Fernandez v. California", "Fernandez controls."),
         ("United States v. Quill", "U.S. v. Quill"),
-        ("O'Hara v. Arden Co., 410 U.S. 113", "See 410 U. S. 113."),
+        ("O'Hara v. Arden Co., 410 U.S. 113, 120 (1973)", "See 410 U. S. 113."),
         ("In re Gault", "Gault controls."),
         ("can the occupant object to a search", "One occupant left."),
     ] {

@@ -286,6 +286,12 @@ impl Input {
                 || self.is_picked(column)
                 || self.text_column.iter().any(|source| picking::reads(source, column))
         };
-        self.ignore.iter().any(|name| name == column) || !(self.fields.is_empty() || is_wanted())
+        self.is_left_unread(column) || !(self.fields.is_empty() || is_wanted())
+    }
+
+    /// Whether `--ignore` names the column, and no field takes it under another name.
+    pub fn is_left_unread(&self, column: &str) -> bool {
+        self.ignore.iter().any(|name| name == column)
+            && !self.fields.iter().any(|field| field.source == column && field.name != column)
     }
 }

@@ -110,7 +110,7 @@ fn first_filled_within<'a>(value: &'a Value, paths: &[Path], take: Take<'_, 'a>)
 
 fn offer<'a>(row: &'a Row, source: &str, input: &Input, take: Take<'_, 'a>) -> Result<bool, String> {
     let columns = row.iter().map(|(name, value)| (column_name(name), value));
-    let columns = Vec::from_iter(columns.filter(|(name, _)| !input.ignore.contains(name)));
+    let columns = Vec::from_iter(columns.filter(|(name, _)| !input.is_left_unread(name)));
     let paths = if has_column(row, source) { vec![source] } else { source.split('|').collect() };
     first_filled(&columns, &Vec::from_iter(paths.into_iter().map(|whole| Path { whole, rest: whole })), take)
 }

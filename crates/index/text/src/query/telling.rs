@@ -5,7 +5,7 @@
 
 use super::{Condition, Pattern, Query, TermId};
 use crate::{
-    citations::{SUFFIXES, VERSUS},
+    citations::{SUFFIXES, VERSUS, is_year},
     snippet::COMMON_WORDS,
 };
 
@@ -28,7 +28,8 @@ impl Query {
                 && term.group.is_none()
                 && ([COMMON_WORDS, VERSUS].iter().any(|words| words.contains(&word))
                     || SMALL_WORDS.split(' ').any(|small| small == word)
-                    || (names_case && (GOVERNMENTS.contains(&word) || SUFFIXES.contains(&word))))
+                    || (names_case
+                        && (GOVERNMENTS.contains(&word) || SUFFIXES.contains(&word) || is_year(word))))
         };
         let all = self.clone().binding().condition.map(alternatives).unwrap_or_default();
         let (common, telling): (Vec<_>, Vec<_>) = all

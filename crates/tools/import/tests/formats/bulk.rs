@@ -350,3 +350,12 @@ fn a_column_of_statutes_or_dockets_is_not_one_of_dates() {
         );
     }
 }
+
+#[test]
+fn a_renamed_column_is_kept_though_its_old_name_is_ignored() {
+    let row = json!({"id": "a", "text": "x", "decided": "2019-04-02"}).to_string();
+    for (name, content) in [("f.jsonl", &*row), ("f.csv", "id,text,decided\na,x,2019-04-02\n")] {
+        let fields = each("/fields", name, content, "--fields filed=decided --ignore decided");
+        assert_eq!(fields, json!([{"filed": "2019-04-02"}]));
+    }
+}

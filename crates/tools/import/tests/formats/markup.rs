@@ -432,3 +432,13 @@ fn words_that_a_style_sets_apart_stay_apart() {
         ("<style>div div{display:inline}</style><div><div>Com</div><div>pany</div></div>So", "Company\n\nSo"),
     ]);
 }
+
+#[test]
+fn a_linked_part_of_a_citation_is_no_footnote() {
+    assert_converted(&[
+        ("<p>§ 1630.<a href='/cfr#p2'>2</a> so", "§ 1630.2 so"),
+        ("<p>§§ <a href='#a'>1981</a>,<a href='#b'>1983</a>", "§§ 1981,1983"),
+        ("<p>ECF No.<a href='/docket#entry-12'>12</a>", "ECF No.12"),
+        ("<p>in 1983.<a href='#_ftn2'>2</a> It is so.<a href='#3'>3</a>", "in 1983.[2] It is so.[3]"),
+    ]);
+}

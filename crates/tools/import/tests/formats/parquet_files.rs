@@ -223,3 +223,12 @@ fn a_damaged_name_is_refused_in_a_file_without_arrows_schema() {
         "the damage is not seen"
     );
 }
+
+/// Pyarrow wrote it with `flavor="spark"`, from times with no zone.
+#[test]
+fn a_local_time_of_the_old_type_keeps_its_day() {
+    for options in ["", "--time-zone -05:00"] {
+        let fields = each("/fields", "f.parquet", include_bytes!("../local.parquet"), options);
+        assert_eq!(fields, json!([{"filed": "2019-04-02", "heard": "2019-04-02T01:30:00"}]));
+    }
+}

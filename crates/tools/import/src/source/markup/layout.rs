@@ -12,7 +12,7 @@ use super::{
     events::{Event, events},
     nesting::Nesting,
     outline::Outline,
-    styles::Effects,
+    styles::{Effects, attribute},
     tags::Role,
     writer::{Gap, Writer},
 };
@@ -60,7 +60,7 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
                 if outline.may_be_paragraph(&name) {
                     layout.part_blocks();
                 }
-                let own = role(&name, &tag, effects);
+                let own = role(&name, &tag, effects, &layout.writer);
                 let role = styled.filter(|_| Role::of(&name) == Some(own)).unwrap_or(own);
                 layout.open(&name, role, is_of_parallel_reporter(&tag));
             }
@@ -130,19 +130,26 @@ impl Extent {
 }
 
 /// CourtListener says in a class what an element is for.
-fn role(name: &str, tag: &StartTag<()>, effects: Effects) -> Role {
+fn role(name: &str, tag: &StartTag<()>, effects: Effects, before: &Writer) -> Role {
     let classes =
         tag.attributes.get(b"class".as_slice()).map(|it| String::from_utf8_lossy(it)).unwrap_or_default();
     let has = |class| classes.split_whitespace().any(|it| it == class);
     match name {
         "a" | "span" if has("star-pagination") || has("page-label") => Role::PageMark,
         "a" if has("footnote") || has("footnotemark") => Role::Raised,
-        "a" if tag.attributes.get(b"href".as_slice()).is_some_and(|it| it.contains(&b'#')) => Role::MayBeMark,
+        "a" if may_call_note(tag, before) => Role::MayBeMark,
         _ if effects.raises && Role::of(name) == Some(Role::Inline) => Role::MayBeMark,
         // CourtListener ends such an element before each citation, and begins another after it.
         "pre" if has("inline") => Role::Inline,
         name => Role::of(name).unwrap_or(Role::Words),
     }
+}
+
+/// A link that goes on with a citation, as after `§ 1630.` or `No.`, calls a note only if its address says so.
+fn may_call_note(link: &StartTag<()>, before: &Writer) -> bool {
+    let Some(address) = attribute(link, "href").filter(|it| it.contains('#')) else { return false };
+    !before.may_be_within_citation()
+        || ["#f", "#n", "edn", "fn", "ftn", "note"].iter().any(|it| address.contains(it))
 }
 
 fn is_of_parallel_reporter(tag: &StartTag<()>) -> bool {

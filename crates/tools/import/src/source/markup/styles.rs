@@ -339,7 +339,8 @@ impl Styles {
     }
 }
 
-fn attribute(tag: &StartTag<()>, name: &str) -> Option<String> {
+/// In lower case.
+pub fn attribute(tag: &StartTag<()>, name: &str) -> Option<String> {
     Some(String::from_utf8_lossy(tag.attributes.get(name.as_bytes())?).to_lowercase())
 }
 

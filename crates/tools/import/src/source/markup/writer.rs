@@ -48,6 +48,13 @@ impl Writer {
         self.gap <= Gap::Word && self.text.ends_with(is_meant)
     }
 
+    /// Whether the text ends in a number or a short abbreviation, and a sign after which a citation may go on.
+    pub fn may_be_within_citation(&self) -> bool {
+        let Some(before) = self.text.strip_suffix(['.', ',', ':']) else { return false };
+        let mut letters = before.chars().rev().take_while(|it| it.is_alphabetic()).take(3);
+        before.ends_with(char::is_numeric) || (self.text.ends_with('.') && letters.any(char::is_uppercase))
+    }
+
     /// Whether raised letters belong to the last word, as in 2d or McDonald, and so mark no footnote.
     pub fn is_continued_by(&self, raised: &str) -> bool {
         match &*raised.to_ascii_lowercase() {

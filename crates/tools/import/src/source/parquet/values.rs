@@ -107,7 +107,7 @@ fn doubt(
             })
         }
         // Midnight in UTC is how a date is kept.
-        _ if is_instant(field, column) && times.zone.is_none() && input.time_zone.is_none() => {
+        _ if is_instant(field, column, times) && times.zone.is_none() && input.time_zone.is_none() => {
             value.as_str()?.contains('T').then(|| {
                 "a time in UTC, and the file does not say in which zone its day counts; give --time-zone, such as \
                  America/New_York or UTC"
@@ -119,13 +119,14 @@ fn doubt(
 }
 
 /// Whether it is a time in UTC, and not one on a local clock.
-fn is_instant(field: &Field, column: &Type) -> bool {
+fn is_instant(field: &Field, column: &Type, times: &Times) -> bool {
     let is_time = matches!(field, Field::TimestampMillis(_) | Field::TimestampMicros(_));
     match innermost(column).get_basic_info().logical_type_ref() {
         Some(LogicalType::Timestamp(kind)) => {
             kind.is_adjusted_to_u_t_c && (is_time || matches!(field, Field::Long(_)))
         }
-        _ => is_time,
+        // The old type INT96 does not say, but Arrow's schema gives every instant a zone.
+        _ => is_time && (times.zone.is_some() || !times.are_declared),
     }
 }
 
@@ -136,7 +137,7 @@ fn single(field: &Field, name: &str, column: &Type, times: &Times, input: &Input
     };
     let time = |since_epoch| {
         times
-            .write(since_epoch, input.time_zone.as_ref().filter(|_| is_instant(field, column)))
+            .write(since_epoch, input.time_zone.as_ref().filter(|_| is_instant(field, column, times)))
             .map(Value::String)
     };
     let time_of_day =
