@@ -41,11 +41,14 @@ impl Receipt {
 
 #[derive(Clone, Copy)]
 struct Doubt {
+    writer: usize,
     batch: Moment,
     receipt: Receipt,
     /// A commit from before the batch was sent.
     after: Commit,
     spoiled: bool,
+    /// By this commit it has had its time to land, and its changes have been saved again.
+    made_good: Option<Commit>,
 }
 
 /// One index's.
@@ -58,11 +61,28 @@ pub struct Receipts {
     /// A paused gateway may save a batch at any later time, so these stay until they land.
     doubts: Vec<Doubt>,
     swept_through: Commit,
+    has_ended: [bool; WRITERS_PER_INDEX],
 }
 
 impl Receipts {
-    pub fn follow(&mut self, batch: Moment, receipt: Receipt, after: Commit, spoiled: bool) {
-        self.doubts.push(Doubt { batch, receipt, after, spoiled });
+    pub fn follow(&mut self, writer: usize, batch: Moment, receipt: Receipt, after: Commit, spoiled: bool) {
+        self.doubts.push(Doubt { writer, batch, receipt, after, spoiled, made_good: None });
+    }
+
+    /// The changes of all the writer's batches so far are saved by this commit, but for late copies, which change nothing.
+    pub fn note_caught_up(&mut self, writer: usize, now: Moment, commit: Commit) {
+        let is_due = |doubt: &&mut Doubt| doubt.writer == writer && now.since(doubt.batch) >= CALL_PATIENCE;
+        for doubt in self.doubts.iter_mut().filter(is_due) {
+            doubt.made_good.get_or_insert(commit);
+        }
+    }
+
+    pub fn note_ended(&mut self, writer: usize) {
+        self.has_ended[writer] = true;
+    }
+
+    fn made_good(&self, batch: Moment) -> Option<Commit> {
+        self.doubts.iter().find(|doubt| doubt.batch == batch)?.made_good
     }
 }
 
@@ -165,8 +185,16 @@ impl<G: Gateway> Run<'_, G> {
         Ok(())
     }
 
-    /// A commit by which a batch whose receipt was deleted first has landed, or its changes have been sent again.
+    /// A commit by which a batch whose receipt was deleted first has landed, or its changes have been saved again.
     async fn outwait(&self, index: Index, doubt: &Doubt) -> Result<Commit, Failure> {
+        let receipts = &self.receipts[index];
+        while receipts.borrow().made_good(doubt.batch).is_none() && !receipts.borrow().has_ended[doubt.writer]
+        {
+            sleep(SWEEP_PAUSE).await;
+        }
+        if let Some(commit) = receipts.borrow().made_good(doubt.batch) {
+            return Ok(commit);
+        }
         sleep(CALL_PATIENCE.saturating_sub(self.now().since(doubt.batch))).await;
         let read = self.ask_for(index, &[doubt.receipt.doc], None, Session(self.newest.get()), None).await;
         Ok(read.call.outcome?.commit)

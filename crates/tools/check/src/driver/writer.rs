@@ -35,13 +35,14 @@ impl<G: Gateway> Run<'_, G> {
     pub(super) async fn writer(&self, index: Index, number: usize) {
         let mut random = self.fork_random();
         let backlog = &self.backlogs[index][number];
-        let (mut receipt, mut throttled) = (None, false);
+        let (mut receipt, mut throttled, mut late_stamp) = (None, false, None);
         while !(self.stopped() && backlog.borrow().is_empty() || self.out_of_patience()) {
             self.pause(&mut random).await;
             let is_due = |delivery: &mut Delivery| self.stopped() || delivery.due <= Instant::now();
-            // A late copy keeps its own stamp, so it goes alone.
-            let late_copy = backlog.borrow_mut().extract_if(.., |it| it.stamp.is_some() && is_due(it)).next();
-            let late_stamp = late_copy.as_ref().and_then(|copy| copy.stamp);
+            // A late copy keeps its own stamp, so it goes alone. No two go in a row, or on a slow cluster nothing else would.
+            let may_go = |it: &mut Delivery| late_stamp.is_none() && it.stamp.is_some() && is_due(it);
+            let late_copy = backlog.borrow_mut().extract_if(.., may_go).next();
+            late_stamp = late_copy.as_ref().and_then(|copy| copy.stamp);
             let due: Vec<_> = match late_copy {
                 Some(copy) => vec![copy],
                 None => backlog.borrow_mut().extract_if(.., |it| it.stamp.is_none() && is_due(it)).collect(),
@@ -65,9 +66,17 @@ impl<G: Gateway> Run<'_, G> {
             // Before any acknowledgement, the first commit serves, since a stamp of 0 is refused.
             let stamp = stamp.map(|stamp| stamp.max(Commit(1)));
             let batch = Batch { index, changes, watermark, spoiled, stamp, sent_after };
-            match self.send(batch, &mut receipt, &mut random).await {
-                Ok(_) if !deletes_alone => continue,
-                Ok(_) => throttled = false,
+            match self.send(number, batch, &mut receipt, &mut random).await {
+                Ok(_) if deletes_alone => throttled = false,
+                Ok(_) if late_stamp.is_some() => continue,
+                Ok(saved) => {
+                    self.receipts[index].borrow_mut().note_caught_up(
+                        number,
+                        self.last_moment.get(),
+                        saved.commit,
+                    );
+                    continue;
+                }
                 Err(failure) if late_stamp.is_some() && failure.code() == Some(ErrorCode::NeedsStamp) => {
                     continue;
                 }
@@ -81,6 +90,7 @@ impl<G: Gateway> Run<'_, G> {
             }
             backlog.borrow_mut().extend(due);
         }
+        self.receipts[index].borrow_mut().note_ended(number);
     }
 
     /// Just before the oldest change that stays in the backlog. Now and then it is older still, as if the writer
@@ -96,6 +106,7 @@ impl<G: Gateway> Run<'_, G> {
     /// Sends a batch once, with a receipt, and sometimes reads it back at its commit.
     async fn send(
         &self,
+        writer: usize,
         mut batch: Batch,
         receipt: &mut Option<Receipt>,
         random: &mut Random,
@@ -149,7 +160,7 @@ impl<G: Gateway> Run<'_, G> {
                 if let Some(commits) = land_within {
                     self.watermarks_land_by[index].update(|it| it.max(Commit(session.0[index].0 + commits)));
                 }
-                self.receipts[index].borrow_mut().follow(name, enclosed, session.0[index], spoiled);
+                self.receipts[index].borrow_mut().follow(writer, name, enclosed, session.0[index], spoiled);
             }
             Err(_) => {}
         }

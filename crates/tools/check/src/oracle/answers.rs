@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use tidemark_api::{Fields, HeldDocument, MissingDocument, ReadResponse, Stages};
-use tidemark_core::{Commits, Index, PerIndex, Revision};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision};
 
 use super::{
     Oracle, Verdict,
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Promise,
-    history::{Call, Doc, Document, Read},
+    history::{Call, Doc, Document, Entry, Read},
 };
 
 pub fn window<T>(call: &Call<T>, deletes_through: Commits) -> Window {
@@ -33,49 +33,90 @@ fn has_content(held: &HeldDocument) -> bool {
     held.text.is_some() || held.fields.is_some() || held.vector.is_some() || held.tokens.is_some()
 }
 
+/// Only one fault of an answer is reported, and no other may hide a leak.
+fn worst(verdicts: impl Iterator<Item = Verdict>) -> Verdict {
+    let faults = verdicts.filter_map(Result::err);
+    faults
+        .min_by_key(|(promise, _)| !matches!(promise, Promise::Sealed | Promise::Intersection))
+        .map_or(Ok(()), Err)
+}
+
 impl Oracle {
     pub(super) fn judge_read(&self, read: &Read, answer: &ReadResponse) -> Verdict {
-        let (index, commit) = (read.index, answer.commit);
-        let window = window(&read.call, only(index, commit));
         let answered = answer.documents.iter().map(|held| self.header.corpus.doc(&held.id));
         require!(
             answered.eq(read.docs.iter().copied().map(Some)),
             Saved,
             "a read returned other ids than it named"
         );
-        // These come first: only one fault is reported, and an erasure may excuse any other.
-        for (&doc, held) in read.docs.iter().zip(&answer.documents).filter(|(_, held)| has_content(held)) {
-            let record = self.model.record(doc);
+        read.docs
+            .iter()
+            .zip(&answer.documents)
+            .try_for_each(|(&doc, held)| self.judge_held(read, answer.commit, doc, held))
+    }
+
+    fn judge_held(&self, read: &Read, commit: Commit, doc: Doc, held: &HeldDocument) -> Verdict {
+        let (index, record, shown) = (read.index, self.model.record(doc), has_content(held));
+        let window = window(&read.call, only(index, commit));
+        require!(
+            !shown || held.revision.is_some_and(|revision| record.sealed(revision, &window) != Sealed::Yes),
+            Sealed,
+            "a read of {index} commit {commit} shows {doc}, which is sealed"
+        );
+        let state = record.at(index, commit);
+        let expected =
+            (state.held.as_ref().map(|put| put.revision.0), state.deleted.map(|deleted| deleted.0));
+        let found = (held.revision.map(|held| held.0), held.deleted_revision.map(|deleted| deleted.0));
+        require!(
+            found == expected,
+            Saved,
+            "{index} commit {commit} has {doc} as (held, deleted) {found:?}, but the writes make {expected:?}"
+        );
+        let sealed = state.held.as_ref().map_or(Sealed::Yes, |put| record.sealed(put.revision, &window));
+        if let Some(put) = state.held.as_ref().filter(|put| !put.disputed && (shown || sealed == Sealed::No))
+        {
             require!(
-                held.revision.is_some_and(|revision| record.sealed(revision, &window) != Sealed::Yes),
-                Sealed,
-                "a read of {index} commit {commit} shows {doc}, which is sealed"
-            );
-        }
-        for (&doc, held) in read.docs.iter().zip(&answer.documents) {
-            let record = self.model.record(doc);
-            let state = record.at(index, commit);
-            let expected =
-                (state.held.as_ref().map(|put| put.revision.0), state.deleted.map(|deleted| deleted.0));
-            let found = (held.revision.map(|held| held.0), held.deleted_revision.map(|deleted| deleted.0));
-            require!(
-                found == expected,
+                self.is_content(index, doc, put, held),
                 Saved,
-                "{index} commit {commit} has {doc} as (held, deleted) {found:?}, but the writes make {expected:?}"
+                "{index} commit {commit} has other content for {doc}: {held:?}"
             );
-            let sealed = state.held.as_ref().map_or(Sealed::Yes, |put| record.sealed(put.revision, &window));
-            let shown = has_content(held);
-            if let Some(put) =
-                state.held.as_ref().filter(|put| !put.disputed && (shown || sealed == Sealed::No))
-            {
-                require!(
-                    self.is_content(index, doc, put, held),
-                    Saved,
-                    "{index} commit {commit} has other content for {doc}: {held:?}"
-                );
-            }
         }
         Ok(())
+    }
+
+    /// Looks past a failed answer's first fault for one that no early delete explains: a wrong hit, or a wrong document in a
+    /// read that does not itself show such a delete.
+    pub(super) fn judge_despite_early_deletes(&self, entry: &Entry) -> Verdict {
+        match entry {
+            Entry::Read(read @ Read { call: Call { outcome: Ok(answer), .. }, .. }) => {
+                let verdicts = read.docs.iter().zip(&answer.documents).map(|(&doc, held)| {
+                    let state = self.model.record(doc).at(read.index, answer.commit);
+                    let left = state
+                        .held
+                        .as_ref()
+                        .map(|put| put.revision)
+                        .filter(|&it| Some(it) > held.deleted_revision);
+                    match self.judge_held(read, answer.commit, doc, held) {
+                        Err((Promise::Saved, _))
+                            if held.deleted_revision > state.deleted && held.revision == left =>
+                        {
+                            Ok(())
+                        }
+                        verdict => verdict,
+                    }
+                });
+                worst(verdicts)
+            }
+            Entry::Search(search) => {
+                let Ok(answer) = &search.call.outcome else { return Ok(()) };
+                let window = window(&search.call, deletes_through(&answer.stages));
+                let hits = answer.hits.iter().filter_map(|hit| Some((self.header.corpus.doc(&hit.id)?, hit)));
+                worst(hits.map(|(doc, hit)| {
+                    self.judge_shown(doc, hit.revisions, &hit.fields, answer.at(), &window).map(drop)
+                }))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn is_content(&self, index: Index, doc: Doc, put: &Put, held: &HeldDocument) -> bool {

@@ -65,15 +65,6 @@ impl Oracle {
 
     fn judge_page(&self, page: &Page, now: &Window) -> Verdict {
         let at = page.answer.at();
-        // These come first: only one fault is reported, and an erasure may excuse any other.
-        for hit in &page.answer.hits {
-            if let Some(doc) = self.header.corpus.doc(&hit.id)
-                && let Err(broken @ (Promise::Sealed | Promise::Intersection, _)) =
-                    self.judge_shown(doc, hit.revisions, &hit.fields, at, now)
-            {
-                return Err(broken);
-            }
-        }
         let mut shown: Vec<_> =
             page.before.into_iter().flatten().filter_map(|hit| self.header.corpus.doc(&hit.id)).collect();
         for hit in &page.answer.hits {

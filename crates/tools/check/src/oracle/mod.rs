@@ -232,7 +232,10 @@ impl Oracle {
                 Some(Ok(())) => self.tally.judged(&entry),
                 Some(Err(broken)) => {
                     self.tally.judged(&entry);
-                    let excuses = self.early_deletes(broken.0, at, received);
+                    let (excuses, broken) = match self.judge_despite_early_deletes(&entry) {
+                        Ok(()) => (self.early_deletes(broken.0, at, received), broken),
+                        Err(unexplained) => (Vec::new(), unexplained),
+                    };
                     self.erasures.doubts.push(Doubt { broken, gateway, sent, excuses });
                 }
                 None => self.tally.report.unjudged += 1,

@@ -198,6 +198,32 @@ async fn an_erasure_raises_no_alarm_and_hides_no_later_fault() {
             scale_keyword_scores(answer, 1.01);
         }
     });
+    faults_that_no_erasure_explains(&history, late);
+}
+
+/// The erasure is made to delete until the end, so that it may excuse any answer.
+fn faults_that_no_erasure_explains(history: &History, late: Moment) {
+    let mut history = History { header: history.header.clone(), entries: history.entries.clone() };
+    for entry in &mut history.entries {
+        if let Entry::Erasure(poll) = entry {
+            poll.is_deleting = true;
+        }
+    }
+    history.catches(Promise::Saved, "the writes make", lose_a_put);
+    history.catches_in_searches(Promise::OneCommit, "the writes make", |search, answer| {
+        if let Some(hit) = answer.hits.last_mut().filter(|_| search.call.sent > late) {
+            hit.revisions.dense.0 += 1;
+        }
+    });
+}
+
+/// The final audit finds a put gone.
+fn lose_a_put(entry: &mut Entry) {
+    if let Entry::Read(read) = entry
+        && let (Ok(answer), 100..) = (&mut read.call.outcome, read.docs.len())
+    {
+        answer.documents[5] = HeldDocument { id: answer.documents[5].id.clone(), ..Default::default() };
+    }
 }
 
 fn saved(history: &History) {
@@ -206,14 +232,7 @@ fn saved(history: &History) {
             (saved.superseded, saved.lost) = Default::default();
         }
     });
-    history.catches(Promise::Saved, "the writes make", |entry| {
-        // The final audit finds a put gone.
-        if let Entry::Read(read) = entry
-            && let (Ok(answer), 100..) = (&mut read.call.outcome, read.docs.len())
-        {
-            answer.documents[5] = HeldDocument { id: answer.documents[5].id.clone(), ..Default::default() };
-        }
-    });
+    history.catches(Promise::Saved, "the writes make", lose_a_put);
     // Only a part of a batch of unknown outcome was saved: it had one more op than the cluster shows.
     let landed = history.entries.iter().find_map(|entry| match entry {
         Entry::Landed { batch, .. } => Some(*batch),
