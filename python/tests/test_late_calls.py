@@ -77,6 +77,15 @@ def test_a_call_whose_answer_is_lost_is_not_reported_as_refused(url, monkeypatch
     assert (lost[0].is_success, is_refused) == (True, False)
 
 
+@pytest.mark.parametrize("by_another", [False, True])
+def test_a_role_can_be_changed_back_at_once(url, monkeypatch, by_another):
+    monkeypatch.setattr("tidemark._landing.RECENT_SECONDS", 60)
+    with Client(url) as client, Client(url) as other:
+        client.change_field_roles(citation="cites")
+        (other if by_another else client).change_field_roles(citation="reported")
+        assert client.change_field_roles(citation="cites")["citation"] == "cites"
+
+
 def test_a_late_copy_undoes_no_change_of_roles(url, monkeypatch):
     send, sent = httpx.Client.send, []
     monkeypatch.setattr(httpx.Client, "send", lambda http, it: sent.append(it) or send(http, it))

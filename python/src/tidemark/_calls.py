@@ -115,7 +115,9 @@ class Calls:
                     return self._ask(url, method, f"{path}?{urlencode(terms)}", b"", seconds)
                 return self._ask(url, method, path, encode((body or {}) | terms), seconds)
 
-            return self._in_order(url, index, send, seconds)
+            # A gateway takes a call for a late copy if its session is older than a change that it would undo.
+            yield from self._save(url, index, [], {}, seconds)
+            return (yield from self._in_order(url, index, send, seconds))
 
         try:
             return (yield from self._fail_over(attempt, ANSWER_SECONDS, SAVE_SECONDS, is_write=True))
