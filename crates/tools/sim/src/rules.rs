@@ -132,14 +132,25 @@ impl Load {
                 gone: None,
             });
             let (filter, attempts) = (in_docket(place as u64 + 1), Cell::new(0));
-            let add = async |client: &Client| {
-                attempts.set(attempts.get() + 1);
+            let add = async |client: &Client, created| {
                 let request: SealRuleRequest =
-                    serde_json::from_value(json!({"filter": filter})).expect("it is a request");
-                client.call(|gateway| async move { gateway.add_seal_rule(request).await }).await
+                    serde_json::from_value(json!({"filter": filter, "created": created}))
+                        .expect("it is a request");
+                client.call(|gateway| async move { Ok(gateway.add_seal_rule(request).await?.rule) }).await
             };
-            let rule = self.callers.insist(add).await?.rule;
-            assert!(rule.swept, "one request sweeps more filings than a run has");
+            let make = async |client: &Client| {
+                attempts.set(attempts.get() + 1);
+                add(client, None).await
+            };
+            let rule = self.callers.insist(make).await?;
+            // A sweep that a fault has stopped answers with what it had sealed by then.
+            let finish = async |client: &Client| match add(client, Some(rule.created)).await?.swept {
+                true => Ok(()),
+                false => Err(Failure::Unknown("the sweep has not ended".into())),
+            };
+            if !rule.swept {
+                self.callers.insist(finish).await?;
+            }
             self.rules.borrow_mut()[place].swept = Some(Instant::now());
             trace::add("seal rules made".into(), 1);
             if place % 2 == 1 && self.callers.pause(600).await {

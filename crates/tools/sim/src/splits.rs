@@ -1,18 +1,20 @@
 //! An operator who splits the partitions, and sometimes cancels first.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_map::ShardsForSplit;
-use tidemark_wire::map::Role;
-use tokio::time::{Instant, sleep};
+use tidemark_wire::map::{NodeState, Role};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Cluster, trace, within};
 
 const CALL_TIME: Duration = Duration::from_secs(3);
 /// Outlasts the faults.
 const PATIENCE: Duration = Duration::from_secs(400);
+/// How long the operator watches a split before looking for what it lacks.
+const LOOK_AFTER: Duration = Duration::from_secs(120);
 
 impl Cluster {
     /// Starts as many shards as a split into this many partitions needs.
@@ -63,9 +65,40 @@ pub(crate) async fn split(cluster: &Arc<Cluster>, seed: u64) -> Result<()> {
         sleep(Duration::from_millis(random.random_range(0..8000))).await;
     }
     // A cancellation that got no answer may yet take effect, and the only map within reach may be an old one.
-    while cluster.until_split_ends().await? != after {
+    while see_through(cluster).await? != after {
         cluster.begin_split(after).await?;
     }
     trace::add("splits finished".into(), 1);
+    Ok(())
+}
+
+/// As [`Cluster::until_split_ends`], with the runbook's help.
+async fn see_through(cluster: &Arc<Cluster>) -> Result<u16> {
+    let mut ended = pin!(cluster.until_split_ends());
+    if let Ok(outcome) = timeout(LOOK_AFTER, &mut ended).await {
+        return outcome;
+    }
+    add_shards_for_second_zones(cluster).await?;
+    ended.await
+}
+
+/// So many machines may have moved to one zone that no placement gives every parent and child a second. The split then
+/// rightly waits, and the runbook has the operator start those that are lacking.
+async fn add_shards_for_second_zones(cluster: &Arc<Cluster>) -> Result<()> {
+    let map = within(PATIENCE, async || cluster.map().await).await?;
+    let zones = Vec::from_iter((0..cluster.shape.zones).map(|zone| Some(format!("zone{zone}"))));
+    let outside = |zone: &&Option<String>| {
+        let usable = map.with_role(Role::Shard).filter(|it| it.state != NodeState::Down && !it.draining);
+        usable.filter(|it| it.zone != **zone).count()
+    };
+    if let Some((fullest, emptiest)) = zones.iter().min_by_key(outside).zip(zones.iter().max_by_key(outside))
+        && map.settings.replicas > 1
+        && fullest != emptiest
+    {
+        for _ in outside(&fullest)..map.partitionings().partitions().count() {
+            cluster.add_in_zone(Role::Shard, true, emptiest.clone());
+            trace::add("shards added for a split's second zone".into(), 1);
+        }
+    }
     Ok(())
 }

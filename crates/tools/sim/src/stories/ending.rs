@@ -163,8 +163,8 @@ impl Stories {
                 self.callers.insist(async |client| client.read(index, request.clone()).await).await?;
             let history = self.history.borrow();
             for (document, case) in answer.documents.iter().zip(history.cases().values()) {
-                let is_sealed =
-                    document.revision.is_some_and(|it| it.0 <= case.vectors_sealed_through(asked));
+                let is_sealed = case.has_met_a_rule(asked)
+                    || document.revision.is_some_and(|it| it.0 <= case.vectors_sealed_through(asked));
                 if is_sealed && (document.vector.is_some() || document.tokens.is_some()) {
                     self.fail(format!("a sealed vector can be read: {document:?}. {case:?}"));
                 }

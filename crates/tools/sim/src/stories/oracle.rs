@@ -27,6 +27,8 @@ pub struct Put {
     pub commit: Option<Commit>,
     /// No copy of it lands after this.
     pub settled: Tick,
+    /// The answer listed it in `withheld`.
+    pub is_withheld: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,14 @@ pub struct Case<'a> {
     erasure_begun: Tick,
 }
 
+/// The `next` text is doubted if it meets the `rule` after the `seal` has deleted its filing for `matched`.
+struct Sequel<'a> {
+    matched: &'a Put,
+    seal: &'a Order,
+    rule: &'a Order,
+    next: &'a Put,
+}
+
 impl Put {
     pub fn version(&self) -> (u64, u64) {
         (self.revision, self.number)
@@ -98,13 +108,14 @@ impl History {
 impl fmt::Debug for Case<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let puts = self.filing.puts.iter().map(
-            |Put { index, revision, docket, sent, saved, commit, settled, .. }| {
+            |Put { index, revision, docket, sent, saved, commit, settled, is_withheld, .. }| {
                 let place =
                     if *index == Index::Keyword { format!(" in docket {docket}") } else { String::new() };
                 let commit = commit.map_or(NEVER, |it| it.0);
                 let copies =
                     if settled > saved { format!(", copies until {settled}") } else { String::new() };
-                (*sent, format!("{saved} {index} {revision}{place}, commit {commit}{copies}"))
+                let remark = if *is_withheld { ", withheld" } else { "" };
+                (*sent, format!("{saved} {index} {revision}{place}, commit {commit}{copies}{remark}"))
             },
         );
         let deletes =
@@ -180,20 +191,31 @@ impl Case<'_> {
         veiled.map(|put| put.revision).max().unwrap_or(0)
     }
 
-    /// Whether the vector at a commit may be a veiled draft's, which has given way to that of a text up to `revision`.
-    pub fn may_be_a_drafts_vector(&self, index: Index, at: Commit, revision: u64, by: Tick) -> bool {
-        self.saved_at(index, at).is_some_and(|held| {
-            let replaces =
-                |put: &Put| put.version() > held.version() && put.revision <= revision && put.sent < by;
-            self.puts(index).any(replaces)
-                && self.possible_matches(by).any(|(put, order)| {
-                    held.revision <= put.revision.min(order.through) && !self.is_corrected(put, held.sent)
-                })
+    /// The vector at a commit, if it may have given way to that of a text up to `revision`.
+    pub fn replaced_vector(&self, index: Index, at: Commit, revision: u64, by: Tick) -> Option<&Put> {
+        self.saved_at(index, at).filter(|held| {
+            self.puts(index)
+                .any(|put| put.version() > held.version() && put.revision <= revision && put.sent < by)
         })
     }
 
-    fn is_corrected(&self, matched: &Put, by: Tick) -> bool {
-        self.texts().any(|text| !text.is_under(matched) && text.saved < by)
+    fn possible_veils_over(&self, vector: &Put, by: Tick) -> impl Iterator<Item = (&Put, &Order)> {
+        self.possible_matches(by).filter(|(put, order)| vector.revision <= put.revision.min(order.through))
+    }
+
+    pub fn may_be_a_drafts_vector(&self, vector: &Put, by: Tick) -> bool {
+        self.possible_veils_over(vector, by).any(|(matched, _)| !self.follows_a_correction(vector, matched))
+    }
+
+    pub fn may_precede_its_veil(&self, vector: &Put, by: Tick) -> bool {
+        self.possible_veils_over(vector, by).any(|(_, order)| vector.sent < order.swept)
+    }
+
+    /// Whether the vector was sent after a text that replaces `matched`. Under a lower revision than that text's, it is the draft's again.
+    fn follows_a_correction(&self, vector: &Put, matched: &Put) -> bool {
+        self.texts().any(|text| {
+            !text.is_under(matched) && text.saved < vector.sent && text.revision <= vector.revision
+        })
     }
 
     /// Whether a cluster that imports the seals may doubt the filing.
@@ -212,18 +234,39 @@ impl Case<'_> {
             || self.may_be_doubted(by)
     }
 
-    /// A seal through a revision has deleted the filing, and its next text meets a rule for the same docket.
-    fn may_be_doubted(&self, by: Tick) -> bool {
-        let rules = self.orders.iter().filter(|rule| rule.through == EVERY_REVISION && rule.begun < by);
-        let deletes = self
-            .possible_matches(by)
-            .filter(|(put, seal)| put.revision <= seal.through && !self.is_replaced(put, seal.begun));
-        deletes.flat_map(|(_, seal)| rules.clone().map(move |rule| (seal, rule))).any(|(seal, rule)| {
-            let later = || self.texts().filter(|next| next.revision > seal.through);
-            rule.docket == seal.docket
-                && later().any(|next| next.sent < by.min(rule.gone))
-                && later().all(|next| next.saved > rule.begun.max(seal.begun))
+    /// Each match of a seal through a revision, with a rule for the same docket and the first text above that revision.
+    fn sequels(&self) -> impl Iterator<Item = Sequel<'_>> {
+        self.matches().filter(|(put, seal)| put.revision <= seal.through).flat_map(move |(matched, seal)| {
+            let next = self.texts().find(|next| next.revision > seal.through);
+            let rules =
+                self.orders.iter().filter(|it| (it.docket, it.through) == (seal.docket, EVERY_REVISION));
+            rules.filter_map(move |rule| Some(Sequel { matched, seal, rule, next: next? }))
         })
+    }
+
+    /// The seal may have deleted the filing, the next text may have met the rule, and its writer was told or has no answer.
+    fn may_be_doubted(&self, by: Tick) -> bool {
+        self.sequels().any(|Sequel { matched, seal, rule, next }| {
+            let was_deleted = |it: &Delete| it.saved < seal.begun && matched.revision <= it.through;
+            let may_be_found = matched.sent < seal.gone
+                && !self.is_replaced(matched, seal.begun.max(matched.sent))
+                && !self.filing.deletes.iter().any(was_deleted);
+            let may_meet = next.sent.max(seal.begun).max(rule.begun) < next.saved.min(rule.gone).min(by);
+            may_be_found && may_meet && (next.is_withheld || next.saved == NEVER)
+        })
+    }
+
+    /// Its writer was told so, or the seal has surely deleted the filing, and the next text has surely met the rule.
+    fn is_doubted(&self, put: &Put, by: Tick) -> bool {
+        (put.is_withheld && put.saved < by)
+            || self.sequels().any(|Sequel { matched, seal, rule, next }| {
+                seal.swept.max(rule.swept) < next.sent
+                    && next.saved < by.min(rule.stands_until)
+                    && matched.saved < seal.begun
+                    && !self.may_be_replaced(matched, seal.swept)
+                    && !self.may_be_hidden_by_another(matched, seal)
+                    && self.may_be_deleted_through(next.saved) == seal.through
+            })
     }
 
     /// Whether its revision is above those of all the earlier puts.
@@ -255,15 +298,23 @@ impl Case<'_> {
         let by_id =
             self.filing.deletes.iter().filter(|delete| delete.saved < by).map(|delete| delete.through);
         let by_filter = self.sure_matches(by).filter(|(put, order)| {
-            let matched_at_the_sweep = put.saved < order.begun && !self.may_be_replaced(put, order.swept);
-            let met_a_rule = order.through == EVERY_REVISION
-                && self.is_new(put)
-                && !self.may_be_replaced(put, order.swept.max(put.saved));
-            (matched_at_the_sweep || met_a_rule) && !self.may_be_hidden_by_another(put, order)
+            put.saved < order.begun
+                && !self.may_be_replaced(put, order.swept)
+                && !self.may_be_hidden_by_another(put, order)
         });
         let stayed =
             self.matches().filter(|(put, order)| order.swept < by && self.stays_for_the_sweep(put, order));
         by_id.chain(by_filter.chain(stayed).map(|(_, order)| order.through)).max().unwrap_or(0)
+    }
+
+    /// Whether a new revision has surely matched a rule. The whole filing is then withheld, though its later puts are stored.
+    pub fn has_met_a_rule(&self, by: Tick) -> bool {
+        self.sure_matches(by).any(|(put, order)| {
+            order.through == EVERY_REVISION
+                && self.is_new(put)
+                && !self.may_be_replaced(put, order.swept.max(put.saved))
+                && !self.may_be_hidden_by_another(put, order)
+        })
     }
 
     /// Whether the filing matches a rule from before it is made until it is swept, whatever is put meanwhile.
@@ -293,6 +344,9 @@ impl Case<'_> {
             (order.docket == put.docket && put.revision <= order.through)
                 && (order.swept < began && put.saved.min(ended) < order.stands_until)
         };
-        self.is_sealed(put, began) || self.orders.iter().any(covers)
+        self.is_sealed(put, began)
+            || self.has_met_a_rule(began)
+            || self.is_doubted(put, began)
+            || self.orders.iter().any(covers)
     }
 }

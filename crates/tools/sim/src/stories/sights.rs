@@ -56,12 +56,11 @@ pub fn judge(history: &History, sights: &[Sight]) -> Vec<String> {
 
 impl Sight {
     fn check(&self, id: &str, case: &Case) -> Result<(), &'static str> {
-        let is_owed = self.is_owed(id, case) == Some(true);
-        trace::add("story hits that had to be shown".into(), is_owed.into());
+        let fault = self.fault_if_absent(id, case);
+        trace::add("story hits that had to be shown".into(), fault.is_some().into());
         match self.hits.get(id) {
             Some(shown) => self.check_shown(shown, case),
-            None if is_owed => Err("a public filing is hidden"),
-            None => Ok(()),
+            None => fault.map_or(Ok(()), Err),
         }
     }
 
@@ -82,8 +81,9 @@ impl Sight {
         Ok(())
     }
 
-    /// Returns `None` if the filing may be outside the scope.
-    fn is_owed(&self, id: &str, case: &Case) -> Option<bool> {
+    /// Returns `None` if the filing may be sealed, or outside the scope.
+    fn fault_if_absent(&self, id: &str, case: &Case) -> Option<&'static str> {
+        let mut replaced = Vec::new();
         let (texts, least_revision) = match &self.scope {
             Scope::SomePages => return None,
             Scope::Receipt(cited) => {
@@ -99,19 +99,21 @@ impl Sight {
                 let texts = case.texts().filter(|put| put.version() >= saved.version() && put.stamp < commit);
                 let texts = Vec::from_iter(texts);
                 let revision = texts.iter().map(|put| put.revision).fold(saved.revision, u64::max);
-                for index in [Index::Dense, Index::Token] {
-                    if at[index]
-                        .is_some_and(|at| case.may_be_a_drafts_vector(index, at, revision, self.ended))
-                    {
-                        return Some(false);
-                    }
-                }
+                let replaced_in = |index| case.replaced_vector(index, at[index]?, revision, self.ended);
+                replaced.extend([Index::Dense, Index::Token].into_iter().filter_map(replaced_in));
                 (texts, revisions.min()??)
             }
         };
         let is_public = texts.iter().all(|put| !case.may_be_hidden(put, self.ended));
         let needs_vectors = matches!(&self.scope, Scope::View(at) if at.dense.is_some());
         let has_vectors = !needs_vectors || least_revision > case.vectors_may_be_erased_through(self.ended);
-        Some(is_public && has_vectors && least_revision > case.may_be_deleted_through(self.ended))
+        let is_owed = is_public
+            && has_vectors
+            && least_revision > case.may_be_deleted_through(self.ended)
+            && !replaced.iter().any(|vector| case.may_be_a_drafts_vector(vector, self.ended));
+        is_owed.then(|| match replaced.iter().any(|vector| case.may_precede_its_veil(vector, self.ended)) {
+            true => "a correction's vectors from before the seal are hidden",
+            false => "a public filing is hidden",
+        })
     }
 }

@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use serde_json::json;
 use tidemark_api::{
     ErrorCode, Fields, HoldRequest, Landing, Op, SealOrderRequest, SealOrderResponse, WriteRequest,
+    WriteResponse,
 };
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commit, Index, Revision};
@@ -111,16 +112,20 @@ impl Stories {
         Ok((self.callers.insist(attempt).await?, may_land.get()))
     }
 
-    /// Returns the commit, and the moment after which no attempt lands.
-    pub(super) async fn write(&self, index: Index, request: WriteRequest) -> Result<(Commit, Tick), Failure> {
+    /// Returns the answer, and the moment after which no attempt lands.
+    pub(super) async fn write(
+        &self,
+        index: Index,
+        request: WriteRequest,
+    ) -> Result<(WriteResponse, Tick), Failure> {
         let (saved, may_land) =
             self.change(async |client| client.write(index, request.clone()).await).await?;
         self.session.set(self.session.get().merge(saved.session));
-        Ok((saved.commit, if may_land { NEVER } else { self.tick() }))
+        Ok((saved, if may_land { NEVER } else { self.tick() }))
     }
 
     pub(super) async fn write_nothing(&self, index: Index) -> Result<Commit, Failure> {
-        Ok(self.write(index, WriteRequest::default()).await?.0)
+        Ok(self.write(index, WriteRequest::default()).await?.0.commit)
     }
 
     async fn put(&self, id: &str, index: Index, Edit { revision, docket, .. }: Edit) -> Result<(), Failure> {
@@ -136,23 +141,25 @@ impl Stories {
             saved: NEVER,
             commit: None,
             settled: 0,
+            is_withheld: false,
         };
         let place = self.filing(id).puts.len();
         self.filing(id).puts.push(put);
-        let commit = self.send(id, place).await?;
+        let answer = self.send(id, place).await?;
         let put = &mut self.filing(id).puts[place];
-        put.commit = Some(commit);
+        put.commit = Some(answer.commit);
+        put.is_withheld = !answer.withheld.is_empty();
         put.saved = self.tick();
         Ok(())
     }
 
     /// Sends one of a filing's puts, for the first time or as a late copy.
-    pub(super) async fn send(&self, id: &str, place: usize) -> Result<Commit, Failure> {
+    pub(super) async fn send(&self, id: &str, place: usize) -> Result<WriteResponse, Failure> {
         let put = self.filing(id).puts[place];
         let request = WriteRequest { stamp: Some(put.stamp), ..vec![put.op(id)].into() };
-        let (commit, settled) = self.write(put.index, request).await?;
+        let (answer, settled) = self.write(put.index, request).await?;
         self.filing(id).puts[place].settled = settled.max(put.settled);
-        Ok(commit)
+        Ok(answer)
     }
 
     pub(super) async fn deliver(&self, id: &str, edit: Edit) -> Result<(), Failure> {
