@@ -108,10 +108,34 @@ async fn put_everywhere(client: &Client, numbers: &[u64], revision: u64) {
     sleep(seconds(1)).await;
 }
 
-/// Lets a gateway that has missed the recovery follow by itself.
+/// When the operator says that the lost voters are gone. Until then their log may still run, for all that a gateway knows
+/// which has slept through the recovery, so it must not follow the forced one.
+#[derive(Clone, Copy, PartialEq)]
+enum Word {
+    BeforeWaking,
+    AfterWaking,
+}
+
 async fn forget(cluster: &Cluster, lost_logs: &[Address]) {
     for log in lost_logs {
         cluster.administer(log, tidemark_map::NodeAction::Forget).await.unwrap();
+    }
+}
+
+async fn assert_refuses_all(sleeper: &Client, receipt: &str) {
+    // This is twice as long as a gateway looks for the earlier log.
+    let end = Instant::now() + seconds(6);
+    while Instant::now() < end {
+        let request = ReceiptRequest { receipt: receipt.into() };
+        let (opened, found, saved) = tokio::join!(
+            sleeper.call(|gateway| async move { gateway.open_receipt(request).await }),
+            sleeper.search(filings::query(0)),
+            delete(sleeper, 2),
+        );
+        for refusal in [opened.unwrap_err(), found.unwrap_err(), saved.unwrap_err()] {
+            assert_eq!(refusal.code(), Some(ErrorCode::Unavailable), "{refusal}");
+        }
+        sleep(Duration::from_millis(200)).await;
     }
 }
 
@@ -135,6 +159,12 @@ async fn assert_withholds(client: &Client, (receipt, ids): &(String, Vec<String>
 
 #[tokio::test(start_paused = true)]
 async fn after_a_forced_recovery_a_receipt_withholds_what_may_have_been_sealed_and_no_more() {
+    for word in [Word::BeforeWaking, Word::AfterWaking] {
+        open_receipts_after_a_recovery(word).await;
+    }
+}
+
+async fn open_receipts_after_a_recovery(word: Word) {
     let (cluster, client) = loaded(Shape { gateways: 2, ..Shape::default() }).await;
     let early = cite_all(&client).await;
     // This gateway has the ring, and sleeps through all that is lost.
@@ -155,25 +185,34 @@ async fn after_a_forced_recovery_a_receipt_withholds_what_may_have_been_sealed_a
     logs[1..].iter().for_each(|log| cluster.retire(log));
     swap_disks(&cluster, &kept, &old_disks);
     force_recovery(&cluster, &logs[..1]).await;
-    forget(&cluster, &logs[1..]).await;
+    if word == Word::BeforeWaking {
+        forget(&cluster, &logs[1..]).await;
+    }
     // The source has only the redaction of one filing, and nothing of the other.
     put_everywhere(&client, &[1], 3).await;
     cluster.bed.speed(&sleeper.address).resume();
     let after = cite_all(&client).await;
     put_everywhere(&client, &[1], 4).await;
-    for client in [&client, &sleeper] {
+    let assert_receipts = async |client| {
         assert_withholds(client, &late, &[1, 100]).await;
         assert_withholds(client, &early, &[]).await;
         assert_withholds(client, &after, &[]).await;
+    };
+    assert_receipts(&client).await;
+    if word == Word::AfterWaking {
+        assert_refuses_all(&sleeper, &late.0).await;
+        forget(&cluster, &logs[1..]).await;
     }
+    assert_receipts(&sleeper).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_search_that_sleeps_through_a_forced_recovery_gives_no_receipt_for_a_lost_seal() {
-    for pause_after_ms in [0, 4, 6, 8] {
+    let cases = [Word::BeforeWaking, Word::AfterWaking].map(|word| [0, 4, 6, 8].map(|ms| (word, ms)));
+    for (word, pause_after_ms) in cases.concat() {
         let (cluster, client) = loaded(Shape { gateways: 2, ..Shape::default() }).await;
         let sleeper = cluster.clients().remove(1);
-        cite_all(&sleeper).await;
+        let (receipt, _) = cite_all(&sleeper).await;
         let logs = cluster.with_role(Role::Log);
         let kept = [vec![logs[0].clone(), client.address.clone()], cluster.with_role(Role::Shard)].concat();
         let old_disks = Vec::from_iter(kept.iter().map(|node| cluster.bed.disk(node).snapshot()));
@@ -188,9 +227,15 @@ async fn a_search_that_sleeps_through_a_forced_recovery_gives_no_receipt_for_a_l
             logs[1..].iter().for_each(|log| cluster.retire(log));
             swap_disks(&cluster, &kept, &old_disks);
             force_recovery(&cluster, &logs[..1]).await;
-            forget(&cluster, &logs[1..]).await;
+            if word == Word::BeforeWaking {
+                forget(&cluster, &logs[1..]).await;
+            }
             put_everywhere(&client, &[100], 3).await;
             cluster.bed.speed(&sleeper.address).resume();
+            if word == Word::AfterWaking {
+                assert_refuses_all(&sleeper, &receipt).await;
+                forget(&cluster, &logs[1..]).await;
+            }
         });
         let Ok(answer) = answer else { continue };
         let cites_it =

@@ -4,6 +4,7 @@ mod bad_disks;
 mod beyond_the_copies;
 mod closing_holds;
 mod cold_tombstones;
+mod collapsed_pages;
 mod commit_times;
 mod corrections;
 mod crowds;
