@@ -12,8 +12,7 @@ def case():
     old.client("seals", "lift", old.must("GET", "/v1/seal-rules")["rules"][0]["id"])
     if CONTROL:
         assert carry_seals(old, new)
-    if not all(is_taken(cluster, "a", 1, "motion", "24-1138") for cluster in (old, new)):
-        return False
+    assert all(is_taken(cluster, "a", 1, "motion", "24-1138") for cluster in (old, new))
     if not carry_seals(old, new):
         new.client("seals", "settle", "a", "--public")
     is_taken(new, "a", 1, "motion", "24-1138")
