@@ -1,6 +1,6 @@
 //! How much of its disk and memory a shard keeps free, and what it refuses as they fill.
 
-use tidemark_core::{Index, SLOTS};
+use tidemark_core::{Index, PerIndex, SLOTS};
 use tidemark_env::{Lane, Space};
 use tidemark_store::Store;
 use tidemark_wire::shard::Room;
@@ -9,8 +9,10 @@ use crate::{replica::Replica, shard::Shard, upkeep::MAX_UNSAVED_BYTES};
 
 /// What one delete takes in one index's file.
 const TOMBSTONE_BYTES: u64 = 32;
-/// A short filing takes about this many times as much in files as in the log.
-const STORED_PER_BATCH_BYTE: u64 = 3;
+/// What a seal by filter may save for one filing before it deletes it: a veil and its mark, a doubt and its settlement.
+const VERDICT_BYTES: u64 = 256;
+/// A put takes about this many times as much in files as in the log. Texts gain their postings, and vectors are stored as they come.
+const STORED_PER_BATCH_BYTE: PerIndex<u64> = PerIndex { keyword: 3, dense: 1, token: 1 };
 /// A replica that is further behind may be replaying edits, which need no lasting room.
 const MOST_AWAITED_BYTES: u64 = 3 * MAX_UNSAVED_BYTES;
 
@@ -22,21 +24,28 @@ pub(crate) fn is_vocabulary_full(shard: &Shard, store: &Store) -> bool {
     shard.config.memory_bytes.is_some_and(|bytes| store.vocabulary_bytes() > bytes / VOCABULARY_ONE_IN)
 }
 
+fn sealing_bytes(rows: PerIndex<u64>) -> u64 {
+    rows.values().sum::<u64>() * TOMBSTONE_BYTES + rows.keyword * VERDICT_BYTES
+}
+
 /// What a store asks of its disk. The default stands for no store.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Needs {
     stored_bytes: u64,
     /// The free bytes that it takes to rewrite the largest file.
     rewrite_bytes: u64,
-    /// Of the three indexes together.
-    rows: u64,
+    /// The free bytes that it takes to save the seals of all its rows.
+    sealing_bytes: u64,
 }
 
 impl Needs {
     pub fn of(store: &Store) -> Self {
         let progress = store.progress();
-        let rows = progress.documents.values().sum();
-        Self { stored_bytes: progress.disk_bytes, rewrite_bytes: store.room_to_rewrite_any_file(), rows }
+        Self {
+            stored_bytes: progress.disk_bytes,
+            rewrite_bytes: store.room_to_rewrite_any_file(),
+            sealing_bytes: sealing_bytes(progress.documents),
+        }
     }
 
     /// The margin is for what must go on when puts are refused: those already saved, and the merges that free
@@ -50,7 +59,7 @@ impl Needs {
     /// So do many short filings: no row leaves its file before its delete is saved, and all may be deleted at once.
     pub fn reserve_bytes(self, space: Space) -> u64 {
         let margin = self.margin_bytes(space);
-        margin.max(self.rewrite_bytes + self.rows * TOMBSTONE_BYTES + margin / 4)
+        margin.max(self.rewrite_bytes + self.sealing_bytes + margin / 4)
     }
 
     pub fn room(self, space: Space) -> Room {
@@ -69,9 +78,11 @@ pub(crate) async fn room_left(shard: &Shard, replica: &Replica) -> Option<Room> 
     // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
     let unsaved_bytes: u64 = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
     // Nor can a later delete be saved before the puts that wait in the log.
-    let waiting_bytes = replica.state().waiting_bytes.values().sum::<u64>() / u64::from(SLOTS)
-        * u64::from(replica.slots.end - replica.slots.start);
-    let unsaved_bytes = unsaved_bytes + (waiting_bytes * STORED_PER_BATCH_BYTE).min(MOST_AWAITED_BYTES);
+    let batch_bytes = replica.state().waiting_bytes;
+    let awaited_bytes: u64 =
+        batch_bytes.iter().map(|(index, bytes)| bytes * STORED_PER_BATCH_BYTE[index]).sum();
+    let own_bytes = awaited_bytes / u64::from(SLOTS) * u64::from(replica.slots.end - replica.slots.start);
+    let unsaved_bytes = unsaved_bytes + own_bytes.min(MOST_AWAITED_BYTES);
     // The reserve is there for large merges, so one that is using it must not have puts refused.
     let free_bytes = (space.free_bytes + replica.store.doubled_bytes()).saturating_sub(unsaved_bytes);
     let space = Space { free_bytes, ..space };
@@ -83,7 +94,7 @@ mod tests {
     use super::*;
 
     fn room(rewrite_mib: u64, free_mib: u64) -> Room {
-        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: rewrite_mib << 20, rows: 0 };
+        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: rewrite_mib << 20, sealing_bytes: 0 };
         needs.room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 })
     }
 
@@ -97,7 +108,8 @@ mod tests {
 
     #[test]
     fn puts_are_refused_while_a_delete_of_every_row_can_still_be_saved() {
-        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: 400 << 20, rows: 32 << 20 };
+        let sealing_bytes = sealing_bytes(PerIndex { keyword: 0, dense: 16 << 20, token: 16 << 20 });
+        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: 400 << 20, sealing_bytes };
         let room = |free_mib: u64| needs.room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 });
         assert_eq!([2000, 1500].map(room), [Room::Puts, Room::DeletesOnly]);
     }

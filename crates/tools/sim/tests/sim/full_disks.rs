@@ -777,15 +777,35 @@ fn a_seal_by_filter_frees_a_disk_that_short_filings_have_filled() {
     block_on(fill_and_seal_by_filter(&[Index::Dense, Index::Token], false));
 }
 
-/// An open bug: see journal/bugs/doubts-wedge-a-full-shard.md.
 #[test]
-#[should_panic(expected = "the seal freed nothing")]
 fn a_seal_by_filter_frees_a_full_disk_once_its_doubts_are_settled() {
     block_on(fill_and_seal_by_filter(&[Index::Dense, Index::Token], true));
 }
 
 #[test]
-#[should_panic(expected = "the seal freed nothing")]
 fn a_seal_by_filter_frees_a_full_disk_of_filings_that_have_no_tokens() {
     block_on(fill_and_seal_by_filter(&[Index::Dense], false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn vectors_that_wait_in_the_log_are_not_refused_while_the_disk_has_room_for_them() {
+    const DISK_BYTES: u64 = 20 << 20;
+    let (cluster, client) = loaded(small(1)).await;
+    let shard = &cluster.with_role(Role::Shard)[0];
+    cluster.delay_applying(shard, Index::Token, seconds(8));
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    let disk = cluster.bed.disk(shard);
+    disk.set_capacity(DISK_BYTES);
+    let tokens = Tokens::new(vec![0.25; 500 * DIMENSIONS], DIMENSIONS);
+    let put = |number| Op::put_tokens(filings::id(number), Revision(1), tokens.clone());
+    for first in (FIRST_BIG..).step_by(50) {
+        let batch = Vec::from_iter((first..first + 50).map(put));
+        if let Err(failure) = client.write(Index::Token, batch.into()).await {
+            assert!(failure.to_string().contains("disks are nearly full"), "{failure}");
+            break;
+        }
+        sleep(Duration::from_millis(150)).await;
+    }
+    sleep(seconds(20)).await;
+    assert!(disk.used_bytes() > DISK_BYTES / 4 * 3, "puts were refused at {} bytes", disk.used_bytes());
 }
