@@ -16,11 +16,16 @@ Once those take a quarter of the memory that a shard can have, keyword puts get 
 `distinct_words_or_names_that_fill_their_share_of_memory_stop_keyword_puts_until_they_are_deleted`, in the simulation.
 
 ## Cost
-A flag in a shard's progress. Batches that the log had saved by then are still applied, which is up to 10 s of writes.
+A flag in a shard's progress.
 
-## What remains
-Those batches can be too many. Two writers sent batches of 4 million new words to a shard with 6 GiB, whose bound is 16 million. In one run 60 million were saved, and the shard died as it deleted them.
-In another 100 million were, and it did not come back from a restart. The simulation's `vocabulary.rs` is expected to fail.
+## A burst
+Batches that the log has saved are still applied, and 10 s of them could be too many. Two writers sent batches of 4 million new words to a shard with 6 GiB, whose bound is 16 million. In one run 60 million were saved, and the shard died as it deleted them.
+In another 100 million were, and it did not come back from a restart.
+
+So a gateway counts the text that it has saved and a partition has yet to apply. Gateways share a 64th of the smallest replica's memory, which as new words would take a quarter. Past that a batch waits 5 s, and then gets 429.
+`vocabulary::puts_wait_while_the_words_that_are_yet_to_be_applied_may_fill_a_shard` failed before.
+
+Shards now report their memory, which took protocol 10. Each gateway may always send one batch, and one that restarts forgets its count.
 
 ## What failed
-The shard was made to count the batches that wait in the log, at 50 times their size. But texts are compressed there, and these words took half a byte each. A gateway knows the texts' true size, so it should count those that it has saved and the shards have yet to apply.
+The shard was made to count the batches that wait in the log, at 50 times their size. But texts are compressed there, and these words took half a byte each.

@@ -31,6 +31,8 @@ pub struct Progress {
     pub awaits_cells: bool,
     /// Distinct words and names of fields take all the memory that they may, so keyword puts are refused.
     pub is_vocabulary_full: bool,
+    /// The most that the shard can have, if that is known.
+    pub memory_bytes: Option<u64>,
     pub room: Room,
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that only holds keep.

@@ -171,6 +171,12 @@ impl Survey {
         self.reports().any(|report| report.is_vocabulary_full)
     }
 
+    /// That of the partition's smallest replica, even if it is away: it will have to apply what it has missed.
+    pub fn least_memory_bytes(&self, partition: usize) -> u64 {
+        let known = self.standings[partition].iter().filter_map(|it| it.progress.as_ref()?.memory_bytes);
+        known.min().unwrap_or(u64::MAX)
+    }
+
     /// Whether enough disks have room for puts: two of each partition, since the log is trimmed only once
     /// two have the data. One full disk among three holds up nobody.
     pub fn has_room_for_puts(&self) -> bool {

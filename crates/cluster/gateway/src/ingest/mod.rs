@@ -1,5 +1,6 @@
 //! The write path: check, encode, stamp and queue. [`crate::seals`] screens keyword puts before they are queued.
 
+mod backlog;
 mod batch;
 mod fields;
 mod held;

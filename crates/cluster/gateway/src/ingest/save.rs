@@ -1,15 +1,19 @@
 //! Saves submissions, and says when an index takes no puts.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{CommitStamp, Index, PerIndex};
+use tidemark_core::{CommitStamp, Index, PerIndex, record::Put};
 use tidemark_env::{Env, Lane};
 use tidemark_log::{LogClient, Submission};
-use tidemark_wire::map::{ClusterMap, NodeState};
-use tokio::{sync::watch, time::Instant};
+use tidemark_wire::map::{ClusterMap, NodeState, Role};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{
+    backlog::{Backlog, Place},
     held::LookUps,
     queue::{Queues, Unsaved},
     stamping::Stamper,
@@ -22,6 +26,10 @@ use crate::{
     view::Views,
 };
 
+/// Shards need some seconds for the largest batch.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
+const BACKLOG_PAUSE: Duration = Duration::from_millis(50);
+
 pub struct Ingest {
     pub env: Env,
     log: LogClient,
@@ -30,6 +38,7 @@ pub struct Ingest {
     pub look_ups: PerIndex<LookUps>,
     pub sweep_targets: SweepTargets,
     queues: PerIndex<Queues>,
+    backlog: Backlog,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
 }
@@ -52,6 +61,7 @@ impl Ingest {
             look_ups: PerIndex::default(),
             sweep_targets: SweepTargets::default(),
             queues,
+            backlog: Backlog::default(),
             map,
             started: Instant::now(),
         }
@@ -73,7 +83,30 @@ impl Ingest {
         submission: Submission,
         deletes: DeleteList,
     ) -> Result<CommitStamp, Unsaved> {
-        self.audited(index, &deletes, self.queues[index].submit(submission)).await
+        let has_texts = index == Index::Keyword && !submission.puts.is_empty();
+        let place = if has_texts { Some(self.place_in_backlog(&submission.puts).await?) } else { None };
+        let stamp = self.audited(index, &deletes, self.queues[index].submit(submission)).await?;
+        if let Some(place) = place {
+            place.keep_until(stamp.commit);
+        }
+        Ok(stamp)
+    }
+
+    async fn place_in_backlog(&self, texts: &[Put]) -> Result<Place<'_>, Unsaved> {
+        let deadline = Instant::now() + BACKLOG_PATIENCE;
+        let gateways =
+            self.map.borrow().with_role(Role::Gateway).filter(|it| it.state != NodeState::Down).count();
+        loop {
+            if let Some(place) = self.backlog.enter(texts, &self.views.waves.latest().survey, gateways) {
+                return Ok(place);
+            }
+            if Instant::now() >= deadline {
+                let message = "the keyword index has yet to apply as much text as a shard's memory allows for. Nothing \
+                     was saved. Send the batch again shortly, and its deletes alone at once";
+                return Err(Unsaved::Refused(ApiError::new(ErrorCode::IndexLagging, message)));
+            }
+            sleep(BACKLOG_PAUSE).await;
+        }
     }
 
     /// Writes the deletes and veils of a save to the audit log.
@@ -115,8 +148,8 @@ impl Ingest {
         }
         if index == Index::Keyword && wave.survey.is_vocabulary_full() {
             let message = "distinct words and names of fields take a quarter of a shard's memory, so keyword puts are \
-                 refused. Nothing was saved. Delete the filings that have too many, such as encoded data stored as text, or give \
-                 the shards more memory, or split the partitions. Deletes work if they are sent alone";
+                 refused. Nothing was saved. Delete the filings that have too many, such as encoded data stored as text, and end \
+                 the holds that keep them. Or give the shards more memory, or split the partitions. Deletes work if they are sent alone";
             return Some(ApiError::new(ErrorCode::Overloaded, message));
         }
         if index == Index::Dense && wave.survey.awaits_cells() {

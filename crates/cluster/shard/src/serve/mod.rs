@@ -27,7 +27,7 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     reads::add_routes(router, shard);
     peers::add_routes(router, shard);
     shard.route(router, watch);
-    shard.route(router, async |shard, _: GetProgress, _| Ok(progress(&*shard.open_replica()?)));
+    shard.route(router, async |shard, _: GetProgress, _| Ok(progress(&shard, &*shard.open_replica()?)));
     shard.route(router, async |shard, GetLacks, _| Ok(shard.open_replica()?.state().lacks));
     shard.route(router, async |shard, DiskFails, _| Ok(shard.health.is_failing()));
     shard.route(router, async |shard, _: GetUsage, _| Ok(shard.meter.usage()));
@@ -36,13 +36,14 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     });
 }
 
-fn progress(replica: &Replica) -> Progress {
+fn progress(shard: &Shard, replica: &Replica) -> Progress {
     let state = replica.state();
     Progress {
         ready: replica.is_ready(),
         room: state.room,
         awaits_cells: state.awaits_cells,
         is_vocabulary_full: state.is_vocabulary_full,
+        memory_bytes: shard.config.memory_bytes,
         documents_to_resplit: state.documents_to_resplit,
         ..replica.store.progress()
     }
@@ -59,5 +60,5 @@ async fn watch(
         let has_news = |state: &State| !known.reaches(&state.applied) || state.awaits_cells != awaited_cells;
         let _ = timeout_at(deadline - POLL_MARGIN, replica.until(has_news)).await;
     }
-    Ok((progress(&replica), batches::load(&shard, &replica, arrived)))
+    Ok((progress(&shard, &replica), batches::load(&shard, &replica, arrived)))
 }

@@ -10,9 +10,7 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
-/// A known issue. Only words that have been applied count against the bound.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "every put was saved")]
 async fn puts_wait_while_the_words_that_are_yet_to_be_applied_may_fill_a_shard() {
     let (cluster, client) =
         loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
