@@ -119,9 +119,14 @@ async fn read(
     // The other indexes' part of the session is passed on, but not waited for at first.
     let mut wanted = Wanted { max_staleness_ms: request.max_staleness_ms, ..Wanted::within(READ_TIMEOUT) };
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
+    // A correction of the text uses veiled vectors again. A read that names its commit must see every confirmed one.
+    let corrected = async || match request.at {
+        Some(_) if index != Index::Keyword => Ok(views.acknowledged().await?.keyword.max(session.keyword)),
+        _ => Ok::<_, ApiError>(session.keyword),
+    };
     if caller == Caller::Analyst {
         // Waiting only after meeting a veil would show that there is one.
-        wanted.session.keyword = session.keyword;
+        wanted.session.keyword = corrected().await?;
     }
     let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
 
@@ -149,10 +154,11 @@ async fn read(
             .await
     };
     let (mut stamp, mut judged, mut held) = read_as(wanted).await?;
-    if wanted.session.keyword < session.keyword && held.iter().any(|it| it.is_veiled) {
-        // The session may have a correction of the text, which uses these vectors again.
-        wanted.session.keyword = session.keyword;
-        (stamp, judged, held) = read_as(wanted).await?;
+    if caller == Caller::Operator && held.iter().any(|it| it.is_veiled) {
+        let corrected = corrected().await?;
+        if std::mem::replace(&mut wanted.session.keyword, corrected) < corrected {
+            (stamp, judged, held) = read_as(wanted).await?;
+        }
     }
     let documents = request.ids.into_iter().zip(held).map(|(id, held)| held_document(index, id, held));
     let response = ReadResponse {

@@ -10,9 +10,7 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
-/// An open bug: see journal/bugs/unread-correction-hides-vectors.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a public vector was withheld")]
 async fn a_read_without_a_session_gives_the_vector_that_a_confirmed_correction_uses() {
     let (cluster, client) = loaded(Shape::default()).await;
     let in_docket = |docket: &str| {
