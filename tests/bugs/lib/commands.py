@@ -36,3 +36,8 @@ def until(test, seconds, pause=0.1):
     while not (result := test()) and time.monotonic() < end:
         time.sleep(pause)
     return result
+
+
+def forget(node, join):
+    """It is refused until the node has been silent for some seconds."""
+    assert until(lambda: cli("admin", "forget", node.address, "--join", join)[0] == 0, 30, 0.5), node.name
