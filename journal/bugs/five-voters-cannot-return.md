@@ -14,3 +14,6 @@ This bug is open. A fix was built and undone.
 That is by argument; a tester showed [the same loss with three voters](stopped-voter-waits-for-crashed-one.md).
 
 **Test.** `tests/bugs/open/five_voters_cannot_return.py` is expected to fail.
+
+**A like case.** Three are stopped, a fourth crashes, and the three are started. The crashed one kept their farewells, so nothing is saved until it returns or `trust-disks` is run. The same argument holds.
+`one_log::five_voters_resume_without_the_one_that_crashed_after_three_had_stopped` is expected to fail.

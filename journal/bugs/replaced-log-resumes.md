@@ -1,9 +1,18 @@
-# A replaced log confirms writes while the forced node is down
+# Frozen voters confirmed writes after a forced recovery
 
-**Found by** a tester, a model, on 506b0334. It is open, and no fix was tried.
+This bug is fixed while any node that knows of the recovery is in reach, and open otherwise.
 
-**How it shows.** Two voters freeze, the third is recovered and gets two new voters, and then goes down. The frozen ones wake, and their gateway confirms a delete that the cluster never gets. 0.4.0 does the same.
+**Found by** a tester, a model, on 506b0334.
 
-**Cause.** They greet only their old roster.
+**How it showed.** Two voters froze, the third was recovered and got two new voters, and then went down. The frozen ones woke, and their gateway confirmed a delete that the cluster never got. 0.4.0 does the same.
 
-**Test.** None.
+**Cause.** They greeted only their old roster, and went on working until an answer came.
+
+**Fix.** A voter that has stood still for 2 s confirms nothing and answers no barrier until it has asked its fellow voters and the shards which era they follow. If one names a later era, it waits for an operator.
+
+**What stays open.** With the forced voter and all shards out of reach, the woken ones get the same messages as if no recovery had been forced. Waiting for the third voter would end service with one voter down after any pause.
+A freeze that also stops the monotonic clock, as a suspended machine's may, is not noticed.
+
+**Test.** `one_log::frozen` in the simulation. Its last test shows the open part, and is expected to fail.
+
+**Cost.** After a pause of 2 s or more, a voter needs one round trip to each shard, or up to 1 s if a node is silent. Each confirmation and barrier reads the clock once more.

@@ -10,4 +10,4 @@
 
 **Test.** `one_log::mistakes::working_voters_that_meet_the_forced_one_stop_and_lose_nothing`.
 
-**Cost.** A mistaken recovery stops the true cluster until the forced node is emptied. Voters that wake can still confirm writes until their first greeting is answered.
+**Cost.** A mistaken recovery stops the true cluster until the forced node is emptied. [A later fix](replaced-log-resumes.md) covers the time until the first greeting is answered.

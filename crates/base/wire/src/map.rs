@@ -350,6 +350,15 @@ impl Call for WhichStart {
     type Reply = u64;
 }
 
+/// To a shard or log node: how many forced recoveries it has followed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WhichEra;
+
+impl Call for WhichEra {
+    const METHOD: u16 = 221;
+    type Reply = u64;
+}
+
 /// To any voter: waits up to `wait_ms` for a map newer than `known`, which is 0 if none is known.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WatchMap {

@@ -202,6 +202,11 @@ impl<M: StateMachine> Group<M> {
         self.replica.lineage().map_or(0, |lineage| lineage.era)
     }
 
+    /// When a recovery was last forced on this replica, unless it has restarted since.
+    pub fn forced(&self) -> Option<Instant> {
+        self.replica.forced()
+    }
+
     /// Changes after the local state does.
     pub fn applied(&self) -> watch::Receiver<u64> {
         self.replica.storage.machine.applied_count()

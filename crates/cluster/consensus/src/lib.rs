@@ -26,6 +26,7 @@ mod roster;
 mod round_trips;
 mod storage;
 mod voter;
+mod waking;
 
 pub use admin::{ForcedRecovery, create, find_earlier_log, vouch_for_disks};
 pub use barrier::{Barrier, Mandate, Passed, SeenRosters};

@@ -52,6 +52,7 @@ impl Voter {
             greetings: Arc::default(),
             contact: Arc::default(),
             round_trips: Arc::default(),
+            waking: Arc::default(),
             retention,
             acquaintances: Arc::default(),
             possible_voters: Arc::default(),
@@ -64,6 +65,7 @@ impl Voter {
         env.spawn(reserve::keep_filled(env.clone()));
         env.spawn(voter.clone().greet_voters());
         env.spawn(voter.clone().greet_own_address());
+        env.spawn(voter.clone().watch_for_freezes());
         voter
     }
 
@@ -101,7 +103,7 @@ impl Voter {
         let voter = self.clone();
         router.route(move |Ask, _| {
             let mut answer = Answer { era: voter.era(), clock: voter.0.host.env.now(), ..Answer::default() };
-            for index in Index::ALL {
+            for index in Index::ALL.into_iter().filter(|_| voter.0.host.waking.is_awake()) {
                 let Some(replica) = voter.replica(GroupId::Sequencer(index)) else { continue };
                 let Some((known, allowances)) = replica.knowledge() else { continue };
                 (answer.indexes[index], answer.allowances[index]) = (Some(known), allowances);
@@ -123,6 +125,11 @@ impl Voter {
     /// Names the acquaintances that vote or could be made voters. A sole voter that starts waits for their answers.
     pub fn set_possible_voters(&self, nodes: BTreeSet<Address>) {
         *self.0.host.possible_voters.lock() = nodes;
+    }
+
+    /// Names the shards, which this node asks about forced recoveries after it was frozen.
+    pub fn set_shards(&self, shards: BTreeSet<Address>) {
+        *self.0.host.waking.shards.lock() = shards;
     }
 
     /// Has a recovery that is forced on this node wait for `consent`, which is given the deadline. Call it once.
@@ -177,7 +184,7 @@ impl Voter {
             *applied.membership.log_id() >= seen
                 && applied.roster.halves.iter().all(|half| half.contains(&replica.me))
         };
-        self.is_ready() && self.replicas().iter().all(counts)
+        self.is_ready() && self.0.host.waking.is_awake() && self.replicas().iter().all(counts)
     }
 
     /// Completes if another process turns out to have this node's address. This one is then never heard, and
@@ -221,6 +228,13 @@ impl Voter {
     /// Of any group. They differ only during a change.
     fn voters(&self) -> BTreeSet<Address> {
         self.replicas().iter().flat_map(|replica| replica.roster().voters()).collect()
+    }
+
+    async fn watch_for_freezes(self) {
+        let Host { rpc, me, waking, .. } = &self.0.host;
+        let fellows = || self.voters().into_iter().filter(|voter| voter != me).collect();
+        let own_era = || self.replicas().iter().filter_map(|replica| Some(replica.lineage()?.era)).max();
+        waking.watch(rpc, fellows, own_era).await;
     }
 
     /// Compares clocks and claims with the other voters, which also shows them that they can be called.

@@ -76,6 +76,9 @@ impl Gateway {
     }
 
     pub(crate) fn services(&self) -> Result<&Services, ApiError> {
+        if let Some(reason) = self.parts.map.turned_away() {
+            return Err(unavailable(format!("this gateway may not yet follow the log at {reason}")));
+        }
         self.parts.services.get().ok_or_else(|| {
             unavailable(format!("this gateway has not joined a cluster yet; {}", self.parts.map.remedy()))
         })

@@ -28,9 +28,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 const ADOPTION_PAUSE: Duration = Duration::from_millis(250);
 
-/// A node saves the voters within this long of following them. A gateway that restarts before that must be adopted again.
-const SAVING_TIME: Duration = Duration::from_millis(1500);
-
 /// As many as the largest cluster has machines.
 const MAX_REPLICAS: u16 = 1000;
 
@@ -206,19 +203,36 @@ pub async fn force_recovery(
     // No barrier passes until every index has resumed.
     let passed = Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await;
     passed.map_err(|error| AdminError::NotResumed(error.index))?;
+    let mut all_adopted = BTreeSet::new();
     loop {
         let map = current_map(rpc, survivors, deadline).await?;
         let is_last = is_followed_by_all(rpc, survivors, &map, deadline).await;
         // Every recovery adopts the gateways. Any other stranger shows that the map may lack more.
         let is_gateway = |node: &Address| map.member(node).is_some_and(|it| it.role == Role::Gateway);
-        let adopted = ask_leader(rpc, survivors, &Adopt, deadline).await?;
+        let mut adopted = ask_leader(rpc, survivors, &Adopt, deadline).await?;
         if !adopted.iter().all(is_gateway) {
-            adopt_more(rpc, survivors, adopted, deadline).await?;
+            adopted = adopt_more(rpc, survivors, adopted, deadline).await?;
         }
+        all_adopted.extend(adopted);
         if is_last || Instant::now() >= all_have_called {
-            sleep(SAVING_TIME.min(deadline.saturating_duration_since(Instant::now()) / 2)).await;
+            until_following(rpc, survivors, &all_adopted, deadline).await;
             return Ok(());
         }
+        sleep(ADOPTION_PAUSE).await;
+    }
+}
+
+/// The nodes that follow the leader among `voters`. A shard or gateway has saved that before it says so.
+async fn followers(rpc: &Rpc, voters: &[Address], deadline: Instant) -> BTreeSet<Address> {
+    let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
+    let replies = join_all(voters.iter().map(|voter| rpc.call(voter, &GetCallers, soon))).await;
+    replies.into_iter().flatten().flat_map(|callers| callers.following).collect()
+}
+
+/// Returns once the `adopted` nodes follow, or their adoptions have lapsed.
+async fn until_following(rpc: &Rpc, voters: &[Address], adopted: &BTreeSet<Address>, deadline: Instant) {
+    let end = (Instant::now() + 2 * CALLS_WITHIN).min(deadline - ATTEMPT_TIMEOUT);
+    while Instant::now() < end && !adopted.is_subset(&followers(rpc, voters, deadline).await) {
         sleep(ADOPTION_PAUSE).await;
     }
 }
@@ -226,9 +240,7 @@ pub async fn force_recovery(
 /// Whether the leader among `voters` hears from every shard and log node on its map that answers, and from every gateway.
 /// Those can't be called.
 async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], map: &ClusterMap, deadline: Instant) -> bool {
-    let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
-    let replies = join_all(voters.iter().map(|voter| rpc.call(voter, &GetCallers, soon))).await;
-    let following = BTreeSet::from_iter(replies.into_iter().flatten().flat_map(|callers| callers.following));
+    let following = followers(rpc, voters, deadline).await;
     let absent = |role| map.with_role(role).filter(|node| !following.contains(&node.address));
     let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
     let callable = absent(Role::Shard).chain(absent(Role::Log));

@@ -39,6 +39,7 @@ use crate::{
     roster::Roster,
     round_trips::RoundTrips,
     storage::Storage,
+    waking::Waking,
 };
 
 /// How long a roll call includes a node that is not known to be a member. Members call far more often.
@@ -54,6 +55,7 @@ pub(crate) struct Host {
     pub greetings: Arc<Greetings>,
     pub contact: Arc<Contact>,
     pub round_trips: Arc<RoundTrips>,
+    pub waking: Arc<Waking>,
     pub retention: Retention,
     /// See [`crate::Voter::set_acquaintances`].
     pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
@@ -102,6 +104,8 @@ struct State {
     contacts: BTreeMap<Address, Instant>,
     /// This process founded the group or forced its recovery, so its log is not an old one.
     began_lineage: bool,
+    /// When this process last had a recovery forced on it.
+    forced: Option<Instant>,
     /// A command that a living leader made after the last roll call, which shows that its log did not go back then.
     since_roll_call: Option<LogId>,
     /// Raft has run in this process, so its predecessor's farewell no longer bounds what it may forget.
@@ -131,6 +135,7 @@ impl Replica {
             committed: None,
             contacts: BTreeMap::new(),
             began_lineage: false,
+            forced: None,
             since_roll_call: None,
             has_taken_part: false,
             vouched_for: None,
@@ -170,6 +175,10 @@ impl Replica {
 
     pub fn round_trip_to(&self, voter: &Address) -> Option<Duration> {
         self.host.round_trips.to(voter)
+    }
+
+    pub fn forced(&self) -> Option<Instant> {
+        self.state.lock().forced
     }
 
     pub fn has_taken_part(&self) -> bool {

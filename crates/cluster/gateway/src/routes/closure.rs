@@ -116,10 +116,18 @@ impl Gateway {
 
 /// Fails unless every running shard says that it has given back what only it holds, which may be deletes and veils.
 /// Returns the shards that were not asked, since they are down.
-async fn wait_for_handovers(Services { rpc, map, .. }: &Services) -> Result<Vec<Address>, ApiError> {
+async fn wait_for_handovers(Services { rpc, map, keeper, .. }: &Services) -> Result<Vec<Address>, ApiError> {
     let began = Instant::now();
     loop {
         let map = map.borrow().clone();
+        let mut waiting = keeper.awaiting_adoption(Instant::now() + READ_TIMEOUT).await;
+        waiting.retain(|node| map.member(node).is_some_and(|it| it.role == Role::Shard));
+        if !waiting.is_empty() {
+            return Err(unavailable(format!(
+                "these shards may hold lost seals, which they can give back only after `tidemark admin adopt`: {}",
+                Vec::from_iter(waiting).join(", ")
+            )));
+        }
         let may_owe = async |shard: &Member| {
             let owes = rpc.call(&shard.address, &OwesHandover, Instant::now() + READ_TIMEOUT).await;
             owes.unwrap_or(true).then(|| shard.address.to_string())

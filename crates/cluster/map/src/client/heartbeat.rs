@@ -10,7 +10,7 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, timeout};
 
-use super::{JoinError, Shared};
+use super::{JoinError, Shared, notes};
 use crate::{
     HEARTBEAT_INTERVAL,
     keeper::strangers::{SEARCH_TIME, VOTERS_PATIENCE},
@@ -43,7 +43,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             allegiance: Allegiance {
                 era: shared.era.get(),
                 voters: shared.saved_voters(),
-                doubted: shared.witness.doubted.lock().clone(),
+                doubted: shared.witness.doubted.borrow().clone(),
                 last_served: *shared.last_served.lock(),
                 commits: shared.witness.commits(),
             },
@@ -59,7 +59,11 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
         };
         match outcome {
             Ok(reply) => {
+                if reply.era != heartbeat.allegiance.era && shared.me.role != Role::Log {
+                    notes::save(&shared.env, notes::ERA, reply.era).await;
+                }
                 (answered, quiet_since) = (Instant::now(), Instant::now());
+                *shared.turned_away.lock() = None;
                 if finder.leader().is_some_and(|leader| heartbeat.allegiance.doubted.contains(&leader)) {
                     shared.witness.forget();
                 }
@@ -77,6 +81,11 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                     Some((seed, error)) => return JoinError::Rejected(seed, error),
                     None if answered.elapsed() < VOTERS_PATIENCE => finder.candidates = shared.log_nodes(),
                     None => finder.candidates = shared.all_log_nodes(),
+                }
+                if let CallError::Refused(Refusal::Invalid(reason)) = &cause
+                    && (!shared.has_joined() || answered.elapsed() >= VOTERS_PATIENCE)
+                {
+                    *shared.turned_away.lock() = Some((format!("{asked}: {reason}"), Instant::now()));
                 }
                 if quiet_since.elapsed() >= COMPLAINT_INTERVAL {
                     quiet_since = Instant::now();
@@ -108,5 +117,5 @@ async fn check_sole_log(
          is not wanted, and empty their folders",
         Vec::from_iter(voters).join(", ")
     );
-    Err((leader, Refusal::NotReady(reason).into()))
+    Err((leader, Refusal::Invalid(reason).into()))
 }

@@ -20,7 +20,7 @@ use tidemark_wire::{
     Address,
     map::{
         Claim, ClusterMap, GetCallers, GetVitals, Identity, NodeAction, Report, Role, TrimPoint, Vitals,
-        WhichStart,
+        WhichEra, WhichStart,
     },
 };
 use tokio::{
@@ -28,7 +28,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::AdminError;
+use crate::{AdminError, keeper::strangers::CALLS_WITHIN};
 use membership::Membership;
 use witness::Witness;
 
@@ -86,6 +86,8 @@ struct Shared {
     leader: Mutex<Option<Address>>,
     /// See [`tidemark_wire::map::Allegiance::last_served`].
     last_served: Mutex<Option<Timestamp>>,
+    /// Why a leader last turned the node away, and when, unless one has answered since.
+    turned_away: Mutex<Option<(String, Instant)>>,
     /// The node was draining when it last ran.
     was_draining: bool,
 }
@@ -105,8 +107,7 @@ impl MapClient {
             }
         }
         let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
-        let seen_rosters = witness::load(&env).await;
-        let era = FollowedEra::new(seen_rosters.era());
+        let (seen_rosters, era) = witness::load(&env).await;
         let was_draining = me.role == Role::Log && notes::load(&env, notes::DRAINING).await;
         let last_served = match me.role {
             Role::Log => None,
@@ -129,6 +130,7 @@ impl MapClient {
             trim_point: watch::Sender::default(),
             leader_version: watch::Sender::new(None),
             leader: Mutex::default(),
+            turned_away: Mutex::default(),
             env: env.clone(),
             rpc,
             me,
@@ -159,6 +161,9 @@ impl MapClient {
     pub fn routes(&self, router: &Router) {
         let start = self.0.start;
         router.route(move |_: WhichStart, _| std::future::ready(Ok(start)));
+        let shared = self.0.clone();
+        router
+            .route(move |_: WhichEra, _| std::future::ready(Ok(shared.era.get().max(shared.witness.era()))));
     }
 
     /// Waits until the cluster exists and its map lists this node. A shard's partition can change later.
@@ -217,6 +222,17 @@ impl MapClient {
     /// What an operator should do if this node finds no leader.
     pub fn remedy(&self) -> &'static str {
         self.0.remedy()
+    }
+
+    /// Why this node may not follow the only leader that it finds, and what an operator should do.
+    pub fn turned_away(&self) -> Option<String> {
+        let last = self.0.turned_away.lock();
+        last.as_ref().filter(|(_, when)| when.elapsed() < CALLS_WITHIN).map(|(reason, _)| reason.clone())
+    }
+
+    /// Returns once the node has, or no longer has, followed forced recoveries that the working log has lost.
+    pub async fn until_doubting(&self, doubts: bool) {
+        let _ = self.0.witness.doubted.subscribe().wait_for(|voters| voters.is_empty() != doubts).await;
     }
 
     /// Has one of this node's barriers recall the rosters that the node has seen, and forget them when it does.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_env::{Env, Lane, state_file};
+use tidemark_env::{Disk, Env, Lane, state_file};
 use tidemark_wire::map::NodeState;
 use tokio::time::sleep;
 
@@ -13,20 +13,27 @@ use super::{MapClient, Shared};
 pub(super) const DRAINING: &str = "draining";
 /// A shard's [`tidemark_wire::map::Allegiance::last_served`].
 pub(super) const SERVED: &str = "last-served";
+/// The rosters that a shard or gateway [has seen](super::witness).
+pub(super) const VOTERS: &str = "voters";
+/// The era that a shard or gateway follows. It is saved first, so that a node which was adopted stays so.
+pub(super) const ERA: &str = "era";
 const VERSION: u32 = 1;
 
 const SERVED_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) async fn load<T: DeserializeOwned + Default + Send + 'static>(env: &Env, path: &'static str) -> T {
     let disk = env.disk();
-    let loaded = env.run(Lane::Raft, move || state_file::load(&*disk, path, VERSION)).await;
-    loaded
+    env.run(Lane::Raft, move || read(&*disk, path)).await
+}
+
+pub(super) fn read<T: DeserializeOwned + Default>(disk: &dyn Disk, path: &str) -> T {
+    state_file::load(disk, path, VERSION)
         .inspect_err(|error| tracing::warn!(%error, path, "the node goes on without a note of its last run"))
         .unwrap_or_default()
         .unwrap_or_default()
 }
 
-async fn save<T: Serialize + Send + 'static>(env: &Env, path: &'static str, note: T) -> bool {
+pub(super) async fn save<T: Serialize + Send + 'static>(env: &Env, path: &'static str, note: T) -> bool {
     let disk = env.disk();
     let saved = env.run(Lane::Raft, move || state_file::save(&*disk, path, VERSION, &note)).await;
     saved.inspect_err(|error| tracing::debug!(%error, path, "a note could not be saved")).is_ok()

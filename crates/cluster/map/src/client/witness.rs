@@ -8,18 +8,15 @@ use std::{collections::BTreeSet, time::Duration};
 use parking_lot::Mutex;
 use tidemark_consensus::{Barrier, FollowedEra, SeenRosters};
 use tidemark_core::Commits;
-use tidemark_env::{Env, Lane, state_file};
+use tidemark_env::{Env, Lane};
 use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{Instant, sleep},
 };
 
-use super::Shared;
-
-const PATH: &str = "voters";
-const VERSION: u32 = 1;
+use super::{Shared, notes};
 
 /// A sole voter that starts listens for more than twice as long.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -34,7 +31,7 @@ pub(super) struct Witness {
     /// The node's other barriers.
     others: Mutex<Vec<Barrier>>,
     /// See [`tidemark_wire::map::Allegiance::doubted`].
-    pub doubted: Mutex<Vec<Address>>,
+    pub doubted: watch::Sender<Vec<Address>>,
 }
 
 impl Witness {
@@ -42,7 +39,7 @@ impl Witness {
         let barrier = Barrier::start(rpc.clone(), Vec::new());
         barrier.recall(saved);
         barrier.follow(era);
-        Self { barrier, others: Mutex::default(), doubted: Mutex::default() }
+        Self { barrier, others: Mutex::default(), doubted: watch::Sender::default() }
     }
 
     pub fn add_barrier(&self, barrier: Barrier) {
@@ -55,10 +52,14 @@ impl Witness {
         self.others.lock().iter().map(Barrier::commits).fold(self.barrier.commits(), Commits::merge)
     }
 
+    pub fn era(&self) -> u64 {
+        self.barrier.seen_rosters().era()
+    }
+
     pub fn forget(&self) {
         tracing::warn!("this node has been adopted by a forced log, and forgets the voters that it had");
         self.others.lock().iter().chain([&self.barrier]).for_each(Barrier::forget);
-        self.doubted.lock().clear();
+        self.doubted.send_replace(Vec::new());
     }
 
     /// Whether the voters have a working forced log, which only this node's memory keeps it from following.
@@ -70,13 +71,14 @@ impl Witness {
     }
 }
 
-pub(super) async fn load(env: &Env) -> SeenRosters {
+/// The rosters that the node has seen, and the era that it follows.
+pub(super) async fn load(env: &Env) -> (SeenRosters, FollowedEra) {
     let disk = env.disk();
-    let loaded = env.run(Lane::Raft, move || state_file::load(&*disk, PATH, VERSION)).await;
-    loaded
-        .inspect_err(|error| tracing::warn!(%error, "the list of voters will be taken from them again"))
-        .unwrap_or_default()
-        .unwrap_or_default()
+    let read =
+        move || (notes::read::<SeenRosters>(&*disk, notes::VOTERS), notes::read::<u64>(&*disk, notes::ERA));
+    let (seen, era) = env.run(Lane::Raft, read).await;
+    let era = FollowedEra::new(era.max(seen.era()));
+    (seen, era)
 }
 
 /// Calls nobody while the map has a leader, and the voters that the node has seen.
@@ -87,12 +89,12 @@ pub(super) async fn run(shared: &Shared) {
 
 async fn weigh_doubts(shared: &Shared, has_failed: &Notify) {
     loop {
-        if shared.witness.doubted.lock().is_empty() {
+        if shared.witness.doubted.borrow().is_empty() {
             has_failed.notified().await;
         }
         let voters = shared.log_nodes();
         let doubts = shared.witness.doubts(&shared.rpc, voters.clone()).await;
-        *shared.witness.doubted.lock() = if doubts { voters } else { Vec::new() };
+        shared.witness.doubted.send_replace(if doubts { voters } else { Vec::new() });
     }
 }
 
@@ -122,13 +124,8 @@ async fn remember_voters(shared: &Shared, has_failed: &Notify) {
         if !is_settled && shared.has_joined() && seen.era() > 0 {
             has_failed.notify_one();
         }
-        if seen != saved {
-            let disk = shared.env.disk();
-            let save = move || state_file::save(&*disk, PATH, VERSION, &seen).map(|()| seen);
-            match shared.env.run(Lane::Raft, save).await {
-                Ok(seen) => saved = seen,
-                Err(error) => tracing::debug!(%error, "the list of voters could not be saved"),
-            }
+        if seen != saved && notes::save(&shared.env, notes::VOTERS, seen.clone()).await {
+            saved = seen;
         }
     }
 }

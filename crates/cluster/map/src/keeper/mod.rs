@@ -15,7 +15,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, GroupId, OpenError, Voter, find_earlier_log};
-use tidemark_core::{Commits, Timestamp};
+use tidemark_core::Commits;
 use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
@@ -36,7 +36,7 @@ use crate::{
 use callbacks::{Callbacks, Standing};
 use leader::Term;
 use seekers::Seekers;
-use strangers::{SEARCH_TIME, Strangers};
+use strangers::{Rivalry, SEARCH_TIME, Strangers};
 use veterans::Veterans;
 
 pub struct Keeper {
@@ -163,7 +163,7 @@ impl Keeper {
         if voters.len() == 1 && self.read(|it| self.veterans.lock().must_wait(&heartbeat, me, &it.roster))? {
             return Err(self.strangers.turn_away(&heartbeat.identity.address, veterans::REASON.into()));
         }
-        self.strangers.check(&heartbeat, me, era, &voters, || self.unaccounted())?;
+        self.strangers.check(&heartbeat, me, era, &voters, || self.rivalry())?;
         let (version, started_by) = self.read(|history| {
             (history.version, plan::started_by(&heartbeat, &history.roster, history.version))
         })?;
@@ -189,10 +189,18 @@ impl Keeper {
         Ok(HeartbeatReply { version, era, trim_point: term.trim_point })
     }
 
-    /// The log nodes that a forced recovery left out, and that are not following this log. Also the recovery's time.
-    fn unaccounted(&self) -> (Vec<Address>, Timestamp) {
-        let (left_out, forced_at) = self.read(|it| (it.left_out.clone(), it.forced_at)).unwrap_or_default();
-        (left_out.difference(&self.callers().following).cloned().collect(), forced_at)
+    fn rivalry(&self) -> Rivalry {
+        let (following, forced_here) = (self.callers().following, self.group.forced());
+        let rivalry = self.read(|history| {
+            let mut gateways = history.roster.members().filter(|it| it.role == Role::Gateway).peekable();
+            Rivalry {
+                rivals: history.left_out.difference(&following).cloned().collect(),
+                forced_at: history.forced_at,
+                forced_here,
+                has_gateways: gateways.peek().is_some() && gateways.all(|it| following.contains(&it.address)),
+            }
+        });
+        rivalry.unwrap_or_default()
     }
 
     fn note_commits(&self, seen: Commits) {

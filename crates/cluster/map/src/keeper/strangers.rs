@@ -9,8 +9,9 @@
 //! that forces the recovery does for those that are calling.
 //!
 //! A recovery can be forced by mistake on a true voter too. So while the replaced log may still run on a log node that was
-//! left out, every gateway that has not followed yet is a stranger, since it would confirm writes. So is any other node that
-//! has known the replaced log to work after the recovery.
+//! left out, every gateway that has not followed yet is a stranger, since it would confirm writes. So is any other node, until
+//! the gateways follow: the replaced log may have confirmed writes through them. After that, a node is a stranger only if
+//! wall clocks say that it has known the replaced log to work after the recovery.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,6 +37,19 @@ pub(crate) const CALLS_WITHIN: Duration = Duration::from_secs(6);
 /// silent. The node sends no heartbeat meanwhile, so it is less than the time after which it counts as down.
 pub(crate) const SEARCH_TIME: Duration = Duration::from_secs(3);
 
+/// What speaks for the replaced log being the cluster's still.
+#[derive(Default)]
+pub(super) struct Rivalry {
+    /// The log nodes that the recovery left out, and that are not following this log.
+    pub rivals: Vec<Address>,
+    /// The recovery's time, by the forced node's wall clock.
+    pub forced_at: Timestamp,
+    /// And by this process's own clock, if it was the forced one.
+    pub forced_here: Option<Instant>,
+    /// The map has gateways, and all follow this log.
+    pub has_gateways: bool,
+}
+
 pub(super) struct Strangers {
     /// The voters' addresses before they moved, if this node has started at a new one.
     former_addresses: Vec<Address>,
@@ -43,6 +57,7 @@ pub(super) struct Strangers {
     /// The callers that may yet turn out to be strangers.
     seeking: Mutex<BTreeMap<Address, Instant>>,
     adopted: Mutex<BTreeMap<Address, Instant>>,
+    last_adoption: Mutex<Option<Instant>>,
 }
 
 impl Strangers {
@@ -52,18 +67,18 @@ impl Strangers {
             refused: Mutex::default(),
             seeking: Mutex::default(),
             adopted: Mutex::default(),
+            last_adoption: Mutex::default(),
         }
     }
 
     /// Refuses the sender if it is a stranger to the log of this era and these voters, which `me` leads, and has not been adopted.
-    /// The log that this one replaced may still run on the `unaccounted` nodes, which come with the recovery's time.
     pub fn check(
         &self,
         heartbeat: &Heartbeat,
         me: &Address,
         era: u64,
         voters: &BTreeSet<Address>,
-        unaccounted: impl FnOnce() -> (Vec<Address>, Timestamp),
+        rivalry: impl FnOnce() -> Rivalry,
     ) -> Result<(), Refusal> {
         let Heartbeat { identity, allegiance, .. } = heartbeat;
         let is_own = |node: &Address| voters.contains(node) || self.former_addresses.contains(node);
@@ -71,13 +86,16 @@ impl Strangers {
             || allegiance.voters.is_empty()
             || allegiance.voters.iter().any(is_own)
             || voters.contains(&identity.address);
-        let (mut rivals, forced_at) = if allegiance.era < era { unaccounted() } else { Default::default() };
-        let knows_better = allegiance.last_served.is_none_or(|served| served > forced_at);
+        let Rivalry { mut rivals, forced_at, forced_here, has_gateways } =
+            if allegiance.era < era { rivalry() } else { Rivalry::default() };
+        let is_in_doubt = !(has_gateways || forced_here.is_some_and(|when| self.is_under_way(when)))
+            || allegiance.last_served.is_none_or(|served| served > forced_at);
+        let has_no_log = allegiance.last_served == Some(Timestamp::default());
         let must_wait_for_rivals = match identity.role {
             Role::Gateway => true,
-            Role::Shard => knows_better,
+            Role::Shard => is_in_doubt,
             // A log node saves no era, so only the list tells that it has yet to follow.
-            Role::Log => knows_better && rivals.contains(&identity.address),
+            Role::Log => is_in_doubt && !has_no_log && rivals.contains(&identity.address),
         };
         if !must_wait_for_rivals {
             rivals.clear();
@@ -104,12 +122,17 @@ impl Strangers {
         Err(self.turn_away(&identity.address, reason))
     }
 
+    /// Whether the command that forced a recovery then has yet to adopt the callers. They need not wait for that.
+    fn is_under_way(&self, forced: Instant) -> bool {
+        *self.last_adoption.lock() < Some(forced) && forced.elapsed() < 2 * CALLS_WITHIN
+    }
+
     /// Lists the node among those that await adoption.
     pub fn turn_away(&self, node: &Address, reason: String) -> Refusal {
         if self.refused.lock().insert(node.clone(), Instant::now()).is_none() {
             tracing::warn!(%node, "turning a node away: {reason}");
         }
-        Refusal::NotReady(reason)
+        Refusal::Invalid(reason)
     }
 
     /// A caller that has this node for no voter has lost its own. If a recovery is forced here, it is a stranger at once, or
@@ -132,6 +155,7 @@ impl Strangers {
 
     /// Adopts the strangers that are calling, and returns them.
     pub fn adopt(&self) -> BTreeSet<Address> {
+        *self.last_adoption.lock() = Some(Instant::now());
         let callers = [&self.refused, &self.seeking].map(|callers| std::mem::take(&mut *callers.lock()));
         let calling = callers.into_iter().flatten().filter(|(_, when)| when.elapsed() < CALLS_WITHIN);
         let calling = BTreeSet::from_iter(calling.map(|(node, _)| node));

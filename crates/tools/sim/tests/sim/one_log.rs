@@ -1,5 +1,6 @@
 //! No mistake or old disk makes a second log, and one that exists all the same acknowledges nothing.
 
+mod frozen;
 mod mistakes;
 
 use std::{sync::Arc, time::Duration};
@@ -528,5 +529,67 @@ async fn a_farewell_is_void_once_its_voter_has_gone_on_by_an_operators_word() {
     for _ in 0..20 {
         sleep(seconds(1)).await;
         assert!(!leads(&cluster, &logs[0]).await && !leads(&cluster, &logs[2]).await);
+    }
+}
+
+/// Three of five voters are stopped in good order and a fourth crashes. Says whether a delete is saved once these are back.
+async fn saves_after_three_stops_and_a_crash(returning: usize) -> bool {
+    let (cluster, client) = loaded(shape(5, 0)).await;
+    let logs = cluster.with_role(Role::Log);
+    for voter in &logs[..3] {
+        cluster.stop(voter).await;
+        sleep(seconds(3)).await;
+    }
+    cluster.kill(&logs[3]);
+    logs[..returning].iter().for_each(|voter| cluster.boot(voter));
+    within(seconds(30), async || delete(&client, 0).await).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_voters_resume_once_three_that_stopped_and_one_that_crashed_are_back() {
+    assert!(saves_after_three_stops_and_a_crash(4).await);
+}
+
+/// An open bug: see journal/bugs/five-voters-cannot-return.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "four of five voters save nothing")]
+async fn five_voters_resume_without_the_one_that_crashed_after_three_had_stopped() {
+    assert!(saves_after_three_stops_and_a_crash(3).await, "four of five voters save nothing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_with_a_slow_disk_has_saved_the_recovery_when_the_command_ends() {
+    let (cluster, client) = loaded(shape(3, 0)).await;
+    let logs = cluster.with_role(Role::Log);
+    logs[1..].iter().for_each(|voter| cluster.kill(voter));
+    sleep(seconds(3)).await;
+    cluster.bed.speed(&client.address).set_disk_time(seconds(8));
+    force_recovery(&cluster, &logs[0]).await.unwrap();
+    cluster.cut_power(&client.address);
+    sleep(seconds(30)).await;
+    cluster.boot(&client.address);
+    within(seconds(30), async || delete(&client, 0).await).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_missed_a_recovery_says_what_it_waits_for() {
+    for restarts in [true, false] {
+        let (cluster, client) = loaded(shape(3, 0)).await;
+        let (logs, speed) = (cluster.with_role(Role::Log), cluster.bed.speed(&client.address));
+        speed.pause();
+        logs[1..].iter().for_each(|voter| cluster.kill(voter));
+        sleep(seconds(3)).await;
+        force_recovery(&cluster, &logs[0]).await.unwrap();
+        speed.resume();
+        if restarts {
+            cluster.kill(&client.address);
+            cluster.boot(&client.address);
+        }
+        sleep(seconds(20)).await;
+        for refusal in
+            [delete(&client, 0).await.unwrap_err(), client.search(filings::query(0)).await.unwrap_err()]
+        {
+            assert!(refusal.to_string().contains("tidemark admin forget"), "{refusal}");
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SearchRequest, WriteRequest};
+use tidemark_api::{ErrorCode, HoldRequest, OpenRequest, ReadRequest, SearchRequest, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Timestamp, WholeThrough};
 use tidemark_env::Clock;
@@ -219,9 +219,7 @@ async fn a_shard_that_followed_two_lost_recoveries_serves_once_it_is_adopted_and
 }
 
 /// It has the only record of a delete, so its peer must not serve as if nothing were lost.
-/// An open bug: see journal/bugs/waiting-stray-closes-nothing.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cluster is open")]
 async fn a_shard_that_followed_two_lost_recoveries_closes_the_cluster_while_it_waits_to_be_adopted() {
     let story = Story::begin(2).await;
     story.cluster.kill(&story.shards[1]);
@@ -244,6 +242,15 @@ async fn a_shard_that_followed_two_lost_recoveries_closes_the_cluster_while_it_w
     let status = story.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
     assert_eq!(status.awaiting_adoption, [story.shards[0].to_string()]);
     assert!(status.closed.is_some(), "the cluster is open");
+
+    let since = status.closed.unwrap().since.unwrap();
+    let refusal = story.client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await;
+    assert!(refusal.unwrap_err().to_string().contains("tidemark admin adopt"));
+    story.adopt(1).await;
+    story.until_ready(0).await;
+    open_past_down_shards(&story.cluster, &story.client).await;
+    story.cluster.kill(&story.shards[0]);
+    assert!(!story.has(1).await, "the peer has the deleted filing");
 }
 
 /// Both recoveries begin the same era, and the entries that name their voters sort by the voters' addresses.

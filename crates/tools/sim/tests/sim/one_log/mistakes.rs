@@ -94,9 +94,7 @@ async fn voters_that_outlived_the_recovery_join_it_once_they_are_adopted() {
     within(seconds(20), async || delete(&client, 0).await).await.unwrap();
 }
 
-/// An open bug: see journal/bugs/forced-voter-takes-over.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the true voters went over")]
 async fn true_voters_keep_their_logs_though_the_forced_ones_clock_is_ahead() {
     let (cluster, _, logs) = with_a_forced_voter_ahead_by(3_600_000).await;
     logs[1..].iter().for_each(|voter| cluster.kill(voter));
@@ -117,4 +115,40 @@ async fn a_forced_voter_that_restarts_among_the_true_ones_does_not_pass_for_heal
     sleep(seconds(20)).await;
     assert!(!logs.iter().all(|log| cluster.is_ready(log)), "every voter is ready");
     assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_shard_goes_over_though_the_forced_voters_clock_is_ahead() {
+    let (cluster, client, logs) = with_a_forced_voter_ahead_by(3_600_000).await;
+    let session = delete(&client, 0).await.unwrap();
+    logs[1..].iter().for_each(|voter| cluster.kill(voter));
+    sleep(seconds(60)).await;
+    logs[1..].iter().for_each(|voter| cluster.boot(voter));
+    assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_shard_does_not_join_the_forced_log() {
+    let (cluster, client, logs) = with_a_forced_voter().await;
+    let session = delete(&client, 0).await.unwrap();
+    cluster.bed.network.heal();
+    sleep(seconds(3)).await;
+    return_with(&cluster, &cluster.with_role(Role::Shard)[0], &DiskImage::default());
+    sleep(seconds(60)).await;
+    assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
+}
+
+/// An open bug: see journal/bugs/emptied-nodes-beside-a-mistaken-log.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the true log stays down")]
+async fn the_true_log_resumes_though_a_voter_was_emptied_while_it_stood_still() {
+    let (cluster, client, logs) = with_a_forced_voter().await;
+    let session = delete(&client, 0).await.unwrap();
+    cluster.bed.network.heal();
+    sleep(seconds(3)).await;
+    return_with(&cluster, &logs[1], &DiskImage::default());
+    sleep(seconds(30)).await;
+    return_with(&cluster, &logs[0], &DiskImage::default());
+    assert!(cluster.until_healthy(seconds(60)).await.is_ok(), "the true log stays down");
+    assert_eq!(count_held(&client, 0..2, session).await, 1);
 }
