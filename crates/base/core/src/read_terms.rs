@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, Numbering, PerIndex, RankingHistory, Timestamp};
+use crate::{Commit, CommitStamp, Commits, Index, Numbering, PerIndex, RankingHistory, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -86,6 +86,11 @@ impl ReadTerms {
 
     pub fn may_lack_seals(&self) -> bool {
         self.closure.is_some()
+    }
+
+    /// If writers are delivering history again, and by this keyword commit have not caught up: since when.
+    pub fn awaits_writers_since(&self, newest: CommitStamp) -> Option<Timestamp> {
+        self.refilled_since.filter(|&since| newest.source_time.is_some_and(|reached| reached < since))
     }
 
     /// The commits at which the index resumed after forced recoveries, oldest first.

@@ -270,11 +270,8 @@ impl Leader {
     fn check_corrections_are_in(&self) -> Result<(), Failure> {
         let (terms, now) = self.group.read(|state| (state.read_terms(), state.newest()));
         let patience_ms = self.interval.borrow().as_millis() as u64;
-        let is_refilling = |since: Timestamp| {
-            now.source_time.is_some_and(|reached| reached < since)
-                && now.time < since.plus_millis(patience_ms)
-        };
-        if terms.closure.is_some() || terms.refilled_since.is_some_and(is_refilling) {
+        let is_recent = |since: Timestamp| now.time < since.plus_millis(patience_ms);
+        if terms.closure.is_some() || terms.awaits_writers_since(now).is_some_and(is_recent) {
             return Err(Failure::AwaitsCorrections);
         }
         Ok(())

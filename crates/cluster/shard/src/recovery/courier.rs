@@ -4,7 +4,7 @@
 //! - A put keeps its stamp, so it loses to any later correction, whether a writer or another replica brings that. A stamp
 //!   that a lost history took above the log's numbers is first brought under a [`Ceiling`].
 //! - A put is left out if it has been sealed since, by id or by filter. One that a filter covers leaves a veil.
-//! - So is a put that a veil hides, if an erasure has gone by since.
+//! - So is a put that a veil hides, if an erasure has begun since, and is not waiting for corrections.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -202,9 +202,17 @@ impl<'a> Courier<'a> {
         Ok(done)
     }
 
-    /// The commit by which the latest erasure that has come so far had removed the veiled rows, or 0.
+    /// The commit through which an erasure has removed the veiled rows, or is removing them. Otherwise 0.
     async fn last_cut(&self, index: Index) -> Result<Commit, Obstacle> {
         let erasures = self.log.erasures(Instant::now() + CALL_TIME).await?;
+        if let Some(erasure) = erasures.latest.as_ref().filter(|it| it.phase == Phase::Deleting) {
+            let passed = self.log.pass_barrier(Instant::now() + CALL_TIME).await?;
+            if passed.terms.closure.is_none()
+                && passed.terms.awaits_writers_since(passed.stamps.keyword).is_none()
+            {
+                return Ok(erasure.seals[index]);
+            }
+        }
         let cut = match erasures.latest.map(|erasure| erasure.phase) {
             Some(Phase::Expiring { cut }) => Some(cut),
             phase => phase.and_then(|phase| phase.goal()).or(erasures.required).map(|goal| goal.cut),

@@ -300,22 +300,28 @@ async fn an_index_gets_back_its_own_delete_though_another_index_has_the_same() {
 
 #[tokio::test(start_paused = true)]
 async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile() {
-    hand_over_veiled_vectors(None).await;
+    hand_over_veiled_vectors(Return::AfterErasure).await;
 }
 
-/// An open bug: see journal/bugs/handover-returns-erased-vectors.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "veiled content stayed")]
 async fn an_erasure_takes_veiled_vectors_that_are_handed_over_while_it_deletes() {
-    // The phase is short, so the witness starts at several times around it.
-    for lead_ms in [0, 250, -250, 500, -500, 100, -100, 750, -750, 1000, -1000] {
-        hand_over_veiled_vectors(Some(lead_ms)).await;
-    }
+    hand_over_veiled_vectors(Return::WhileDeleting).await;
 }
 
-/// The witness starts `lead_ms` before the erasure, or else once that has finished.
-async fn hand_over_veiled_vectors(lead_ms: Option<i64>) {
-    let is_while_deleting = lead_ms.is_some();
+#[tokio::test(start_paused = true)]
+async fn an_erasure_names_veiled_vectors_that_were_handed_over_before_it_and_the_next_takes_them() {
+    hand_over_veiled_vectors(Return::BeforeErasure).await;
+}
+
+/// When the witness starts.
+#[derive(PartialEq)]
+enum Return {
+    BeforeErasure,
+    WhileDeleting,
+    AfterErasure,
+}
+
+async fn hand_over_veiled_vectors(when: Return) {
     let (kept, lost) = (Secret(5), Secret(1001));
     let story =
         Story::after_recovery(Shape { partitions: 1, replicas: 3, ..Shape::default() }, async |client| {
@@ -331,27 +337,34 @@ async fn hand_over_veiled_vectors(lead_ms: Option<i64>) {
         correct_text(client, secret.0, "a draft", "sealed").await;
     }
     client.call(|it| async move { it.remove_writer(Index::Keyword, "forced-recovery").await }).await.unwrap();
-    if is_while_deleting {
+    if when != Return::AfterErasure {
         for shard in story.cluster.with_role(Role::Shard).iter().filter(|it| **it != story.witness) {
             story.cluster.kill(shard);
             story.cluster.boot(shard);
         }
         sleep(seconds(20)).await;
     }
-    if let Some(lead_ms @ 1..) = lead_ms {
-        story.cluster.boot(&story.witness);
-        sleep(Duration::from_millis(lead_ms.unsigned_abs())).await;
-    }
-    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
-    if let Some(lead_ms @ ..=0) = lead_ms {
-        sleep(Duration::from_millis(lead_ms.unsigned_abs())).await;
-        story.cluster.boot(&story.witness);
-    }
-    let has_finished = async || {
-        client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().finished.ok_or("not yet")
+    let erase = async || client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let spared = async || {
+        let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
+        erasure.finished.map(|_| erasure.spared).ok_or("not yet")
     };
-    within(seconds(200), has_finished).await.unwrap();
-    if !is_while_deleting {
+    if when == Return::BeforeErasure {
+        story.cluster.boot(&story.witness);
+        sleep(seconds(5)).await;
+        erase().await;
+        assert_eq!(within(seconds(200), spared).await.unwrap(), [filings::id(lost.0)]);
+    }
+    if when == Return::WhileDeleting {
+        // Giving this delete to the other indexes makes the phase last for over a second.
+        write(client, Index::Keyword, Op::delete(filings::id(6), Revision(1))).await.unwrap();
+    }
+    erase().await;
+    if when == Return::WhileDeleting {
+        story.cluster.boot(&story.witness);
+    }
+    within(seconds(200), spared).await.unwrap();
+    if when == Return::AfterErasure {
         story.cluster.boot(&story.witness);
     }
     story.until_healthy().await;
