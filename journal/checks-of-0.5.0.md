@@ -19,7 +19,7 @@ Of the reviewers' 236 scripts, 223 behave: 25 of 25, 22 of 25, 16 of 16 and 8 of
 | `full_disk_never_frees` | Puts were refused before the disk filled, with 351 of 500 MB free. Not traced |
 | `late_tick_hides_outage` | Its `init` failed. Not traced or rerun |
 
-**The record** had 78 faults and 2.2 million checks, of 145 of the 287 promises. Of its flags, 48 are [an open bug](../tests/bugs/open/import_forgets_public_finding.py). The other 2,147 were the judge lagging
+**The record** had 78 faults and 2.2 million checks, of 145 of the 287 promises. Of its flags, 48 are [a bug that has since been fixed](../tests/bugs/fixed/import_forgets_public_finding.py). The other 2,147 were the judge lagging
 the docs on pages and warnings; four of six records were judged again without them. The judge allows a pause of 6 s where 2 s is promised.
 
 **Simulation.** The race of two writers and a sweep passed 1,000 new seeds. On 0d2ca51f, 24 new seeds of each of six loads passed. Seed 5 of `splits` found a wrong score, and 240 seeds passed after its fix.

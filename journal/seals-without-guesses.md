@@ -33,7 +33,7 @@ So every put is screened under the state in which it lands.
 
 | The put matches | Usually | During a refill, or if its writer is behind the rule |
 | --- | --- | --- |
-| A rule, with a new revision | Deleted for ever | Veiled, and a doubt over all revisions |
+| A rule, with a new revision | Deleted for ever. Without a watermark, veiled under a [quiet doubt](bugs/unannounced-history-is-deleted.md) | Veiled, and a doubt over all revisions |
 | A rule, under a known revision | Veiled. Before the sweep it is deleted if the row that it replaces matches too | The same, with a doubt for that delete during a refill |
 | Another cluster's rule | A doubt in place of the delete or veil | The same |
 | A rule, by a value in doubt | A doubt in place of the delete or veil | The same |
@@ -77,6 +77,4 @@ after settling. The simulated stories ask the same at their end, of the real nod
 
 ## What stays
 
-- On a cluster that is not refilling, history that no watermark announces counts as new. A rule deletes it and says so, and an ended seal shows it. An admin who plans a backfill runs
-  `tidemark seals refill` first. [Doubting every match](bugs/unannounced-history-is-deleted.md) would end that, but no sealed filing would then be erased without an admin.
-- A forced recovery may lose every order. A put that comes before a shard has returned is [not tested against its veils](bugs/draft-passes-handed-over-veil.md). The cluster is closed meanwhile.
+On a cluster that is not refilling, an ended seal shows history that it would have covered. An admin who plans a backfill runs `tidemark seals refill` first.

@@ -8,8 +8,9 @@
 
 **Fix.** They are always looked up once a shard has come through a forced recovery. A first attempt noted in the log when veils were handed over, but a shard that keeps its files hands over nothing.
 
-**What stays.** A draft that comes while the only shard with its veil is away. Looking up from the recovery on stopped all keyword puts until a shard was back, which nine simulated
-stories forbid, and a peer that lacks the veil would still pass it. The cluster is closed meanwhile. `a_draft_that_comes_before_its_veil_returns_is_withheld` is expected to fail.
+**While the only shard with the veil was away,** a draft still passed. Looking up from the recovery on stopped all keyword puts until a shard was back, which nine simulated
+stories forbid. So a shard [tests its veils](../../crates/cluster/shard/src/recovery/late_veils.rs) against the puts since a recovery before it is ready, and doubts the drafts.
+`a_draft_that_comes_before_its_veil_returns_is_withheld` failed before.
 
 **Test.** `tests/bugs/fixed/draft_passes_handed_over_veil.py`.
 

@@ -1,11 +1,15 @@
-# An import forgets that a text was found public
+# An import forgot that a text was found public
 
-**Found by** a tester, a model, on real processes. It is open.
+**Found by** a tester, a model, on real processes.
 
-**How it shows.** Seals are imported before the filings. A text that was doubted as a draft or for a value, and that the old cluster's admin found public, is doubted again when it arrives. It is listed, and shown once it is settled again.
+**How it showed.** Seals were imported before the filings. A text that the old cluster's admin had found public was doubted again when it arrived. If it came from a backup, it was veiled and not listed.
 
-**Cause.** A finding names its doubt by a nonce that comes from the put's stamp. The new cluster stamps the put anew, so its doubt is another.
+**Cause.** A finding named its doubt by a nonce that comes from the put's stamp, and the new cluster stamps the put anew. A restore went by the rule's date, which an import resets.
 
-**Why it stays.** Clearing every doubt over a text that was once found public would show it under a later seal too. A finding would have to name the rule or veil that it clears, as those for ended seals do.
+**Fix.** A finding leaves a [clearance](../../crates/base/seals/src/puts.rs) of one text and revision from one cause, which holds in any cluster. So a later seal still doubts that text. An imported veil passes the text that its cluster showed.
 
-**Test.** `tests/bugs/open/import_forgets_public_finding.py`.
+A put that was never found public is still doubted if it is delivered again, and its doubt may cover the filing's later revisions.
+
+**Test.** `import_forgets_public_finding.py` and `restore_veils_text_found_public.py` in `tests/bugs/fixed`.
+
+**Cost.** One note for each cause that is settled.

@@ -1,7 +1,13 @@
-# A receipt shows a doubted draft that was sent twice
+# A receipt showed a doubted draft that was sent twice
 
-**Found by** a tester, a model, on 506b0334. It is open, and no fix was tried.
+**Found by** a tester, a model, on 506b0334.
 
-**Cause.** The note that 7a3706e4 saves at a public finding names one stamp. The veil that it replaced covered earlier ones too, but sealed public texts.
+**How it showed.** A receipt cited a draft, which was then sent again, redacted and doubted. Once the redaction was found public, the receipt showed the draft.
 
-**Test.** `tests/bugs/open/receipt_shows_resent_draft.py`.
+**Cause.** The note that a public finding saved named one stamp. The veil that it had replaced covered earlier ones too, but sealed public texts.
+
+**Fix.** [The notes](../../crates/base/seals/src/unjudged.rs) also name the values that the put was doubted for. Receipts withhold every earlier put that has one of them.
+
+**Test.** `tests/bugs/fixed/receipt_shows_resent_draft.py`.
+
+**Cost.** Four more notes, and one for each value. Under a filter of several fields, an earlier put that shares only one is withheld too.

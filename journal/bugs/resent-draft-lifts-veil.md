@@ -16,8 +16,11 @@ One bit for each row, which says that there were earlier contents, would do too.
 Its batch now saves a note of its digest. One that its own batch replaced gets a note without, which makes the drafts unknown, since a writer that never raises revisions would add notes without end.
 At first no note had a digest. The simulated stories showed that a late copy of a stored draft then withheld the next correction.
 
-**What stays.** The cluster can't know a draft that it was never sent, such as one that a client replaced within one call. One that was `unchecked` leaves no note either, since every put of an outage would.
-Nor does one that lost under `only_if_newer`, which is never looked up. Notes are in no audit log. `resent_drafts`, `yielding_draft_passes_veil` and `unstored_note_is_not_audited` show these three.
+**Notes by the index.** Gateways made those notes, and so missed the puts that they did not look up: the `unchecked` ones, and those with `only_if_newer`. Noting all of those would have taken memory for every put of an outage or an import.
+So [the shard](../../crates/index/store/src/index/losers.rs) notes a put when it loses, and only if its content is new. A retry leaves nothing, but costs one comparison with the held text. A filing has about 32 notes at most.
+A veil's commit repeats its filing's notes, which takes them to audit logs and followers. `a_draft_that_lost_unchecked_does_not_pass_a_later_veil`, `yielding_draft_passes_veil` and `unstored_note_is_not_audited` failed before.
+
+**What stays.** The cluster can't know a draft that it was never sent, such as one that a client replaced within one call.
 
 **Tests.** The simulation's `resent_drafts`, and the store's `drafts`.
 

@@ -31,6 +31,8 @@ class Writer:
 
     def follow(self) -> None:
         run = self.run
+        # This finds the cluster's clock, so that every batch has a watermark, without which no rule deletes.
+        self.save([])
         while not run.stop.wait(
             random.uniform(1, 4) if random.random() < 0.003 else random.uniform(0.05, 0.3)
         ):
@@ -49,7 +51,7 @@ class Writer:
             body |= {"writer": f"{PREFIX}{self.number}", "complete_through": summary["watermark"]}
             lead_ms = max(0, math.ceil((own_clock - self.cluster_clock) * 1000))
             body["clock_lead_ms"] = summary["lead_ms"] = lead_ms
-        elif not changes:
+        elif not changes and self.cluster_clock is not None:
             return False
         body |= {"wait": "searchable"} if random.random() < 0.1 else {}
         # Both kinds of writer may share a filing here, since they send the same content for a revision.

@@ -38,6 +38,12 @@ impl Digest {
     }
 }
 
+/// Names an order, a doubt or a note. How it is made is part of the stored format.
+pub fn short_hash(value: &impl Serialize) -> u64 {
+    let encoded = postcard::to_stdvec(value).expect("it is plain data");
+    u64::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
 fn add(hasher: &mut blake3::Hasher, kind: u8, bytes: &[u8]) {
     hasher.update(&[kind]).update(&(bytes.len() as u64).to_le_bytes()).update(bytes);
 }

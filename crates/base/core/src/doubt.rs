@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocKey, Revision, Veil};
+use crate::{Digest, DocKey, Revision, Veil, short_hash};
 
 /// Hides a filing's revisions up to `through`, in all three indexes, until it is settled. Part of the stored format.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct Doubt {
     pub key: DocKey,
     /// Names it among its filing's doubts. Saving one whose nonce is known, or settled, changes nothing.
     pub nonce: u64,
-    /// The filing's id, for the admin's list.
+    /// The filing's id, for the admin's list. A [quiet](Self::is_quiet) doubt has none, so it leaves nothing for an erasure to miss.
     pub id: Option<String>,
     pub through: Revision,
     pub cause: Cause,
@@ -72,9 +72,14 @@ impl Doubt {
         if_sealed: Sealing,
         row: Digest,
     ) -> Self {
-        let encoded = postcard::to_stdvec(&(key, through, cause, &if_sealed, row)).expect("it is plain data");
-        let hash = *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes");
-        Self { key, nonce: u64::from_le_bytes(hash), id, through, cause, if_sealed }
+        let nonce = short_hash(&(key, through, cause, &if_sealed, row));
+        Self { key, nonce, id, through, cause, if_sealed }
+    }
+
+    /// A rule's match is nearly always sealed, and its veil says so. Its doubt is for the rare filing that has left the docket
+    /// already, so it calls for no admin until it hides something that the veil does not.
+    pub fn is_quiet(&self) -> bool {
+        self.id.is_none() && matches!(self.cause, Cause::Rule(_))
     }
 }
 

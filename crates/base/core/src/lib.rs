@@ -24,6 +24,7 @@ pub mod spelling;
 pub mod stored;
 mod time;
 mod token_bits;
+pub mod unstored;
 mod vector_mark;
 mod veil;
 mod view;
@@ -31,7 +32,7 @@ mod waiver;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
-pub use digest::Digest;
+pub use digest::{Digest, short_hash};
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
 pub use doubt::{Cause, Doubt, OrderRef, Sealing, Settled};
 pub use filing_fact::FilingFact;

@@ -8,11 +8,11 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Filter, HashedFilter, Revision, Timestamp};
+use tidemark_core::{Commit, CommitStamp, Filter, HashedFilter, Revision, Timestamp, short_hash};
 
 use crate::{
     Edition, End, EndedOrder, EndedOrders, Extent, Moment, OrderBook, OrderId, Refused, RuleId, RulesVersion,
-    SealOrder, StandingOrder, order::short_hash,
+    SealOrder, StandingOrder,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

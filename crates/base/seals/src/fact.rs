@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{
     DocKey, Doubt, Filter, Revision, Scalar, Sealing, Settled,
     limits::{MAX_ID_BYTES, MAX_REVISION},
+    short_hash,
 };
 
-use crate::{EndedOrder, ExportedVeil, RuleId, StandingOrder, Veil, order::short_hash};
+use crate::{EndedOrder, ExportedVeil, RuleId, StandingOrder, Veil};
 
 /// No text of an earlier release has a colon.
 const PREFIX: &str = "f:";

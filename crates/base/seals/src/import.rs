@@ -14,9 +14,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
     Cause, Digest, DocKey, Doubt, FilingFact, MatchedValues, PutStamp, PutVersion, Sealing, Settled,
+    short_hash,
 };
 
-use crate::{EndedOrder, EndedOrders, Row, Seals, StandingOrder, Veil, order::short_hash, puts};
+use crate::{EndedOrder, EndedOrders, Row, Seals, StandingOrder, Veil, puts};
 
 /// A readable row that no delete or veil covers.
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +81,11 @@ impl From<Veil> for ExportedVeil {
 /// digest lets the other cluster's correction pass, whenever that arrives.
 fn mark(veil: &Veil) -> u64 {
     short_hash(veil)
+}
+
+/// Whether the cluster that this veil came from showed the text.
+pub(crate) fn was_shown_despite(veil: &Veil, settled: &[Settled], digest: Digest) -> bool {
+    settled.contains(&Settled { key: veil.key, nonce: mark(veil), public: Some(digest) })
 }
 
 impl StandingOrder {
@@ -213,6 +219,15 @@ impl OwnFiling<'_> {
             veils.find(|it| may_be_draft(it)).map(|veil| self.doubt_draft(own, veil, Cause::EarlierText))
         });
         Additions { veils: Vec::new(), facts: Vec::from_iter(doubt) }
+    }
+
+    /// For a veil that the shown row may never have been tested against.
+    pub fn doubt_past_late_veil(&self, veil: &Veil) -> Option<FilingFact> {
+        let own @ &OwnRow { row, digest, .. } = self.shown()?;
+        let clearance = puts::clearance(self.key, Cause::EarlierText, row.version.revision, digest);
+        (puts::may_be_draft(veil, self.settled, row.version.revision, digest)
+            && !self.settled.contains(&clearance))
+        .then(|| self.doubt_draft(own, veil, Cause::EarlierText))
     }
 
     fn doubt_draft(&self, own: &OwnRow, veil: &Veil, cause: Cause) -> FilingFact {

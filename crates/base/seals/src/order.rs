@@ -7,7 +7,7 @@ use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr, sync::Arc}
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, Digest, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION,
+    Commit, Digest, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION, short_hash,
 };
 
 use crate::earlier::PastEnd;
@@ -25,11 +25,6 @@ impl RuleId {
     pub(crate) fn orders(self) -> RangeInclusive<OrderId> {
         OrderId { rule: self, nonce: 0 }..=OrderId { rule: self, nonce: u64::MAX }
     }
-}
-
-pub(crate) fn short_hash(value: &impl Serialize) -> u64 {
-    let encoded = postcard::to_stdvec(value).expect("it is plain data");
-    u64::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl fmt::Display for RuleId {

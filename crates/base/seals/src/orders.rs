@@ -7,13 +7,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidemark_core::{Commit, Filter, Revision, Scalar, Settled, ValueHash};
+use tidemark_core::{Commit, Filter, Revision, Scalar, Settled, ValueHash, short_hash};
 
 use crate::{
     Conversions, EndedOrder, Extent, Fact, MatchedValues, OrderId, Row, RuleId, RulesVersion, StandingOrder,
     doubt_index::DoubtIndex,
     filter_index::FilterIndex,
-    order::short_hash,
     traces::{self, Traced},
 };
 

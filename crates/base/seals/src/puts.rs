@@ -2,21 +2,26 @@
 //!
 //! | A put that would win, and matches | Gets |
 //! | --- | --- |
-//! | A rule, with a new revision | A delete for ever. If it may be old history, a veil and a doubt over all revisions |
+//! | A rule, with a new revision | A veil, and a doubt over all revisions. That is quiet unless old history is announced |
+//! | The same, in a batch whose watermark has passed the rule | A delete for ever, except during a refill |
 //! | A rule, under a known revision | A veil |
 //! | Another cluster's rule, which may have been lifted there | A doubt in place of each of those |
 //! | A rule, by a value in doubt | The same |
 //! | An ended order, during a refill | A doubt through its revision |
 //! | Nothing, but it passes a veil and may be one of its drafts | The same |
+//! | Nothing, but it was replaced while in doubt | The same |
 //! | Nothing, but its filing was last seen in a rule's docket | A doubt over all revisions |
 
 use std::cmp::Reverse;
 
 use tidemark_core::{
-    Cause, Digest, DocKey, Doubt, MatchedValues, PutStamp, PutVersion, Revision, Sealing, Settled, Timestamp,
+    Cause, Digest, DocKey, Doubt, Filter, MatchedValues, PutStamp, PutVersion, Revision, Sealing, Settled,
+    Timestamp, ValueHash, short_hash, unstored,
 };
 
-use crate::{Orders, Row, Seals, StandingOrder, Veil, Verdict, order::short_hash, verdict::FOREVER};
+use crate::{
+    Orders, Row, Seals, StandingOrder, Veil, Verdict, import::was_shown_despite, unjudged, verdict::FOREVER,
+};
 
 /// So that overlapping orders can't multiply a batch's size without bound.
 const MOST_DOUBTS: usize = 16;
@@ -42,8 +47,10 @@ pub struct Filing<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Delivery {
     pub digest: Digest,
-    /// How far its writer has come, by the cluster's clock, if any says so.
+    /// Its batch's own, by the cluster's clock. No other shows that every edit from before a rule has been delivered.
     pub watermark: Option<Timestamp>,
+    /// That of the index's slowest writer.
+    pub slowest: Option<Timestamp>,
 }
 
 impl Filing<'_> {
@@ -57,6 +64,10 @@ impl Filing<'_> {
         self.held >= Some(row.version)
             || row.version.revision <= self.seals.deleted
             || self.seals.veils.iter().any(stands_for_it)
+    }
+
+    fn is_cleared_of(&self, cause: Cause, row: &Row, digest: Digest) -> bool {
+        self.settled.contains(&clearance(row.key, cause, row.version.revision, digest))
     }
 
     fn is_new_revision(&self, row: &Row) -> bool {
@@ -73,14 +84,29 @@ impl Orders {
     }
 
     pub(crate) fn judge_put(&self, row: &Row, filing: Filing, delivery: Delivery) -> Verdict {
+        let revision = row.version.revision;
         if filing.has_overtaken(row) {
-            return if self.concern(row) { Verdict::LEFT_OUT } else { Verdict::ADMITTED };
+            let mut verdict = if self.concern(row) { Verdict::LEFT_OUT } else { Verdict::ADMITTED };
+            // The index notes the losers that reach it.
+            if !verdict.admits && filing.is_unsealed && filing.held.is_some_and(|it| it.revision == revision)
+            {
+                verdict.notes.push(unstored::note(row.key, revision, Some(delivery.digest)));
+            }
+            return verdict;
         }
         let is_shown = filing.shown == Some(delivery.digest) && !filing.is_new_revision(row);
         let mut verdict = Verdict::ADMITTED;
         let mut orders = self.standing.matching(row.fields);
         // Only an admin's word shows a match after the sweep.
         orders.retain(|order| !(is_shown && order.is_swept));
+        let own = Vec::from_iter(
+            orders.iter().filter(|it| it.is_own && it.order.is_rule()).map(|it| it.order.rule()),
+        );
+        let is_decided = |rule: &StandingOrder| {
+            own.contains(&rule.order.rule())
+                || filing.is_cleared_of(Cause::Rule(rule.order.id.into()), row, delivery.digest)
+        };
+        orders.retain(|order| !(order.may_be_lifted() && is_decided(order)));
         for order in &orders {
             self.seal_match(order, row, filing, delivery, &mut verdict);
         }
@@ -93,7 +119,15 @@ impl Orders {
         // An open doubt is no reason to drop these, since it may be settled before the put lands.
         verdict.doubts.sort_by_key(|doubt| Reverse(doubt.through));
         verdict.doubts.truncate(MOST_DOUBTS);
-        verdict.beyond(filing.seals)
+        // A restore may have brought the settlement of this very put's doubt, and the finding may have been of another text.
+        for doubt in &mut verdict.doubts {
+            while filing.settled.iter().any(|it| it.nonce == doubt.nonce) {
+                doubt.nonce = short_hash(&doubt.nonce);
+            }
+        }
+        let mut verdict = verdict.beyond(filing.seals);
+        verdict.repeat_notes(filing.settled);
+        verdict
     }
 
     fn seal_match(
@@ -119,9 +153,16 @@ impl Orders {
             && !(filing.held.is_some_and(|held| is_doubted_edit(filing.doubts, held.revision))
                 && is_remade())
             && filing.held_fields.is_some_and(|fields| order.order.filter.matches_json(fields));
-        let is_behind = delivery.watermark.is_some_and(|reached| reached < order.order.created);
-        if awaits_sweep || filing.is_new_revision(row) {
-            order.seal_latest(found, self.standing.is_refilling || (is_behind && !awaits_sweep), verdict);
+        if awaits_sweep {
+            order.seal_latest(found, self.standing.is_refilling, verdict);
+        } else if filing.is_new_revision(row) {
+            let is_announced = self.standing.is_refilling
+                || delivery
+                    .watermark
+                    .or(delivery.slowest)
+                    .is_some_and(|reached| reached < order.order.created);
+            verdict.is_quiet |= order.is_own && order.order.is_rule() && !is_announced;
+            order.seal_latest(found, is_announced || delivery.watermark.is_none(), verdict);
         } else if order.may_be_lifted() && !filing.seals.covers(row.version, || row.fields) {
             verdict.doubts.push(row.doubt(Cause::Rule(order.order.id.into()), Sealing::Veil(found)));
         } else {
@@ -132,34 +173,30 @@ impl Orders {
     /// Each other reason for which a put may be sealed. An admin may settle them one at a time.
     fn other_doubts(&self, row: &Row, filing: Filing, digest: Digest) -> Vec<Doubt> {
         let mut doubts = Vec::new();
-        let was_public = filing.settled.iter().any(|it| it.public == Some(digest));
         let revision = row.version.revision;
-        let has_unstored = crate::unstored::may_be_noted(filing.settled, row.key, revision, digest);
-        let may_hide_it = |veil: &&Veil| {
-            (veil.may_have_draft(revision, digest) && (veil.drafts.is_some() || !was_public))
-                || (has_unstored
-                    && !was_public
-                    && veil.rests_on_stamps()
-                    && veil.version.revision == revision)
-        };
-        if let Some(veil) = filing.seals.veils.iter().find(may_hide_it) {
-            // This covers the put by its stamp, and leaves a later correction.
-            let stamp = PutStamp(row.version.stamp.0.saturating_add(1));
-            let version = PutVersion { stamp, ..row.version };
-            doubts.push(row.doubt(
-                Cause::EarlierText,
-                Sealing::Veil(Veil { version, drafts: Some([digest].into()), ..veil.clone() }),
-            ));
+        // This covers the put by its stamp, and leaves a later correction.
+        let version = PutVersion { stamp: PutStamp(row.version.stamp.0.saturating_add(1)), revision };
+        if let Some(veil) =
+            filing.seals.veils.iter().find(|it| may_be_draft(it, filing.settled, revision, digest))
+        {
+            let veil = Veil { version, drafts: Some([digest].into()), ..veil.clone() };
+            doubts.push(row.doubt(Cause::EarlierText, Sealing::Veil(veil)));
+        } else if unjudged::may_have_text(filing.settled, revision, digest)
+            && !filing.is_cleared_of(Cause::EarlierText, row, digest)
+        {
+            let values = ValueHash::all_of(&Filter::read_fields(row.fields)).into_iter().collect();
+            let veil = Veil::of_one_put(row.key, version, values, digest);
+            doubts.push(row.doubt(Cause::EarlierText, Sealing::Veil(veil)));
         }
-        let deleted = filing.seals.deleted;
-        if filing.held.is_none_or(|held| held.revision <= deleted)
-            && filing.seals.vectors_through(false) <= deleted
-            && let Some(rule) = self.standing.traced(filing.settled, deleted)
+        if !filing.is_unsealed
+            && let Some(rule) = self.standing.traced(filing.settled, filing.seals.vectors_through(false))
         {
             doubts.push(rule.doubt(row.key, row.version));
         }
-        doubts.extend(self.standing.doubting(row.fields).into_iter().map(|rule| {
-            let cause = Cause::Value(rule.order.id.into());
+        let mut doubting = self.standing.doubting(row.fields);
+        doubting.retain(|rule| !filing.is_cleared_of(rule.cause_of_values(), row, digest));
+        doubts.extend(doubting.into_iter().map(|rule| {
+            let cause = rule.cause_of_values();
             match filing.is_new_revision(row) {
                 true => doubt(row.key, row.version, FOREVER, cause, Sealing::Delete(FOREVER)),
                 false => row.doubt(
@@ -173,7 +210,8 @@ impl Orders {
             let ended = self
                 .ended
                 .covering_replayed(row)
-                .filter(|(order, _)| !is_cleared(order.id.clearance(digest)));
+                .filter(|(order, _)| !is_cleared(order.id.clearance(digest)))
+                .filter(|(order, _)| !filing.is_cleared_of(Cause::EndedSeal(order.id.into()), row, digest));
             doubts.extend(ended.map(|(order, matched)| {
                 row.doubt(Cause::EndedSeal(order.id.into()), Sealing::Veil(row.veil(matched)))
             }));
@@ -186,6 +224,19 @@ impl Row<'_> {
     fn doubt(&self, cause: Cause, if_sealed: Sealing) -> Doubt {
         doubt(self.key, self.version, self.version.revision, cause, if_sealed)
     }
+}
+
+/// Whether a put that a veil does not cover may be one of its drafts. No earlier finding clears it, since the veil may be of a later one.
+pub(crate) fn may_be_draft(veil: &Veil, settled: &[Settled], revision: Revision, digest: Digest) -> bool {
+    let is_unstored = veil.rests_on_stamps()
+        && veil.version.revision == revision
+        && unstored::may_be_noted(settled, veil.key, revision, digest);
+    (veil.may_have_draft(revision, digest) || is_unstored) && !was_shown_despite(veil, settled, digest)
+}
+
+/// The note that an admin has found one text public despite one cause. Unlike the settlement, whose nonce comes from a stamp, it holds in any cluster.
+pub fn clearance(key: DocKey, cause: Cause, revision: Revision, digest: Digest) -> Settled {
+    Settled { key, nonce: short_hash(&("found public", cause, revision, digest)), public: None }
 }
 
 /// Whether an imported rule has doubted this revision in place of a veil. Making it this cluster's own must not delete the filing.

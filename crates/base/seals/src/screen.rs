@@ -5,12 +5,9 @@
 
 use std::sync::Arc;
 
-use tidemark_core::Timestamp;
+use tidemark_core::{Timestamp, short_hash};
 
-use crate::{
-    Edition, EndedOrders, OrderBook, Orders, RuleId, RulesVersion, StandingOrder, StandingOrders,
-    order::short_hash,
-};
+use crate::{Edition, EndedOrders, OrderBook, Orders, RuleId, RulesVersion, StandingOrder, StandingOrders};
 
 #[derive(Clone, Copy)]
 pub struct Screen<'a> {

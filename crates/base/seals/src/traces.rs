@@ -6,14 +6,20 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_core::{Filter, HashedFilter, Revision, Settled};
+use tidemark_core::{Cause, Filter, HashedFilter, Revision, Settled, short_hash};
 
-use crate::{RuleId, Veil, order::short_hash};
+use crate::{RuleId, Veil};
 
-/// They hold for as long as the filing is deleted through `through`, and no further.
+/// They hold for as long as the filing is sealed through `through`, and no further.
 pub(crate) fn of(found: &Veil, filter: RuleId, through: Revision) -> impl Iterator<Item = Settled> {
     let hashes = found.matched.values().iter().map(short_hash).chain([filter.0]);
     hashes.map(move |hash| Settled { key: found.key, nonce: hash ^ short_hash(&through), public: None })
+}
+
+/// Those that an ended seal would have left, for a filing whose doubt an admin has settled with this veil.
+pub fn of_finding(cause: Cause, veil: &Veil) -> Vec<Settled> {
+    let Cause::EndedSeal(order) = cause else { return Vec::new() };
+    of(veil, RuleId(order.rule), veil.version.revision).collect()
 }
 
 /// The hashes among a filing's traces.

@@ -2,7 +2,7 @@
 
 use tidemark_core::{
     Cause, CommitStamp, Digest, DocKey, Doubt, PutStamp, PutVersion, Revision, Sealing, Settled,
-    limits::MAX_REVISION, record::Delete,
+    limits::MAX_REVISION, record::Delete, unstored,
 };
 
 use crate::{
@@ -66,10 +66,12 @@ pub struct Verdict {
     pub admits: bool,
     pub veils: Vec<Veil>,
     pub delete: Option<Delete>,
-    /// Whoever saves them adds the filing's id. A row that is admitted under one is stored, but not shown.
+    /// A row that is admitted under one is stored, but not shown.
     pub doubts: Vec<Doubt>,
-    /// What a delete through a revision leaves of the filing's docket, for later rules.
-    pub traces: Vec<Settled>,
+    /// Unless they are [quiet](Doubt::is_quiet), whoever saves them adds the filing's id.
+    pub is_quiet: bool,
+    /// Settlements without a doubt, for later verdicts: the traces of a docket, or the notes of unstored drafts.
+    pub notes: Vec<Settled>,
 }
 
 impl Verdict {
@@ -77,7 +79,14 @@ impl Verdict {
     pub(crate) const LEFT_OUT: Self = Self::plain(false);
 
     const fn plain(admits: bool) -> Self {
-        Self { admits, veils: Vec::new(), delete: None, doubts: Vec::new(), traces: Vec::new() }
+        Self {
+            admits,
+            veils: Vec::new(),
+            delete: None,
+            doubts: Vec::new(),
+            is_quiet: false,
+            notes: Vec::new(),
+        }
     }
 
     /// Deletes the filing of a match through a revision.
@@ -97,6 +106,22 @@ impl Verdict {
         }
     }
 
+    /// Those that it saves now, or once its doubts are settled.
+    pub fn all_veils(&mut self) -> impl Iterator<Item = &mut Veil> {
+        let pending = self.doubts.iter_mut().filter_map(|doubt| match &mut doubt.if_sealed {
+            Sealing::Veil(veil) => Some(veil),
+            Sealing::Delete(_) => None,
+        });
+        self.veils.iter_mut().chain(pending)
+    }
+
+    /// Makes the filing's notes of unstored drafts travel with its veils.
+    pub fn repeat_notes(&mut self, settled: &[Settled]) {
+        if let Some((key, revision)) = self.all_veils().map(|it| (it.key, it.version.revision)).max() {
+            self.notes.extend(unstored::for_veil(settled, key, revision));
+        }
+    }
+
     /// Drops what would add nothing to `seals`.
     pub(crate) fn beyond(mut self, seals: Seals) -> Self {
         self.delete.take_if(|delete| delete.revision <= seals.deleted);
@@ -106,7 +131,7 @@ impl Verdict {
         self.veils.sort_unstable();
         self.veils.dedup();
         self.doubts.retain(|doubt| doubt.through > deleted);
-        self.traces.retain(|_| self.delete.is_some() && deleted < FOREVER);
+        self.notes.retain(|_| self.delete.is_some() && deleted < FOREVER);
         self
     }
 }
@@ -155,7 +180,7 @@ impl StandingOrder {
             (true, true) => verdict.delete(&found, through),
             (false, true) => {
                 if found.version.revision <= through {
-                    verdict.traces.extend(traces::of(&found, self.order.rule(), through));
+                    verdict.notes.extend(traces::of(&found, self.order.rule(), through));
                 }
                 verdict.delete(&found, through);
             }
@@ -198,9 +223,15 @@ impl Orders {
         let digest = std::cell::LazyCell::new(digest);
         let has_seen_it =
             |it: &&StandingOrder| (it.is_swept || it.is_swept_by_ancestor) && it.order.created <= at.time;
+        let is_cleared_of = |it: &StandingOrder| {
+            let cause = Cause::Rule(it.order.id.into());
+            digest.is_some_and(|digest| {
+                settled.contains(&puts::clearance(row.key, cause, row.version.revision, digest))
+            })
+        };
         doubts.iter().any(hides_it)
             || settled.iter().filter_map(|it| it.public).any(|public| Some(public) == *digest)
-                && self.standing.matching(row.fields).iter().all(has_seen_it)
+                && self.standing.matching(row.fields).iter().all(|it| has_seen_it(it) || is_cleared_of(it))
                 && Self { ended: self.ended.clone(), ..Self::default() }.judge(row, source).admits
     }
 

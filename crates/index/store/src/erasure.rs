@@ -132,8 +132,9 @@ impl Store {
         // So does one that may be on its way, until they have been through one erasure.
         // Any vector may have come after a veil that has no mark.
         let mark = document.veiled_mark().unwrap_or_default();
-        let may_precede_text =
-            F::INDEX != Index::Keyword && segment.written(row) > mark.merge(self.erased())[F::INDEX];
+        let may_precede_text = F::INDEX != Index::Keyword
+            && segment.written(row) > mark.merge(self.erased())[F::INDEX]
+            && !document.is_quietly_doubted();
         let is_unused = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
         let must_go = is_unused && !may_precede_text;
         found.spares_vectors |= is_unused && may_precede_text;

@@ -105,7 +105,8 @@ impl<'a> Sealing<'a> {
                 judged.puts.extract_if(.., |put| verdicts.get(&put.key).is_some_and(|it| !it.admits));
             let left_out =
                 Vec::from_iter(left_out.map(|put| Removal { key: put.key, version: put.version() }));
-            if !left_out.is_empty() {
+            // Even an empty list tells the shards that these rows have had a past.
+            if !submission.puts.is_empty() {
                 judged.directives.push(Removals::restored(left_out).encode());
             }
             judged.veils = verdicts.into_values().flat_map(|verdict| verdict.veils).collect();

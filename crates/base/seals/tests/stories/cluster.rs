@@ -141,9 +141,9 @@ impl Cluster {
     }
 
     /// Returns whether the verdict admits its row.
-    fn save(&mut self, Verdict { admits, veils, delete, doubts, traces }: Verdict) -> bool {
+    fn save(&mut self, Verdict { admits, veils, delete, doubts, notes, .. }: Verdict) -> bool {
         doubts.into_iter().for_each(|doubt| self.doubts.entry(doubt.key).or_default().push(doubt));
-        traces.into_iter().for_each(|trace| self.settled.entry(trace.key).or_default().push(trace));
+        notes.into_iter().for_each(|note| self.settled.entry(note.key).or_default().push(note));
         self.commit += 1;
         for veil in veils {
             let is_draft = |it: &&Text| {
@@ -182,8 +182,11 @@ impl Cluster {
             held_fields: unsealed.map(|held| &*held.fields),
             shown: unsealed.filter(|held| !self.is_doubted(held)).map(Text::digest),
         };
-        let delivery =
-            Delivery { digest: text.digest(), watermark: self.is_writer_behind.then_some(Timestamp(-1)) };
+        let delivery = Delivery {
+            digest: text.digest(),
+            watermark: Some(Timestamp(-i64::from(self.is_writer_behind))),
+            slowest: None,
+        };
         self.receive(text, self.orders().judge(&text.row(), Source::Writer { filing, delivery }));
     }
 

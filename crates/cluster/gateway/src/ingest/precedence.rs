@@ -20,8 +20,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, DocKey, FilingFact, Index, PutStamp, Settled, record::Put};
-use tidemark_seals::unstored;
+use tidemark_core::{Commit, DocKey, FilingFact, Index, PutStamp, Settled, record::Put, unstored};
 use tidemark_wire::log::{Findings, PutCheck, PutMark};
 
 use super::{
@@ -46,7 +45,7 @@ pub struct Precedence {
     /// Each document's last put of its highest revision, with its place among the batch's ops.
     contenders: Vec<(Put, usize)>,
     fates: BTreeMap<DocKey, Fate>,
-    /// For the texts that others have beaten, in this batch or an earlier one.
+    /// For the texts that the batch itself replaces, which never reach the index.
     unstored: BTreeSet<Settled>,
     known_through: Commit,
 }
@@ -126,7 +125,6 @@ impl Precedence {
                 }
             }
         }
-        let mut beaten = Vec::new();
         for (put, place) in &self.contenders {
             let fate = match held.get(&put.key) {
                 _ if self.is_decided(put.key) => continue,
@@ -142,18 +140,6 @@ impl Precedence {
                 _ => continue,
             };
             self.fates.insert(put.key, fate);
-            // Screening adds a put that is behind a veil to that veil's drafts.
-            if fate == Fate::Lost && held.get(&put.key) != Some(&Held::Veil) {
-                beaten.push(put.clone());
-            }
-        }
-        if self.index == Index::Keyword && !beaten.is_empty() {
-            let note = |put: Put| {
-                unstored::note(put.key, put.revision, tidemark_keyword::digest_of(&put.content).ok())
-            };
-            let notes = move || Vec::from_iter(beaten.into_iter().map(note));
-            self.unstored
-                .extend(services.ingest.env.run(services.ingest.lane_for_puts(self.index), notes).await);
         }
         for put in puts.iter_mut().filter(|put| put.stamp != PutStamp::ZERO) {
             put.stamp = self.stamp_of(put.key);

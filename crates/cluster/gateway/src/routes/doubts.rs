@@ -14,10 +14,10 @@ use tidemark_core::{
     record::Delete,
 };
 use tidemark_log::Submission;
-use tidemark_seals::{ExportedFact, Fact, unjudged};
+use tidemark_seals::{ExportedFact, Fact, clearance, traces, unjudged};
 use tidemark_wire::{
     log::Look,
-    shard::{InDoubt, ListDoubts, Standing},
+    shard::{InDoubt, ListDoubts, ReadableRow, Standing},
 };
 use tokio::time::Instant;
 
@@ -81,16 +81,39 @@ fn described(filing: &InDoubt, looks: &Cursors) -> DoubtedFiling {
 }
 
 /// A doubt's veil, raised so that it covers the text which the admin has called sealed. That may have been put since the doubt.
-fn over_text(veil: &Veil, through: Revision, filing: &InDoubt) -> Veil {
-    let Some((held, digest)) =
-        filing.text.filter(|(held, _)| held.revision <= through && *held >= veil.covers_below())
-    else {
+/// It takes over the drafts of that text's `row`.
+fn over_text(veil: &Veil, through: Revision, filing: &InDoubt, row: Option<&ReadableRow>) -> Veil {
+    let Some((held, digest)) = filing.text.filter(|(held, _)| held.revision <= through) else {
         return veil.clone();
     };
     let version = PutVersion { stamp: PutStamp(held.stamp.0.saturating_add(1)), ..held }.max(veil.version);
-    let knows_drafts = held == veil.version && !veil.spares_earlier;
-    let drafts = veil.drafts.as_ref().filter(|_| knows_drafts).map(|earlier| earlier | &[digest].into());
+    let mut drafts = veil.drafts.clone().filter(|_| !veil.spares_earlier);
+    if held.revision == version.revision {
+        let earlier = row.and_then(|row| row.drafts.as_ref());
+        drafts = drafts.zip(earlier).map(|(listed, earlier)| &(&listed | earlier) | &[digest].into());
+    }
     Veil { version, spares_earlier: false, drafts, ..veil.clone() }
+}
+
+/// Says which text a public finding has cleared, and which ones it has not.
+fn notes_if_public(
+    InDoubt { key, doubts, text, .. }: &InDoubt,
+    row: Option<&ReadableRow>,
+) -> BTreeSet<Settled> {
+    let Some((held, digest)) = *text else { return BTreeSet::new() };
+    let over_it = doubts.iter().filter(|doubt| held.revision <= doubt.through);
+    let mut notes =
+        BTreeSet::from_iter(over_it.map(|doubt| clearance(*key, doubt.cause, held.revision, digest)));
+    notes.extend(doubts.iter().flat_map(|doubt| unjudged::for_receipts(doubt, held)));
+    if unjudged::may_return(doubts, held) {
+        notes.extend(unjudged::for_puts(
+            *key,
+            held.revision,
+            digest,
+            row.and_then(|row| row.drafts.as_ref()),
+        ));
+    }
+    notes
 }
 
 impl Gateway {
@@ -178,8 +201,13 @@ impl Services {
             look.filings.extend(found.iter().map(|filing| (filing.key, filing.to_beat)));
             let (mut submission, mut listed) =
                 (Submission { look: Some(look), ..Submission::default() }, DeleteList::default());
+            let rows = self.unsealed_rows(at, found.iter().map(|filing| filing.key).collect()).await?;
             for filing in &found {
-                self.add_settlement(filing, finding, &mut submission, &mut listed);
+                let row = rows.get(&filing.key);
+                self.add_settlement(filing, row, finding, &mut submission, &mut listed);
+                if finding == Finding::Public {
+                    self.add_notes(notes_if_public(filing, row), &mut submission, &mut listed);
+                }
             }
             at = self.ingest.save(Index::Keyword, submission, listed).await?.commit;
             // So the next search mostly has it, even without the session.
@@ -194,6 +222,7 @@ impl Services {
     fn add_settlement(
         &self,
         filing: &InDoubt,
+        row: Option<&ReadableRow>,
         finding: Finding,
         to: &mut Submission,
         listed: &mut DeleteList,
@@ -208,14 +237,12 @@ impl Services {
             match (finding, &doubt.if_sealed) {
                 (Finding::Public, _) => {
                     listed.push_fact(&ExportedFact::new(Fact::FoundPublic(settled), Some(self.cluster)));
-                    if let Some(note) = filing.text.and_then(|(held, _)| unjudged::left_by(doubt, held)) {
-                        listed.push_fact(&ExportedFact::new(Fact::Note(note), Some(self.cluster)));
-                        to.facts.push(note.into());
-                    }
                 }
                 (Finding::Sealed, Sealing::Delete(revision)) => deleted = deleted.max(Some(*revision)),
                 (Finding::Sealed, Sealing::Veil(veil)) => {
-                    _ = veils.insert(over_text(veil, doubt.through, filing))
+                    let veil = over_text(veil, doubt.through, filing, row);
+                    self.add_notes(traces::of_finding(doubt.cause, &veil), to, listed);
+                    veils.insert(veil);
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
+use tidemark_api::{ApiError, Wait, Withheld, WriteRequest, WriteResponse};
 use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, record::Put};
 use tidemark_log::{LogError, Submission};
 use tidemark_wire::log::Rejection;
@@ -86,7 +86,7 @@ impl Gateway {
         let counts = (submission.puts.len(), submission.deletes.len());
         let mut batch = Arc::new(submission);
         let outcome = save_in_order(services, index, &mut batch, &mut precedence, deletes).await;
-        let (stamp, Screened { dropped, hidden, withheld }) =
+        let (stamp, Screened { dropped, hidden, mut withheld }) =
             outcome.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, counts);
@@ -95,8 +95,8 @@ impl Gateway {
         let mut not_held = &lost | &dropped;
         if wait == Wait::Searchable {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            let outranked;
-            (not_held, outranked) =
+            let (outranked, doubted);
+            (not_held, outranked, doubted) =
                 superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
                     unavailable(format!(
                         "the batch is saved in {index} commit {}, but {}",
@@ -104,6 +104,9 @@ impl Gateway {
                         error.message
                     ))
                 })?;
+            // A doubt may have landed since the batch was screened.
+            let known = BTreeSet::from_iter(withheld.iter().map(|it| it.id.clone()));
+            withheld.extend(doubted.into_iter().filter(|it| !known.contains(&it.id)));
             lost.append(&mut unchecked);
             lost.retain(|key| !outranked.contains(key));
         }
@@ -173,14 +176,14 @@ fn ids(puts: &[Put], mut keys: BTreeSet<DocKey>) -> Vec<String> {
 }
 
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
-/// The second list has the documents whose last puts a higher revision or a delete accounts for.
+/// The second list has the documents whose last puts a higher revision or a delete accounts for, and the third the texts in doubt.
 async fn superseded(
     services: &Services,
     index: Index,
     stamp: CommitStamp,
     puts: &[Put],
     put_stamp: Stamp,
-) -> Result<(BTreeSet<DocKey>, BTreeSet<DocKey>), ApiError> {
+) -> Result<(BTreeSet<DocKey>, BTreeSet<DocKey>, Vec<Withheld>), ApiError> {
     let views = &services.views;
     let mut wanted = Wanted::for_write(SEARCHABLE_TIMEOUT);
     wanted.at[index] = Some(stamp.commit);
@@ -194,7 +197,7 @@ async fn superseded(
         let view = pin.view().await?;
         let standings = pin.standings(view, puts.iter().map(|put| put.key)).await?;
         let lifts = services.lifts_for_puts(index, puts).await?;
-        let (mut lost, mut tied) = (BTreeSet::new(), Vec::new());
+        let (mut lost, mut tied, mut doubted) = (BTreeSet::new(), Vec::new(), Vec::new());
         let mut outranked = BTreeSet::from_iter(puts.iter().map(|put| put.key));
         for (put, now) in puts.iter().zip(standings) {
             if now.sealed < put.revision && now.held[index] <= Some(put.revision) {
@@ -204,14 +207,18 @@ async fn superseded(
             let is_corrected = put_stamp.is_writers && now.stamps[index] > lifts.stamp(put.key, put.stamp);
             if now.held[index] != Some(put.revision) || is_sealed || is_corrected {
                 lost.insert(put.key);
-            } else if put_stamp.value != PutStamp::ZERO {
+                continue;
+            }
+            let doubt = now.doubt_over(put.revision).filter(|_| index == Index::Keyword);
+            doubted.extend(doubt.map(|it| Withheld::new(put.id.clone(), put.revision, it.cause)));
+            if put_stamp.value != PutStamp::ZERO {
                 // Another put of this revision may be held in its place. Only the content tells.
                 tied.push(put);
             }
         }
         let compared = compare(services, &pin, index, tied).await?;
         lost.extend(compared.into_iter().filter(|(_, held)| *held != Held::Same).map(|(key, _)| key));
-        Ok((lost, outranked))
+        Ok((lost, outranked, doubted))
     });
     lost.await
 }

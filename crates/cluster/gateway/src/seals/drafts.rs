@@ -6,27 +6,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, Digest, DocKey, PutStamp, PutVersion, Sealing, Veil};
+use tidemark_core::{Commit, Digest, DocKey, PutStamp, PutVersion, Revision, Veil};
 use tidemark_seals::{Row, Seals, Verdict};
 use tidemark_wire::{
     log::Look,
-    shard::{ListRows, ReadableRow, RowsOf},
+    shard::{ListRows, ReadableRow, RowsOf, Standing},
 };
 
-use super::screen::LOOK_UP_TIMEOUT;
+use super::screen::{LOOK_UP_TIMEOUT, beaten};
 use crate::{
     ingest::Unsaved,
     services::Services,
     view::{Failure, Wanted},
 };
 
-/// Those that a verdict saves now, or once its doubt is settled.
 fn unlisted_veils(verdict: &mut Verdict) -> impl Iterator<Item = &mut Veil> {
-    let pending = verdict.doubts.iter_mut().filter_map(|doubt| match &mut doubt.if_sealed {
-        Sealing::Veil(veil) => Some(veil),
-        Sealing::Delete(_) => None,
-    });
-    verdict.veils.iter_mut().chain(pending).filter(|veil| veil.rests_on_stamps() && veil.drafts.is_none())
+    verdict.all_veils().filter(|veil| veil.rests_on_stamps() && veil.drafts.is_none())
 }
 
 /// For a draft that arrives after its veil: that veil again, with the draft. A put with stamp 0 says nothing of its order.
@@ -40,17 +35,22 @@ pub(super) fn veil_with_late_draft(row: &Row, digest: Digest, seals: Seals) -> O
         .then(|| Veil { drafts: Some([digest].into()), ..veil.clone() })
 }
 
+/// For a filing with no unsealed row of the revision. One that a veil hides only by its values came later, and has drafts that no veil saw.
+fn are_drafts_listed(standing: &Standing, revision: Revision) -> bool {
+    let held = beaten(standing);
+    held.revision != revision || standing.veils.iter().any(|veil| held <= veil.version)
+}
+
 impl Services {
-    /// `held` has each filing's version at the look-up. `look` is made to fail if any draft lands that has not been seen.
+    /// `standings` has each filing as it was looked up. `look` is made to fail if any draft lands that has not been seen.
     pub(super) async fn list_drafts(
         &self,
         verdicts: &mut BTreeMap<usize, Verdict>,
         look: &mut Look,
-        held: &BTreeMap<DocKey, PutVersion>,
+        standings: &BTreeMap<DocKey, &Standing>,
     ) -> Result<(), Unsaved> {
         let keys = verdicts.values_mut().flat_map(unlisted_veils).map(|veil| veil.key);
-        let mut filings =
-            BTreeMap::from_iter(keys.map(|key| (key, held.get(&key).copied().unwrap_or_default())));
+        let mut filings = BTreeMap::from_iter(keys.map(|key| (key, beaten(standings[&key]))));
         if filings.is_empty() {
             return Ok(());
         }
@@ -63,19 +63,20 @@ impl Services {
         for veil in
             verdicts.values_mut().flat_map(unlisted_veils).filter(|veil| filings.contains_key(&veil.key))
         {
-            veil.drafts =
-                match rows.get(&veil.key).filter(|row| row.version.revision == veil.version.revision) {
-                    Some(row) => row.drafts.as_ref().map(|earlier| earlier | &[row.digest].into()),
-                    // A sealed row's veil has its drafts.
-                    None => Some(BTreeSet::new()),
-                };
+            veil.drafts = match rows
+                .get(&veil.key)
+                .filter(|row| row.version.revision == veil.version.revision)
+            {
+                Some(row) => row.drafts.as_ref().map(|earlier| earlier | &[row.digest].into()),
+                None => are_drafts_listed(standings[&veil.key], veil.version.revision).then(BTreeSet::new),
+            };
         }
         look.filings.extend(filings);
         Ok(())
     }
 
     /// The keyword rows that these filings hold at the commit `least` or a later one, unless they are sealed.
-    async fn unsealed_rows(
+    pub(crate) async fn unsealed_rows(
         &self,
         least: Commit,
         keys: Vec<DocKey>,

@@ -13,12 +13,12 @@ use std::{
 
 use tidemark_api::{ApiError, Withheld};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Digest, DocKey, Doubt, Index, MarkKind, PutStamp, PutVersion, Revision,
-    Timestamp, limits::MAX_REVISION, record::Put,
+    Commit, CommitStamp, Commits, Digest, DocKey, Doubt, FilingFact, Index, MarkKind, PutStamp, PutVersion,
+    Revision, Settled, Timestamp, limits::MAX_REVISION, record::Put,
 };
 use tidemark_log::Submission;
 use tidemark_seals::{
-    Delivery, ExportedFact, Fact, Filing, Orders, Row, Seals, Source, StandingOrders, Verdict,
+    Delivery, ExportedFact, Fact, Filing, Orders, Row, Seals, Source, StandingOrders, Verdict, unjudged,
 };
 use tidemark_wire::{
     log::Look,
@@ -52,7 +52,7 @@ fn held(standing: &Standing) -> Option<PutVersion> {
 }
 
 /// No put up to this version changes the filing.
-fn beaten(standing: &Standing) -> PutVersion {
+pub(super) fn beaten(standing: &Standing) -> PutVersion {
     held(standing).unwrap_or_default().max(PutVersion::whole(standing.sealed))
 }
 
@@ -99,31 +99,32 @@ fn digest(put: &Put) -> Digest {
 /// Whether what is noted of a filing can change the verdict on a put that matches no order.
 fn has_bearing((put, standing): (&Put, &Standing)) -> bool {
     let may_have_traces = !standing.settled.is_empty()
-        && standing.sealed > Revision(0)
-        && standing.held.keyword <= Some(standing.sealed);
-    may_have_traces || standing.veils.iter().any(|veil| veil.version.revision == put.revision)
+        && (standing.sealed > Revision(0) || !standing.veils.is_empty())
+        && (standing.held.keyword <= Some(standing.sealed) || standing.is_veiled);
+    may_have_traces
+        || unjudged::has_texts(&standing.settled, put.revision)
+        || standing.veils.iter().any(|veil| veil.version.revision == put.revision)
 }
 
 /// `standings` has one entry for each put, or none.
 fn report(batch: &Submission, standings: &[Standing], verdicts: &BTreeMap<usize, Verdict>) -> Screened {
     let mut raised = BTreeMap::<_, Vec<_>>::new();
-    for doubt in verdicts.values().flat_map(|verdict| &verdict.doubts) {
-        raised.entry(doubt.key).or_default().push(doubt);
+    for verdict in verdicts.values().filter(|verdict| !verdict.is_quiet) {
+        verdict.doubts.iter().for_each(|doubt| raised.entry(doubt.key).or_default().push(doubt));
     }
     let mut screened = Screened::default();
     for (place, (put, standing)) in batch.puts.iter().zip(standings).enumerate() {
         let seals = Seals { deleted: standing.sealed, veils: &standing.veils };
-        let is_sealed = |verdict: &Verdict| {
-            verdict.delete.is_some()
-                || !verdict.veils.is_empty()
-                || seals.covers(put.version(), || row(put).fields)
-        };
-        if standing.sealed.0 == MAX_REVISION
+        let is_covered = || seals.covers(put.version(), || row(put).fields);
+        let is_sealed = |it: &Verdict| it.delete.is_some() || !it.veils.is_empty() || is_covered();
+        let is_dropped = standing.sealed.0 == MAX_REVISION
             || verdicts.get(&place).is_some_and(|it| !it.admits && is_sealed(it))
-        {
+            || (standing.doubts.iter().any(Doubt::is_quiet) && is_covered());
+        if is_dropped {
             screened.dropped.insert(put.id.clone());
         }
-        let mut doubts = standing.doubts.iter().chain(raised.get(&put.key).into_iter().flatten().copied());
+        let earlier = standing.doubts.iter().filter(|doubt| !(is_dropped && doubt.is_quiet()));
+        let mut doubts = earlier.chain(raised.get(&put.key).into_iter().flatten().copied());
         if let Some(doubt) = doubts.find(|it| standing.sealed < put.revision && put.revision <= it.through) {
             screened.withheld.push(Withheld::new(put.id.clone(), put.revision, doubt.cause));
         }
@@ -154,9 +155,9 @@ fn judge(
     matches: &[(usize, Standing)],
     lifts: &PartitionLifts,
     texts: &BTreeMap<DocKey, HeldText>,
-    watermark: Option<Timestamp>,
+    slowest: Option<Timestamp>,
 ) -> BTreeMap<usize, Verdict> {
-    let winners = winners(batch, lifts);
+    let (winners, watermark) = (winners(batch, lifts), watermark_of(batch));
     let mut deleted = BTreeMap::new();
     for delete in &batch.deletes {
         let highest = deleted.entry(delete.key).or_insert(delete.revision);
@@ -177,7 +178,7 @@ fn judge(
             is_unsealed: standing.held.keyword > Some(deleted) && !standing.is_veiled,
         };
         let stored = Row { version: lifts.version(put), ..row(put) };
-        let delivery = Delivery { digest: digest(put), watermark };
+        let delivery = Delivery { digest: digest(put), watermark, slowest };
         let mut verdict = orders.judge(&stored, Source::Writer { filing, delivery });
         verdict.veils.extend(veil_with_late_draft(&stored, delivery.digest, filing.seals));
         (place, verdict)
@@ -284,6 +285,12 @@ impl Services {
         screened
             .puts
             .retain(|_| places.next().and_then(|place| verdicts.get(&place)).is_none_or(|it| it.admits));
+        let judged = BTreeSet::from_iter(verdicts.keys().map(|&place| batch.puts[place].key));
+        for fact in batch.facts.iter().filter(|fact| judged.contains(&fact.key())) {
+            if let &FilingFact::Settled(note) = fact {
+                listed.push_fact(&ExportedFact::new(Fact::Note(note), Some(self.cluster)));
+            }
+        }
         for (place, verdict) in verdicts {
             let put = &batch.puts[place];
             if is_correction(put, &standings[place], &verdict) {
@@ -312,13 +319,22 @@ impl Services {
             to.veils.push(veil);
         }
         for doubt in verdict.doubts {
-            let doubt = Doubt { id: Some(id.into()), ..doubt };
+            let doubt = Doubt { id: (!verdict.is_quiet).then(|| id.into()), ..doubt };
             listed.push_fact(&ExportedFact::new(Fact::Doubt(doubt.clone()), Some(self.cluster)));
             to.facts.push(doubt.into());
         }
-        for trace in verdict.traces {
-            listed.push_fact(&ExportedFact::new(Fact::Note(trace), Some(self.cluster)));
-            to.facts.push(trace.into());
+        self.add_notes(verdict.notes, to, listed);
+    }
+
+    pub(crate) fn add_notes(
+        &self,
+        notes: impl IntoIterator<Item = Settled>,
+        to: &mut Submission,
+        listed: &mut DeleteList,
+    ) {
+        for note in notes {
+            listed.push_fact(&ExportedFact::new(Fact::Note(note), Some(self.cluster)));
+            to.facts.push(note.into());
         }
     }
 
@@ -364,9 +380,8 @@ impl Services {
             return Err(Unsaved::RulesChanged);
         }
         let doubted_at = self.rules_doubted_at();
-        let watermark = watermark_of(batch).or_else(|| self.views.barriers.seen()?.keyword_source_time);
-        let held =
-            BTreeMap::from_iter(places.iter().map(|&place| (batch.puts[place].key, beaten(&all[place]))));
+        let slowest = self.views.barriers.seen().and_then(|seen| seen.keyword_source_time);
+        let by_key = BTreeMap::from_iter(places.iter().map(|&place| (batch.puts[place].key, &all[place])));
         let decide = move |batch: &Submission| {
             if let Some(doubted_at) = doubted_at {
                 places
@@ -375,7 +390,7 @@ impl Services {
             }
             let orders = Orders { standing, ended };
             let matches = Vec::from_iter(places.into_iter().zip(standings));
-            let verdicts = judge(&orders, batch, &matches, &lifts, &texts, watermark);
+            let verdicts = judge(&orders, batch, &matches, &lifts, &texts, slowest);
             let look = look_behind(&verdicts, batch, &matches, at);
             Ok::<_, ApiError>((verdicts, look))
         };
@@ -385,7 +400,7 @@ impl Services {
             self.check_look(&look).await?;
         }
         if let Some(look) = &mut look {
-            self.list_drafts(&mut verdicts, look, &held).await?;
+            self.list_drafts(&mut verdicts, look, &by_key).await?;
         }
         Ok((verdicts, look))
     }

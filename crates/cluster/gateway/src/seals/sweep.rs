@@ -19,10 +19,10 @@ use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode, ListedDocument, SweepProgress};
 use tidemark_core::{Cause, Commit, DocKey, Index, PerIndex, PutVersion, Timestamp};
 use tidemark_log::Submission;
-use tidemark_seals::{End, Fact, OrderChange, OrderId, StandingOrder, Veil, is_doubted_edit};
+use tidemark_seals::{End, Fact, OrderChange, OrderId, StandingOrder, Veil, clearance, is_doubted_edit};
 use tidemark_wire::{
     log::Look,
-    shard::{Doubted, Listed},
+    shard::{Doubted, Listed, Standing},
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -291,27 +291,30 @@ impl Services {
     ) -> Result<(), Unsaved> {
         let alike = self.orders_of(order.order.rule()).await?.standing;
         let is_refilling = alike.is_refilling;
-        let edited =
-            match order.is_own && order.order.is_rule() && alike.iter().any(StandingOrder::may_be_lifted) {
-                true => self.edited_under_rule(found, at).await?,
-                false => BTreeSet::new(),
-            };
-        let deleted = self.deleted_through(order, found).await?;
+        let is_remade =
+            order.is_own && order.order.is_rule() && alike.iter().any(StandingOrder::may_be_lifted);
+        let standings = self.standings_from(at, &Vec::from_iter(found.iter().map(|it| it.key))).await?;
+        let through = order.order.extent.through();
+        let cleared = self.found_public(order, found, &standings, at).await?;
+        let mut documents = Vec::new();
         let (mut seals, mut audited, mut filings) =
             (Submission::default(), DeleteList::default(), BTreeMap::new());
-        for listed in found {
+        for (listed, standing) in found.iter().zip(standings).filter(|(it, _)| !cleared.contains(&it.key)) {
+            let is_edited = is_remade && is_doubted_edit(&standing.doubts, listed.revision);
+            let is_deleted = listed.revision > through && standing.sealed >= through;
+            documents.push(described(listed.clone(), is_refilling || order.may_be_lifted() || is_edited));
             let version = PutVersion { revision: listed.revision, stamp: listed.stamp };
             let veils = listed.matched.iter().map(|matched| Veil {
                 drafts: listed.drafts.clone(),
                 ..Veil::new(listed.key, version, matched.clone())
             });
-            let is_latest = !listed.replaced && !edited.contains(&listed.key);
+            let is_latest = !listed.replaced && !is_edited;
             let mut verdicts = Vec::from_iter(veils.map(|veil| order.sweep(veil, is_latest, is_refilling)));
             verdicts.dedup();
-            for verdict in verdicts {
+            for mut verdict in verdicts {
+                verdict.repeat_notes(&standing.settled);
                 // A later put can only turn a delete or a doubt into a veil.
-                if (verdict.delete.is_some() || !verdict.doubts.is_empty()) && !deleted.contains(&listed.key)
-                {
+                if (verdict.delete.is_some() || !verdict.doubts.is_empty()) && !is_deleted {
                     filings.insert(listed.key, version);
                 }
                 self.add_verdict(&listed.id, verdict, &mut seals, &mut audited);
@@ -324,10 +327,7 @@ impl Services {
             return Ok(());
         };
         swept.commits.keyword = Some(commit);
-        let is_doubted = is_refilling || order.may_be_lifted();
-        swept.documents.extend(
-            found.iter().map(|listed| described(listed.clone(), is_doubted || edited.contains(&listed.key))),
-        );
+        swept.documents.extend(documents);
         if !seals.deletes.is_empty() {
             let audited = audited.without_veils();
             let drop_vectors = async |index| {
@@ -342,32 +342,25 @@ impl Services {
         Ok(())
     }
 
-    /// The filings that an imported rule has doubted in place of a veil. Making it this cluster's own must not delete them.
-    async fn edited_under_rule(&self, found: &[Listed], at: Commit) -> Result<BTreeSet<DocKey>, ApiError> {
-        let standings = self.standings_from(at, &Vec::from_iter(found.iter().map(|it| it.key))).await?;
-        let edited = found
-            .iter()
-            .zip(standings)
-            .filter(|(listed, standing)| is_doubted_edit(&standing.doubts, listed.revision));
-        Ok(edited.map(|(listed, _)| listed.key).collect())
-    }
-
-    /// The filings that are listed for a revision above the order's, and are deleted through that already.
-    async fn deleted_through(
+    /// The filings whose listed texts the old cluster's admin has cleared of a restored rule.
+    async fn found_public(
         &self,
         order: &StandingOrder,
         found: &[Listed],
+        standings: &[Standing],
+        at: Commit,
     ) -> Result<BTreeSet<DocKey>, ApiError> {
-        let through = order.order.extent.through();
-        let keys = Vec::from_iter(found.iter().filter(|it| it.revision > through).map(|it| it.key));
-        let standings =
-            if keys.is_empty() { Vec::new() } else { self.standings_from(Commit::ZERO, &keys).await? };
-        Ok(keys
-            .into_iter()
-            .zip(standings)
-            .filter(|(_, it)| it.sealed >= through)
-            .map(|(key, _)| key)
-            .collect())
+        let mut noted = Vec::from_iter(found.iter().zip(standings).filter(|(_, it)| !it.settled.is_empty()));
+        if noted.is_empty() || !(order.may_be_lifted() && order.is_swept_by_ancestor) {
+            return Ok(BTreeSet::new());
+        }
+        let rows = self.unsealed_rows(at, noted.iter().map(|(it, _)| it.key).collect()).await?;
+        let cause = Cause::Rule(order.order.id.into());
+        noted.retain(|&(&Listed { key, revision, stamp, .. }, standing)| {
+            let row = rows.get(&key).filter(|row| row.version == PutVersion { revision, stamp });
+            row.is_some_and(|row| standing.settled.contains(&clearance(key, cause, revision, row.digest)))
+        });
+        Ok(noted.into_iter().map(|(it, _)| it.key).collect())
     }
 
     /// Saves a page's seals only while their order stands. Returns `None` if another gateway has finished the order. They

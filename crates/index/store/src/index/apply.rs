@@ -10,18 +10,21 @@
 //! Nor does a merge or a checkpoint, which know only published segments.
 
 use std::{
+    borrow::Cow,
     cmp::Reverse,
     sync::{Arc, atomic::Ordering},
 };
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use tidemark_core::{
-    Commit, CommitStamp, Index, PutStamp,
+    Commit, CommitStamp, FilingFact, Index, PutStamp,
     record::{Delete, Put, Record},
 };
+use tidemark_requests::Removals;
 
-use super::{IndexStore, Snapshot};
+use super::{IndexStore, Snapshot, losers::Loser};
 use crate::{
     FirstArrivals,
     assignments::Assignments,
@@ -50,6 +53,8 @@ struct Winner {
     /// The birth and stamp of the row that it replaces, if that has the same revision. A vector that the store moves has none.
     repeats: Option<(Commit, PutStamp)>,
     is_move: bool,
+    /// It comes from a backup or a lost history, where it may have replaced others of its revision.
+    has_past: bool,
     /// Its place among its commit's puts.
     put: usize,
 }
@@ -60,6 +65,9 @@ pub struct Outcome {
     winners: Vec<Winner>,
     /// By a keyword winner's place, the places of its commit's puts of the same revision that lost to it.
     beaten: HashMap<usize, Vec<usize>>,
+    losers: Vec<Loser>,
+    /// What the last build made of the losers.
+    notes: Mutex<Vec<(Commit, FilingFact)>>,
     pub(super) seals: NewSeals,
     /// Each version that ends, by its birth; and for each, the commit that ends it.
     pub ended: Vec<(Ordinal, Commit)>,
@@ -81,10 +89,10 @@ impl Outcome {
 
     /// Whether a revision is put again whose row is in an earlier run, after the `published` commit.
     pub fn repeats_a_row_after(&self, published: Commit) -> bool {
-        self.winners
-            .iter()
-            .filter_map(|it| it.repeats)
-            .any(|(born, _)| published < born && born < self.span.first)
+        let replaced = self.winners.iter().filter_map(|it| it.repeats).map(|(born, _)| born);
+        replaced
+            .chain(self.losers.iter().map(|it| it.rival.1))
+            .any(|born| published < born && born < self.span.first)
     }
 
     fn put_of<'a>(&self, winner: &Winner, steps: &[Step<'a>]) -> &'a Put {
@@ -131,9 +139,33 @@ impl Outcome {
             for &put in self.beaten.get(&place).into_iter().flatten() {
                 row.drafts.add::<F>(&steps[self.place_of(winner.version.born())].puts[put].content);
             }
+            if winner.has_past {
+                row.drafts = Drafts(None);
+            }
             rows.push(row);
         }
         rows
+    }
+
+    fn notes_of_losers<F: IndexFormat>(
+        &self,
+        rows: &[NewRow],
+        published: &[Arc<Segment<F>>],
+    ) -> Vec<(Commit, FilingFact)> {
+        let rows = rows.iter().take_while(|_| !self.losers.is_empty());
+        let in_this_run = HashMap::from_iter(rows.map(|row| ((row.ordinal.0, row.version.born()), row)));
+        let notes = self.losers.iter().filter_map(|loser| {
+            let note = match in_this_run.get(&(loser.rival.0.0, loser.rival.1)) {
+                Some(rival) => loser.note::<F>(&rival.put.content, &rival.drafts),
+                None => {
+                    let found = segment::locate(published, loser.rival.0, loser.rival.1)?;
+                    let segment = &published[found.segment];
+                    loser.note::<F>(&segment.format.encode(found.row), &segment.catalog.drafts.get(found.row))
+                }
+            };
+            Some((loser.commit, note?.into()))
+        });
+        notes.collect()
     }
 
     /// Nothing, if the commits change nothing. If `published` lacks a [repeated row](Self::repeats_a_row_after), the
@@ -143,10 +175,18 @@ impl Outcome {
         steps: &[Step<'_>],
         published: &[Arc<Segment<F>>],
     ) -> Option<Arc<Segment<F>>> {
-        if self.winners.is_empty() && self.seals.is_empty() {
+        let (rows, mut seals) = (self.rows(steps, published), Cow::Borrowed(&self.seals));
+        let notes = self.notes_of_losers(&rows, published);
+        if !notes.is_empty() {
+            let facts = &mut seals.to_mut().facts;
+            facts.extend_from_slice(&notes);
+            facts.sort_by_key(|(commit, _)| *commit);
+        }
+        *self.notes.lock() = notes;
+        if rows.is_empty() && seals.is_empty() {
             return None;
         }
-        let segment = segment::build(self.span, &self.rows(steps, published), &self.seals);
+        let segment = segment::build(self.span, &rows, &seals);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
     }
 }
@@ -163,8 +203,9 @@ impl<F: IndexFormat> IndexStore<F> {
     pub fn decide(&self, steps: &[Step<'_>]) -> Outcome {
         let commit = |place: usize| steps[place].record.stamp.commit;
         let span = Span { first: commit(0), last: commit(steps.len() - 1) };
-        let (winners, beaten, seals, ended, ended_by, superseded) = Default::default();
-        let mut outcome = Outcome { span, winners, beaten, seals, ended, ended_by, superseded };
+        let (winners, beaten, losers, notes, seals, ended, ended_by, superseded) = Default::default();
+        let mut outcome =
+            Outcome { span, winners, beaten, losers, notes, seals, ended, ended_by, superseded };
         for step @ Step { record, .. } in steps {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
             assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
@@ -225,12 +266,21 @@ impl<F: IndexFormat> IndexStore<F> {
         let joining = Joining { oldest, waivers: self.waiver_times.lock().all().collect() };
         let mut revived = Vec::new();
         let arrivals = directives.iter().filter_map(|it| FirstArrivals::decode(it)).flat_map(|it| it.0);
-        let arrivals = HashMap::from_iter(arrivals.filter(|&(_, time)| time < record.stamp.time));
+        let arrivals = HashMap::from_iter(arrivals.map(|(key, time)| (key, time.min(record.stamp.time))));
+        let is_restored = directives.iter().filter_map(|it| Removals::decode(it)).any(|it| it.are_restored);
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
             let contender = Contender { version: put.version(), is_move: place < moved.len() };
             let stamp =
                 arrivals.get(&put.key).map_or(record.stamp, |&time| CommitStamp { time, ..record.stamp });
             let Some(born) = self.documents.put(F::INDEX, &stamp, ordinal, contender, &joining) else {
+                if F::INDEX == Index::Keyword {
+                    let document = self.documents.table.lock(ordinal);
+                    let lost = beaten.remove(&place).into_iter().flatten().chain([place]);
+                    let lost = lost.filter(|&place| place >= moved.len());
+                    outcome.losers.extend(
+                        lost.filter_map(|place| Loser::new(&document, ordinal, stamp.commit, &puts[place])),
+                    );
+                }
                 return;
             };
             let written = moved.get(place).copied().unwrap_or(record.stamp.commit);
@@ -245,6 +295,9 @@ impl<F: IndexFormat> IndexStore<F> {
                 written,
                 repeats,
                 is_move,
+                has_past: F::INDEX == Index::Keyword
+                    && put.stamp != PutStamp::ZERO
+                    && (is_restored || arrivals.contains_key(&put.key)),
                 put: place,
             });
             if let Some(replaced) = born.replaced {
@@ -269,6 +322,7 @@ impl<F: IndexFormat> IndexStore<F> {
         assignments: Option<Arc<Assignments>>,
         observe: impl FnOnce(&[Arc<Segment<F>>]),
     ) {
+        self.note_facts(outcome.notes.lock().iter().map(|(commit, note)| (*commit, note)));
         let mut pruner = self.writer.lock();
         let mut next = Snapshot::clone(&self.snapshot());
         assert!(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{Commit, Commits, Digest, FilingFact, Index, PutVersion, View};
+use tidemark_core::{Commit, Commits, Digest, FilingFact, Index, PutVersion, Veil, View};
 use tidemark_requests::{InDoubt, ListDoubts, ReadError};
 
 use crate::{
@@ -33,8 +33,11 @@ impl Store {
                 }
                 check(stop)?;
                 let document = table.lock(ordinal);
-                let sealed = document.sealed(&reader.view.seals);
-                if document.key == key && document.doubted(&reader.view) > sealed {
+                let is_listed = match request.keys {
+                    Some(_) => document.doubted(&reader.view) > document.sealed(&reader.view.seals),
+                    None => document.awaits_admin(&reader.view),
+                };
+                if document.key == key && is_listed {
                     page.insert(key, ordinal);
                 }
                 if page.len() > limit {
@@ -43,6 +46,31 @@ impl Store {
             }
             page.into_values().map(|ordinal| check(stop).map(|()| reader.in_doubt(ordinal))?).collect()
         })
+    }
+
+    pub fn has_veils(&self) -> bool {
+        self.documents.table.unusual.last_veiling() > Commit::ZERO
+    }
+
+    /// The veils that a row of their own revision has passed, with one of these keyword commits between the two. Also those that
+    /// were given back to the log after such a row had landed, which have drafts but no mark.
+    pub fn veils_passed_across(&self, commits: &[Commit]) -> Vec<Veil> {
+        let (table, mut veils) = (&self.documents.table, Vec::new());
+        for ordinal in table.unusual.veiled.members() {
+            let document = table.lock(ordinal);
+            let held = document.held(Index::Keyword, Commit::NEVER);
+            if let Some(held) = held.filter(|it| document.veiled_at(it).is_none())
+                && let Some(&between) = commits.iter().filter(|&&it| it <= held.born()).max()
+            {
+                let is_unmarked = document.veiled_mark().is_none();
+                let all = document.veils(Commit::NEVER).iter();
+                let late = all.filter(|it| it.commit <= between || (is_unmarked && it.veil.drafts.is_some()));
+                veils.extend(
+                    late.map(|it| &it.veil).filter(|it| it.version.revision == held.revision()).cloned(),
+                );
+            }
+        }
+        veils
     }
 
     /// The doubts and settlements that have been noted since the keyword index's last checkpoint, applied or not.

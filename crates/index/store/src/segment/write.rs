@@ -27,7 +27,7 @@ pub struct NewRow<'a> {
 }
 
 /// What a run of commits leaves in its segment besides rows. Each list is in commit order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct NewSeals {
     pub tombstones: Vec<StoredTombstone>,
     pub veils: Vec<(Commit, Veil)>,

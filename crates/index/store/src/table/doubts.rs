@@ -4,7 +4,7 @@
 //! still only take versions away, and a hold from before a settlement goes without the document.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Doubt, Index, Revision, Settled, View, limits::MAX_REVISION};
+use tidemark_core::{Commit, Commits, Doubt, Index, Revision, Settled, View, limits::MAX_REVISION};
 
 use super::Document;
 
@@ -22,6 +22,11 @@ struct NotedDoubt {
 pub(super) struct Doubts {
     raised: Vec<NotedDoubt>,
     settled: Vec<(Commit, Settled)>,
+}
+
+fn all_noted() -> View {
+    let all = Commits::from_fn(|_| Commit::NEVER);
+    View { at: all, seals: all }
 }
 
 impl Document {
@@ -68,14 +73,14 @@ impl Document {
         is_new
     }
 
-    /// The same for a settlement.
+    /// The same for a settlement. The note of a loser comes once its commit is applied, and so may follow later ones.
     pub fn add_settled(&mut self, commit: Commit, settled: &Settled) -> bool {
         if self.is_deleted_for_ever(commit) || self.all_settled().iter().any(|(_, it)| it == settled) {
             return false;
         }
         let doubts = self.doubts_mut();
         doubts.settled.reserve_exact(usize::from(doubts.settled.is_empty()));
-        doubts.settled.push((commit, *settled));
+        doubts.settled.insert(doubts.settled.partition_point(|it| it.0 <= commit), (commit, *settled));
         if let Some(noted) = doubts.raised.iter_mut().find(|it| it.doubt.nonce == settled.nonce) {
             noted.settled_at = noted.settled_at.min(commit);
         }
@@ -133,9 +138,28 @@ impl Document {
         })
     }
 
-    /// Whether it awaits an admin's word, by all that has been noted.
+    /// Whether it awaits an admin's word in a view.
+    pub fn awaits_admin(&self, view: &View) -> bool {
+        self.doubts_above(view, self.sealed(&view.seals))
+            .any(|(_, doubt)| !doubt.is_quiet() || self.kept(view).values().any(Option::is_some))
+    }
+
+    /// The same, by all that has been noted.
     pub(super) fn is_undecided(&self) -> bool {
-        self.raised().iter().any(|it| it.settled_at == Commit::NEVER && it.doubt.through > self.all_sealed())
+        self.awaits_admin(&all_noted())
+    }
+
+    /// Whether a doubt awaits an admin, or hides a text in some view that no veil hides there. Searches need not visit the others.
+    pub(super) fn has_telling_doubt(&self) -> bool {
+        let Some(first) = self.raised().first() else { return false };
+        self.raised().iter().any(|it| !it.doubt.is_quiet())
+            || self.versions_above(Index::Keyword, Revision(0)).any(|it| !self.is_veiled(it, first.commit))
+            || self.is_undecided()
+    }
+
+    /// Whether a rule has veiled all that it has, and nothing suggests that a public put is on its way.
+    pub fn is_quietly_doubted(&self) -> bool {
+        self.doubted(&all_noted()) > self.all_sealed() && !self.is_undecided()
     }
 
     /// Its settlements through a keyword commit, each with its own. A replica may forget them once it is deleted for ever.

@@ -25,7 +25,7 @@ pub struct Unusual {
     pub unmarked: OrdinalSet,
     /// The last keyword commit with a veil or a mark. It rises before any bit is cleared on its account.
     last_veiling: AtomicU64,
-    /// Those that a doubt hides in some view.
+    /// Those that a doubt hides in some view, unless their veils do so too and no admin need know.
     pub doubted: OrdinalSet,
     /// Those of which a doubt hides some remembered versions, but not all.
     pub parted_by_doubts: OrdinalSet,
@@ -55,7 +55,7 @@ impl Unusual {
         self.recently_sealed.set(ordinal, is_recent);
         self.veiled.set(ordinal, document.has_veils());
         self.unmarked.set(ordinal, document.may_lack_marks());
-        self.doubted.set(ordinal, document.ever_doubted() > Revision(0));
+        self.doubted.set(ordinal, document.has_telling_doubt());
         self.parted_by_doubts.set(ordinal, document.is_parted_by_a_doubt());
         let ((undecided, count), is_undecided) = (&self.undecided, document.is_undecided());
         if undecided.contains(ordinal) != is_undecided {

@@ -1,10 +1,10 @@
 //! The promises, written as plainly as possible: a full copy of each index at every commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Doubt, Index, MarkKind, MatchedValues, PerIndex, PutStamp,
-    PutVersion, Revision, Settled, Timestamp, VectorMark, Veil, View,
+    Commit, CommitStamp, Commits, Digest, DocKey, Doubt, Index, MarkKind, MatchedValues, PerIndex, PutStamp,
+    PutVersion, Revision, Settled, Timestamp, VectorMark, Veil, View, unstored,
 };
 use tidemark_requests::{
     Content, Fetch, GetStandings, Inventory, List, ListDoubts, Missing, MissingDocument, Removal, StageList,
@@ -52,6 +52,8 @@ struct State {
     marks: Vec<VectorMark>,
     doubts: Vec<Doubt>,
     settled: Vec<Settled>,
+    /// For the texts that lost. The store leaves out those that its rows' drafts account for.
+    notes: BTreeSet<Settled>,
 }
 
 fn fills_a_lack(index: Index, put: PutVersion, removed: &Removal) -> bool {
@@ -151,6 +153,16 @@ impl Model {
                         arrivals,
                     },
                 );
+            }
+        }
+        for (document, PutVersion { revision, .. }, filing) in
+            ops.iter().filter_map(|op| op.as_put(stamp.commit))
+        {
+            let digest = |filing: &Filing| Digest::of(&filing.text, &filing.fields());
+            let is_rival =
+                |held: &Held| held.revision == revision.0 && digest(&held.filing) != digest(filing);
+            if state.held.get(&document).is_some_and(is_rival) {
+                state.notes.insert(unstored::note(key(document), revision, Some(digest(filing))));
             }
         }
         self.states[index].push(state);
@@ -535,13 +547,15 @@ impl Model {
             Inventory { index: Index::Keyword, at: view.at.keyword, after: None, limit: self.documents };
         let (inventory, state) =
             (store.inventory(&request, &|| false).unwrap(), self.at(view, Index::Keyword));
-        for (document, standing) in (0..).zip(store.standings(&GetStandings { view, keys }).unwrap()) {
+        for (document, mut standing) in (0..).zip(store.standings(&GetStandings { view, keys }).unwrap()) {
+            standing.settled.retain(|it| !state.notes.contains(it));
             let (key, deleted) = (key(document), state.deleted.get(&document));
             let settled = Vec::from_iter(state.settled.iter().filter(|it| it.key == key).copied());
             assert_eq!((standing.doubts, &standing.settled), (self.doubts(view, document), &settled));
             let own = state.doubts.iter().filter(|it| it.key == key && Some(&it.through.0) > deleted);
             let open = Vec::from_iter(own.filter(|it| !state.has_settled(it)).cloned());
-            let stocked = inventory.iter().find(|it| it.key == key).cloned().unwrap_or_default();
+            let mut stocked = inventory.iter().find(|it| it.key == key).cloned().unwrap_or_default();
+            stocked.settled.retain(|it| !state.notes.contains(it));
             assert_eq!((stocked.doubts, stocked.settled), (open, settled));
         }
     }

@@ -371,8 +371,8 @@ impl Report {
         let cut_short = self.documents.iter().filter(|document| document.is_cut_short).count();
         if cut_short > 0 {
             self.warnings.push(format!(
-                "the cluster is refilling, so this seals {} only through the present revision, and withholds the later \
-                 ones. Once the writers have caught up, settle them: see `tidemark seals doubts`.",
+                "this seals {} only through the present revision, because of a refill or an imported rule's doubt. \
+                 `tidemark seals doubts` lists what is left to settle.",
                 count(cut_short as u64, "filing")
             ));
         }

@@ -6,7 +6,7 @@ use tidemark_wire::map::Settings;
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
-    seals::{FOREVER, deleted_revision, in_docket, shown},
+    seals::{FOREVER, current_watermark, deleted_revision, in_docket, shown},
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
@@ -74,7 +74,12 @@ async fn only_during_a_refill_does_a_rule_spare_its_matches_and_an_ended_seal_wi
     desk.run(&cluster, "seals refill").await.unwrap();
     assert_eq!(cluster.post("/v1/refill/end", first).await.unwrap_err().status, 400);
     desk.run(&cluster, "seals caught-up").await.unwrap();
-    let answer = deliver(&cluster, &[in_docket(4, 1, "ended"), in_docket(5, 1, "sealed")], json!({})).await;
+    let answer = deliver(
+        &cluster,
+        &[in_docket(4, 1, "ended"), in_docket(5, 1, "sealed")],
+        current_watermark(&cluster).await,
+    )
+    .await;
     assert_eq!((withheld(&answer), &answer["superseded"]), (vec![], &json!([name(5)])));
     assert_eq!(
         (shown(&cluster).await, deleted_revision(&cluster, 5).await),

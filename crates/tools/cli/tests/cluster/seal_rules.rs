@@ -13,7 +13,7 @@ use crate::{
     analyst::{Desk, assert_says},
     harness::*,
     refills::settle_as_public,
-    seals::{FOREVER, deleted_revision, in_docket, shown},
+    seals::{FOREVER, current_watermark, deleted_revision, in_docket, load_as_current, shown},
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
@@ -31,7 +31,11 @@ async fn only_a_filings_newest_revision_seals_it_for_ever() {
     let late = [(0, 1), (1, 2), (3, 1), (5, 1), (4, 2)];
     let mut ops = late.map(|(rank, revision)| in_docket(rank, revision, "sealed").put("keyword")).to_vec();
     ops.push(deletes([5], 2)[0].take());
-    cluster.write("keyword", ops).await;
+    let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+    cluster
+        .try_write("keyword", with(json!({"ops": ops, "stamp": stamp}), current_watermark(&cluster).await))
+        .await
+        .unwrap();
     cluster.load(&[0, 1, 3, 4, 5].map(|rank| in_docket(rank, 3, "open"))).await;
     assert_eq!(shown(&cluster).await, names([0, 1, 2, 3, 5]));
     assert_eq!(deleted_revision(&cluster, 4).await, FOREVER);
@@ -182,10 +186,10 @@ async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
     let make = |imported| json!({"filter": {"docket": "sealed"}, "imported": imported});
     cluster.post("/v1/seal-rules", make(true)).await.unwrap();
     Desk::new().run(&cluster, "seals caught-up").await.unwrap();
-    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    load_as_current(&cluster, &[in_docket(0, 1, "sealed")]).await;
     assert_eq!(shown(&cluster).await, names([]));
     cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();
-    cluster.load(&[in_docket(1, 1, "sealed")]).await;
+    load_as_current(&cluster, &[in_docket(1, 1, "sealed")]).await;
     assert_eq!(
         [deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await],
         [Value::Null, json!(FOREVER)]

@@ -26,6 +26,18 @@ pub async fn deleted_revision(gateway: &Gateway, rank: usize) -> Value {
     gateway.read("keyword", read).await["documents"][0]["deleted_revision"].take()
 }
 
+/// What a batch needs for a rule to delete its matches.
+pub async fn current_watermark(gateway: &Gateway) -> Value {
+    json!({"writer": "current", "complete_through": gateway.write("keyword", json!([])).await["commit_time"]})
+}
+
+/// As [`Gateway::load`], with a [`current_watermark`] on the texts.
+pub async fn load_as_current(gateway: &Gateway, filings: &[Filing]) {
+    let texts = json!({"ops": Vec::from_iter(filings.iter().map(|it| it.put("keyword")))});
+    gateway.try_write("keyword", with(texts, current_watermark(gateway).await)).await.unwrap();
+    gateway.load_into(&["dense", "token"], filings).await;
+}
+
 pub fn audit_log(cluster: &Cluster) -> String {
     let gateways = cluster.local.nodes.iter().filter(|node| node.plan.name.starts_with("gateway"));
     gateways.map(|node| fs::read_to_string(&node.log_file).unwrap()).collect()
@@ -42,6 +54,7 @@ async fn a_rule_seals_what_the_keyword_index_receives_later_until_it_is_lifted()
     // This gateway has not heard of the rule.
     let late = [in_docket(2, 1, "26-77"), in_docket(3, 1, "26-1")];
     let write = json!({"ops": late.each_ref().map(|it| it.put("keyword")), "wait": "searchable"});
+    let write = with(write, current_watermark(&cluster).await);
     assert_eq!(
         cluster.gateways[1].try_write("keyword", write).await.unwrap()["superseded"],
         json!([name(2)])
@@ -58,7 +71,7 @@ async fn a_rule_seals_what_the_keyword_index_receives_later_until_it_is_lifted()
     assert_eq!(rules, json!([report["rule"]]));
     assert_eq!((&rules[0]["filter"], &rules[0]["swept"]), (&json!({"docket": ["26-77"]}), &json!(true)));
 
-    cluster.gateways[1].load(&[in_docket(4, 1, "26-77")]).await;
+    load_as_current(&cluster.gateways[1], &[in_docket(4, 1, "26-77")]).await;
     let lift = format!("seals lift {}", rules[0]["id"].as_str().unwrap());
     desk.run(&cluster, &lift).await.unwrap();
     assert_says(&desk.run(&cluster, &lift).await.unwrap_err(), &["no seal rule has this id"]);

@@ -273,7 +273,6 @@ async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the draft is shown")]
 async fn a_draft_that_comes_before_its_veil_returns_is_withheld() {
     let story = Story::begin(1, 1).await;
     story.first_recovery().await;
@@ -284,6 +283,25 @@ async fn a_draft_that_comes_before_its_veil_returns_is_withheld() {
     story.save("a", "draft").await;
     story.boot(&story.shards).await;
     assert_eq!(story.text_of("a").await, None, "the draft is shown");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_that_a_peer_took_before_its_veil_was_handed_over_is_withheld() {
+    let story = Story::begin(1, 2).await;
+    let (witness, peer) = story.shards.split_at(1);
+    story.cluster.kill(&peer[0]);
+    story.first_recovery().await;
+    story.add_rule().await;
+    for (id, text) in [("a", "draft"), ("a", "sealed"), ("b", "draft"), ("b", "sealed")] {
+        story.save(id, text).await;
+    }
+    story.second_recovery(witness).await;
+    story.boot(peer).await;
+    story.save("a", "draft").await;
+    story.save("b", "corrected").await;
+    story.boot(witness).await;
+    assert_eq!(story.text_of("a").await, None, "the draft is shown");
+    story.assert_text("b", "corrected").await;
 }
 
 /// Two puts of a filing are stamped while its shard is away, so the partition lifts both. Returns the second, which is unsent.

@@ -123,9 +123,7 @@ fn a_draft_that_was_never_stored_does_not_pass_a_later_veil() {
     });
 }
 
-/// A known issue. See journal/bugs/resent-draft-lifts-veil.md.
 #[test]
-#[should_panic(expected = "the unchecked draft has passed")]
 fn a_draft_that_lost_unchecked_does_not_pass_a_later_veil() {
     block_on(async {
         let shape =

@@ -82,7 +82,7 @@ impl Case {
             is_after_backup: self.is_after_backup,
         };
         self.is_surely_undeleted(place)
-            && !standing.settled.contains(&unjudged::note(key, cited.version))
+            && !unjudged::withholds_hit(&standing.settled, &cited)
             && self.orders.judge(&cited, Source::Receipt(citation)).admits
     }
 

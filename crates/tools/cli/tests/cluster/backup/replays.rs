@@ -10,7 +10,7 @@ use crate::{
     analyst::{Desk, assert_says},
     harness::*,
     refills::settle_as_public,
-    seals::{FOREVER, deleted_revision, in_docket, shown},
+    seals::{FOREVER, deleted_revision, in_docket, load_as_current, shown},
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
@@ -19,6 +19,12 @@ const SEAL: &str = "seal --where docket=sealed --forever";
 /// Delivers a filing in the sealed docket, and then its next revision in another.
 async fn deliver_history(cluster: &Cluster, rank: usize) {
     cluster.load(&[in_docket(rank, 1, "sealed")]).await;
+    cluster.load(&[in_docket(rank, 2, "open")]).await;
+}
+
+/// The same, from a writer that says it is current.
+async fn deliver_news(cluster: &Cluster, rank: usize) {
+    load_as_current(cluster, &[in_docket(rank, 1, "sealed")]).await;
     cluster.load(&[in_docket(rank, 2, "open")]).await;
 }
 
@@ -59,7 +65,7 @@ async fn an_imported_rule_seals_for_ever_only_once_it_is_made_here() {
     desk.run(&restored, "staleness accept-backup").await.unwrap();
     deliver_history(&restored, 1).await;
     desk.run(&restored, SEAL).await.unwrap();
-    deliver_history(&restored, 2).await;
+    deliver_news(&restored, 2).await;
     settle_as_public(&restored, &[1]).await;
     assert_eq!(shown(&restored).await, names([0, 1]));
     assert_eq!(deleted_revision(&restored, 2).await, json!(FOREVER));
@@ -78,7 +84,7 @@ async fn one_writers_watermarks_do_not_end_the_replay_under_an_imported_rule() {
     desk.run(&cluster, "seals caught-up").await.unwrap();
     // A writer whose last watermark is from before the rule is still behind it.
     send_watermark(&cluster, "keyword", "fleet").await;
-    deliver_history(&cluster, 2).await;
+    deliver_news(&cluster, 2).await;
     settle_as_public(&cluster, &[0, 1]).await;
     assert_eq!(shown(&cluster).await, names([0, 1]));
     assert_eq!(deleted_revision(&cluster, 2).await, json!(FOREVER));
@@ -98,7 +104,7 @@ async fn a_rule_that_is_imported_after_a_restore_seals_for_ever_once_it_is_made_
     desk.run(&target, "staleness accept-backup").await.unwrap();
     deliver_history(&target, 1).await;
     desk.run(&target, SEAL).await.unwrap();
-    deliver_history(&target, 2).await;
+    deliver_news(&target, 2).await;
     settle_as_public(&target, &[0, 1]).await;
     assert_eq!(shown(&target).await, names([0, 1]));
     assert_eq!(deleted_revision(&target, 2).await, json!(FOREVER));
@@ -131,7 +137,7 @@ async fn a_rule_from_before_a_forced_recovery_leaves_the_revisions_that_have_yet
     deliver_history(&cluster, 1).await;
     desk.run(&cluster, "staleness accept-loss").await.unwrap();
     crate::closure::open(&cluster).await;
-    deliver_history(&cluster, 2).await;
+    deliver_news(&cluster, 2).await;
     settle_as_public(&cluster, &[1]).await;
     assert_eq!(shown(&cluster).await, names([1]));
     assert_eq!(deleted_revision(&cluster, 2).await, json!(FOREVER));
@@ -145,7 +151,7 @@ async fn a_rule_that_is_made_again_after_a_forced_recovery_leaves_the_revisions_
     deliver_history(&cluster, 1).await;
     desk.run(&cluster, "staleness accept-loss").await.unwrap();
     crate::closure::open(&cluster).await;
-    deliver_history(&cluster, 2).await;
+    deliver_news(&cluster, 2).await;
     settle_as_public(&cluster, &[1]).await;
     assert_eq!(shown(&cluster).await, names([1]));
     assert_eq!(deleted_revision(&cluster, 2).await, json!(FOREVER));
@@ -301,7 +307,7 @@ async fn after_a_restore_a_writers_watermark_does_not_end_the_replay_of_one_that
     desk.run(&target, "staleness accept-backup").await.unwrap();
     desk.run(&target, SEAL).await.unwrap();
     send_watermark(&target, "keyword", "live").await;
-    deliver_history(&target, 1).await;
+    deliver_news(&target, 1).await;
     settle_as_public(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
     assert_eq!(deleted_revision(&target, 1).await, json!(FOREVER));
@@ -320,7 +326,7 @@ async fn after_a_recovery_a_writers_watermark_does_not_end_the_replay_of_one_tha
     crate::closure::open(&cluster).await;
     deliver_history(&cluster, 0).await;
     desk.run(&cluster, "staleness accept-loss").await.unwrap();
-    deliver_history(&cluster, 1).await;
+    deliver_news(&cluster, 1).await;
     settle_as_public(&cluster, &[0]).await;
     assert_eq!(shown(&cluster).await, names([0]));
     assert_eq!(deleted_revision(&cluster, 1).await, json!(FOREVER));

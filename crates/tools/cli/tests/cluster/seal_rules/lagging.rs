@@ -8,7 +8,7 @@ use super::SMALL;
 use crate::{
     analyst::Desk,
     harness::*,
-    seals::{FOREVER, audit_log, in_docket},
+    seals::{FOREVER, audit_log, in_docket, load_as_current},
 };
 
 async fn lagging(seconds: u32) -> Cluster {
@@ -55,7 +55,7 @@ async fn no_delete_is_announced_for_a_put_that_a_confirmed_revision_has_replaced
     let cluster = lagging(3).await;
     cluster.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}, "sweep": "none"})).await.unwrap();
     for filing in [in_docket(0, 3, "open"), in_docket(0, 2, "sealed"), in_docket(1, 1, "sealed")] {
-        cluster.write("keyword", [filing.put("keyword")]).await;
+        load_as_current(&cluster, &[filing]).await;
     }
     let is_announced = |rank| audit_log(&cluster).contains(&format!("{:?}@{FOREVER}", name(rank)));
     eventually("the true delete is logged", async || is_announced(1).then_some(())).await;

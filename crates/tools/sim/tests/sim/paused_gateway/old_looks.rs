@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{from_value, json};
-use tidemark_api::{ListRequest, Op, ReadRequest, SealOrderRequest, Session, Wait, WriteRequest};
+use tidemark_api::{
+    DoubtQuery, Finding, ListRequest, Op, ReadRequest, SealOrderRequest, Session, SettleRequest, Wait,
+    WriteRequest,
+};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
 use tidemark_gateway::Caller;
@@ -33,7 +36,8 @@ fn searchable(op: Op) -> WriteRequest {
 }
 
 async fn is_told_it_won(client: &Client, request: WriteRequest) -> bool {
-    client.write(Index::Keyword, request).await.unwrap().superseded.unwrap().is_empty()
+    let answer = client.write(Index::Keyword, request).await.unwrap();
+    answer.superseded.unwrap().is_empty() && answer.withheld.is_empty()
 }
 
 /// Returns the request that goes on with it, which has no cursor once the seal holds.
@@ -61,7 +65,7 @@ async fn is_held(client: &Client, number: u64) -> bool {
 }
 
 /// Pauses a gateway at each step of its work on a filing in a sealed docket, and corrects that filing through another.
-fn correct_during_pauses(is_sweep: bool) {
+fn correct_during_pauses(is_sweep: bool, has_watermark: bool) {
     block_on(async {
         let (cluster, paused) = loaded(small()).await;
         let (other, speed) = (cluster.clients().remove(1), cluster.bed.speed(&paused.address));
@@ -75,7 +79,12 @@ fn correct_during_pauses(is_sweep: bool) {
                 tokio::spawn(async move { seal(&client, sweep).await.map(drop) })
             } else {
                 seal(&paused, place_rule(&other, &docket).await).await.unwrap();
-                tokio::spawn(async move { write(&client, Index::Keyword, draft).await.map(drop) })
+                let mut request = WriteRequest::from(vec![draft]);
+                if has_watermark {
+                    let now = other.write(Index::Keyword, WriteRequest::default()).await.unwrap().commit_time;
+                    (request.writer, request.complete_through) = (Some("current".into()), Some(now));
+                }
+                tokio::spawn(async move { client.write(Index::Keyword, request).await.map(drop) })
             };
             sleep(Duration::from_millis(step + step * step / 40)).await;
             speed.pause();
@@ -91,12 +100,13 @@ fn correct_during_pauses(is_sweep: bool) {
 
 #[test]
 fn a_paused_put_under_a_rule_deletes_no_later_revision() {
-    correct_during_pauses(false);
+    correct_during_pauses(false, true);
+    correct_during_pauses(false, false);
 }
 
 #[test]
 fn a_paused_sweep_deletes_no_correction() {
-    correct_during_pauses(true);
+    correct_during_pauses(true, false);
 }
 
 #[test]
@@ -239,6 +249,16 @@ async fn race(clients: &[Client], number: u64, delays: [Duration; 3]) -> bool {
     tokio::join!(sweep, misfile, correct).2
 }
 
+/// A correction that follows a rule's match is held under a doubt.
+async fn find_all_public(client: &Client) -> Result<(), Failure> {
+    let settle = client.call(|gateway| async move {
+        let looks =
+            gateway.doubts(DoubtQuery::default()).await?.filings.into_iter().map(|it| it.look).collect();
+        gateway.settle(SettleRequest { finding: Finding::Public, looks }).await
+    });
+    settle.await.map(drop)
+}
+
 /// `RACE_SEEDS=100..150` runs other seeds.
 #[test]
 fn in_races_of_two_writers_and_a_sweep_a_correction_that_was_held_stays_and_all_else_is_sealed() {
@@ -277,6 +297,8 @@ fn in_races_of_two_writers_and_a_sweep_a_correction_that_was_held_stays_and_all_
             };
             let (won, ()) = tokio::join!(races, faults);
             sleep(behind).await;
+            lag(&cluster, Index::Keyword, Duration::ZERO);
+            within(seconds(400), async || find_all_public(&client).await).await.unwrap();
             let session = within(seconds(60), async || delete(&client, 99).await).await.unwrap();
             sleep(behind).await;
             for (number, &has_won) in (0..).zip(&won) {
