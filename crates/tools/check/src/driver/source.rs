@@ -121,7 +121,11 @@ impl<G: Gateway> Run<'_, G> {
 
     /// Repeats a filing's draft as a proxy might, with the stamp that it first had or with none. It mostly lands after the correction.
     fn hand_out_late_draft(&self, filing: &Filing) {
-        for index in Index::ALL {
+        // In a queue it would outlast its revision, and then test nothing.
+        let is_overdue = |it: &Delivery| it.stamp.is_some() && it.due + USUAL_DELAY < Instant::now();
+        for index in
+            Index::ALL.into_iter().filter(|&it| !self.backlogs[it][0].borrow().iter().any(is_overdue))
+        {
             self.backlogs[index][0].borrow_mut().push(Delivery {
                 changes: vec![Change::Put(filing.doc, Revision(filing.revision), 0)],
                 due: Instant::now() + 3 * USUAL_DELAY,
