@@ -26,14 +26,18 @@ The first version took a successor whose row had been merged away for other cont
 | A hold gave a draft's vectors that writers had delivered again (a tester, a model) | All vectors after the correction counted as its own | Vector rows carry their revision's earlier digests, as texts do. Only one that is unlike them counts, and only in the cluster that made the veil |
 | A read with `at` gave them just after a session had read their replacement (`draft_vector_outlives_its_replacement`, by a tester) | Marks went by the gateway's last poll | Partitions with veils are asked again at the acknowledged commits, for up to 250 ms |
 | A hold's staleness rose once its vectors were sealed (`sealed_vectors_make_a_hold_stale`) | The filing counted as missing | It does not, in a view from before their replacement |
+| A hold from between a correction's text and its vectors gave the draft's, if it was first used after the correction's had expired | Without that row, the draft's looked like those of a correction of the docket alone | A later version's arrivals show a correction that raised the revision. For one that kept it, vector rows pass their digests on to higher revisions while an earlier version can be read, and through a move to a new codebook |
+
+For the last, sealing in both cases was tried first. That takes a public filing from holds at its next edit, and two seeds of the simulated stories failed at once.
 
 **What stays.** Each has a test in `vector_marks` that is expected to fail.
 
-- A correction's vectors are replaced by a higher revision's, and expire before any request names a view of their partition. The draft's vectors then look like those of a correction of the docket alone,
-  and a hold that has them gives them. Sealing both would take a public filing from holds at its next edit: that was tried for corrections that raise the revision, and two seeds of the simulated stories failed at once.
-  Marking on a timer misses a seal that comes after the expiry. The cure is for every vector row to carry that history, at a cost to each edit.
 - A correction's vectors that came before its text are withheld from past views once others of that revision replace them. A second draft's vectors would come in the same order, and withholding is the safe side.
 - A draft's vectors that the index has never held count as the correction's if they come after its text. So do those that a model has made again with other rounding.
+
+No rule can mend both. A vector's put names its revision, and nothing of the text that it was made from. Its stamp is taken when it is sent, so it says no more than its arrival.
+The second's test and the last case of `a_corrections_vectors_outlast_later_edits` give the store the same commits, and require opposite answers. Withholding there too would undo [another fix](read-at-withholds-public-vectors.md).
+Counting a revision's vectors against its texts was rejected on paper: each fleet may skip drafts, and a draft that differs only in its fields has no vectors of its own.
 
 **Tests.** `veiled_vectors::no_view_has_a_drafts_vectors_once_they_are_replaced_whenever_the_seal_came`, and the store's `vector_marks` and random histories.
 

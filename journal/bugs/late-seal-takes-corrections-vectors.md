@@ -9,6 +9,7 @@ From then on they are withheld. A seed of `--load stories` that meets this fails
 
 **Cause.** Only vectors that come after both the correction's text and the seal count as the correction's own.
 
-**Fix.** None has been tried.
+**Fix.** None. Before the seal there is no mark, so only the leaders' clocks order a vector against a text, and [they have shown a draft's vectors](past-vectors-and-clocks.md).
+But for those times, each index's log is the same as when a second draft's vectors come before the corrected text. Withholding is the safe side. A mark with every correction of any filing would tell the two apart, and was not built.
 
 **Test.** `veiled_vectors::vectors_that_came_between_a_corrections_text_and_the_seal_stay_public_once_replaced` is expected to fail.

@@ -96,14 +96,14 @@ But a history written for the purpose needs no restore, and we know of nothing t
 2. Revision 2 is veiled, and an erasure finds its vectors sealed.
 3. At 30 s a corrected revision 3 overtakes the erasure, which then removes the vectors.
 
-The filing is rightly missing. With stamped texts that is since 30 s. With stamp 0 it is since 10 s, or since 0 s in a store that had saved and passed both revisions before the correction. So replicas can differ.
-It ends when the vectors are sent again, as they must be. This is open, and `stamps.rs` has the expected failure.
+The filing is rightly missing. With stamped texts that is since 30 s. With stamp 0 it was since 10 s, or since 0 s in a store that had saved and passed both revisions before the correction.
+
+So a text with stamp 0 is now judged by its fields before the put that replaces it is decided. Its row may not be published by then, so the store keeps such puts at hand until they are. `stamps.rs` has the test, which failed before.
 
 | Option, weighed on paper | Why it was not taken |
 | --- | --- |
 | Never join the highest settled revision | Every filing with three revisions would keep one more arrival, and the time would still be 10 s |
 | Let a veil with stamp 0 end the run of a text with stamp 0 | Only the fields tell whether it seals that text. If it does not, staleness would be understated |
-| Judge the old text's fields before deciding the put | It would be right. But a put is decided before earlier rows are published, so their fields may not be at hand |
 
 ## An import's correction was lost
 

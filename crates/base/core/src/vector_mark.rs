@@ -22,6 +22,8 @@ pub struct VectorMark {
 pub enum MarkKind {
     /// The indexes had reached these commits when the filing was veiled. Later vectors may be those of a correction whose
     /// text is on its way, so the next erasure leaves them.
+    ///
+    /// Beside a settlement and no veil, they had reached these when the filing was found public. Earlier vectors may be a draft's.
     Veiled,
     /// They had reached these when the veiled revision had a public text. That revision's later vectors are the correction's.
     Corrected,

@@ -13,6 +13,7 @@ use crate::{
     gaps::{Change, Gaps, OpenGaps},
     table::{Born, Contender, Document, Joining, NotedRemoval, Ordinal, Table},
     tombstones::SavedTombstones,
+    unpublished::UnpublishedTexts,
 };
 
 /// Keys that are looked up, or entries that are freed, under one taking of the lock: about 0.1 ms of work.
@@ -27,6 +28,7 @@ pub struct Documents {
     pub table: Table,
     pub gaps: Gaps,
     pub tombstones: SavedTombstones,
+    pub unpublished: UnpublishedTexts,
     /// Each index's oldest readable commit by its manifest. Not even a restart makes an older one readable.
     pub oldest_saved: Mutex<Commits>,
     last_text_under_veil: AtomicU64,

@@ -38,6 +38,7 @@ mod store;
 mod table;
 mod timeline;
 mod tombstones;
+mod unpublished;
 mod view;
 mod write;
 

@@ -52,6 +52,8 @@ struct Winner {
     written: Commit,
     /// The birth and stamp of the row that it replaces, if that has the same revision. A vector that the store moves has none.
     repeats: Option<(Commit, PutStamp)>,
+    /// Otherwise the birth of the vector that it replaces, if it must carry that one's drafts on.
+    succeeds: Option<Commit>,
     is_move: bool,
     /// It comes from a backup or a lost history, where it may have replaced others of its revision.
     has_past: bool,
@@ -105,7 +107,8 @@ impl Outcome {
         steps: &[Step<'a>],
         published: &[Arc<Segment<F>>],
     ) -> Vec<NewRow<'a>> {
-        let has_repeats = self.winners.iter().any(|winner| winner.repeats.is_some());
+        let has_repeats =
+            self.winners.iter().any(|winner| winner.repeats.is_some() || winner.succeeds.is_some());
         let mut rows = Vec::<NewRow>::with_capacity(self.winners.len());
         let mut latest = HashMap::default();
         for (place, winner) in self.winners.iter().enumerate() {
@@ -135,6 +138,15 @@ impl Outcome {
                         row.written.stamp_rise += row.put.stamp.0.saturating_sub(stamp.0);
                     }
                 }
+            }
+            if let Some(born) = winner.succeeds
+                && let Some((last, drafts)) = match in_this_run.map(|held| &rows[held]) {
+                    Some(held) => Some((held.put.content.clone(), held.drafts.clone())),
+                    None => vector_with_drafts(published, winner.ordinal, born),
+                }
+            {
+                row.drafts =
+                    if winner.is_move { drafts } else { drafts.passed_on::<F>(&last, &row.put.content) };
             }
             for &put in self.beaten.get(&place).into_iter().flatten() {
                 row.drafts.add::<F>(&steps[self.place_of(winner.version.born())].puts[put].content);
@@ -189,6 +201,18 @@ impl Outcome {
         let segment = segment::build(self.span, &rows, &seals);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
     }
+}
+
+/// A published vector and its drafts, if it has any. Otherwise the vector is not read.
+fn vector_with_drafts<F: IndexFormat>(
+    published: &[Arc<Segment<F>>],
+    ordinal: Ordinal,
+    born: Commit,
+) -> Option<(Bytes, Drafts)> {
+    let found = segment::locate(published, ordinal, born)?;
+    let segment = &published[found.segment];
+    let drafts = segment.catalog.drafts.get(found.row);
+    drafts.0.is_some().then(|| (segment.format.encode(found.row), drafts))
 }
 
 impl<F: IndexFormat> IndexStore<F> {
@@ -269,7 +293,11 @@ impl<F: IndexFormat> IndexStore<F> {
         let arrivals = HashMap::from_iter(arrivals.map(|(key, time)| (key, time.min(record.stamp.time))));
         let is_restored = directives.iter().filter_map(|it| Removals::decode(it)).any(|it| it.are_restored);
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
-            let contender = Contender { version: put.version(), is_move: place < moved.len() };
+            let contender = Contender {
+                version: put.version(),
+                is_move: place < moved.len(),
+                follows_veiled_text: self.holds_veiled_text(ordinal, record.stamp.commit),
+            };
             let stamp =
                 arrivals.get(&put.key).map_or(record.stamp, |&time| CommitStamp { time, ..record.stamp });
             let Some(born) = self.documents.put(F::INDEX, &stamp, ordinal, contender, &joining) else {
@@ -288,12 +316,20 @@ impl<F: IndexFormat> IndexStore<F> {
             let repeats = born.replaced.as_ref().filter(|old| old.revision() == put.revision);
             let repeats = repeats.filter(|_| !is_move || F::INDEX == Index::Keyword);
             let repeats = repeats.map(|old| (old.born(), old.put_version().stamp));
+            let succeeds = born.replaced.as_ref().map(Version::born);
+            let succeeds = succeeds.filter(|_| {
+                F::INDEX != Index::Keyword && repeats.is_none() && (is_move || born.has_readable_past)
+            });
+            if F::INDEX == Index::Keyword && put.stamp == PutStamp::ZERO {
+                self.documents.unpublished.push(record.stamp.commit, put);
+            }
             outcome.beaten.extend(beaten.remove(&place).map(|puts| (outcome.winners.len(), puts)));
             outcome.winners.push(Winner {
                 ordinal,
                 version: born.version,
                 written,
                 repeats,
+                succeeds,
                 is_move,
                 has_past: F::INDEX == Index::Keyword
                     && put.stamp != PutStamp::ZERO
@@ -354,6 +390,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let sealing = segment.filter(|_| F::INDEX == Index::Keyword).map(|new| {
             let sealing = self.sealing.lock();
             self.judge_new_rows(&new);
+            self.documents.unpublished.forget_through(outcome.span.last);
             sealing
         });
         self.snapshot.store(Arc::new(next));

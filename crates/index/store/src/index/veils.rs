@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Commit, Index, Revision, Veil, record::Record};
+use tidemark_core::{Commit, Index, PutStamp, Revision, Veil, record::Record};
 
 use super::{IndexStore, files};
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     formats::IndexFormat,
     gaps::{Change, OpenGaps},
     segment::{self, Segment},
-    table::Version,
+    table::{Ordinal, Version},
 };
 
 impl<F: IndexFormat> IndexStore<F> {
@@ -86,6 +86,23 @@ impl<F: IndexFormat> IndexStore<F> {
                 self.documents.gaps.after_veiled_change(ordinal, &document, &before, change);
             }
         }
+    }
+
+    /// Whether the index holds a text with stamp 0 at this commit, and a veil covers it. Its row need not be published.
+    pub(super) fn holds_veiled_text(&self, ordinal: Ordinal, commit: Commit) -> bool {
+        if F::INDEX != Index::Keyword || !self.documents.table.unusual.veiled.contains(ordinal) {
+            return false;
+        }
+        let document = self.documents.table.lock(ordinal);
+        let text = document.held(Index::Keyword, commit).filter(|text| text.stamp == PutStamp::ZERO);
+        text.is_some_and(|text| match self.documents.unpublished.get(text.born(), document.key) {
+            None => document.is_veiled(text, commit),
+            Some(content) => {
+                let veils = document.veils(commit).iter().map(|noted| &noted.veil);
+                let fields = || tidemark_keyword::fields_of(&content).unwrap_or_default();
+                Veil::first_covering(veils, text.put_version(), fields).is_some()
+            }
+        })
     }
 
     /// Those of a sealed record's veils that were new, and so belong in its segment.

@@ -253,7 +253,8 @@ impl Store {
                 text_is_readable = self.keyword.snapshot().check_readable(view.at.keyword);
                 held.is_veiled = document.unsealed(&view)[F::INDEX].is_none();
             }
-            held.is_veiled |= version.revision() <= document.doubted(&view);
+            held.is_veiled |= version.revision() <= document.doubted(&view)
+                || version.born() < document.sealed_before(F::INDEX, seals.keyword);
             ordinal.filter(|_| !held.is_veiled).map(|ordinal| (ordinal, version.born()))
         });
         text_is_readable.map_err(Halt::Refused)?;

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Commit, Commits, Index, MarkKind, VectorMark};
+use tidemark_core::{Commit, Commits, Digest, Index, MarkKind, VectorMark};
 use tidemark_requests::{DueMarks, GetDueMarks, ListSpared, ReadError};
 
 use crate::{
     Store,
     formats::IndexFormat,
-    segment::{self, Segment},
+    segment::{self, Drafts, Segment},
     store::with_index,
-    table::{Document, Ordinal, Version},
+    table::{Document, Ordinal, VectorRows, Version},
     view::{Reader, check},
 };
 
@@ -80,24 +80,44 @@ impl Store {
         if index == Index::Keyword {
             return Commit::ZERO;
         }
-        with_index!(self, index, |store| drafts_end_in(&store.snapshot().segments, document, ordinal, at))
+        let end = with_index!(self, index, |store| {
+            document.drafts_end(index, at, &Rows { segments: &store.snapshot().segments, ordinal })
+        });
+        end.unwrap_or_default()
     }
 }
 
-fn drafts_end_in<F: IndexFormat>(
-    segments: &[Arc<Segment<F>>],
-    document: &Document,
+/// One document's rows in one index.
+struct Rows<'a, F> {
+    segments: &'a [Arc<Segment<F>>],
     ordinal: Ordinal,
-    at: Commits,
-) -> Commit {
-    let row = |version: &Version| {
-        segment::locate(segments, ordinal, version.born()).map(|it| (&segments[it.segment], it.row))
-    };
-    let written = |version: &Version| row(version).map(|(segment, row)| segment.written(row));
-    let is_new = |version: &Version| {
-        row(version).is_some_and(|(segment, row)| {
-            segment.catalog.drafts.get(row).all_differ_from(F::digest(&segment.format.encode(row)))
-        })
-    };
-    document.drafts_end(F::INDEX, at, written, is_new).unwrap_or_default()
+}
+
+impl<F: IndexFormat> Rows<'_, F> {
+    fn find(&self, version: &Version) -> Option<(&Segment<F>, u32)> {
+        let found = segment::locate(self.segments, self.ordinal, version.born())?;
+        Some((&self.segments[found.segment], found.row))
+    }
+
+    fn digest(&self, version: &Version) -> Option<Digest> {
+        self.find(version).and_then(|(segment, row)| F::digest(&segment.format.encode(row)))
+    }
+
+    fn drafts(&self, version: &Version) -> Drafts {
+        self.find(version).map(|(segment, row)| segment.catalog.drafts.get(row)).unwrap_or_default()
+    }
+}
+
+impl<F: IndexFormat> VectorRows for Rows<'_, F> {
+    fn written(&self, version: &Version) -> Option<Commit> {
+        self.find(version).map(|(segment, row)| segment.written(row))
+    }
+
+    fn is_new(&self, version: &Version) -> bool {
+        self.drafts(version).all_differ_from(self.digest(version))
+    }
+
+    fn has_draft(&self, later: &Version, earlier: &Version) -> bool {
+        self.drafts(later).may_have(|| self.digest(earlier)) && self.digest(later) != self.digest(earlier)
+    }
 }

@@ -1,7 +1,8 @@
 //! The digests of each row's *drafts*: the other contents that its revision had before it.
 //!
 //! A veil lists them, so that a draft which is sent again is not taken for a correction. Each row carries them on, because
-//! the drafts' own rows expire. Those of vectors serve their [marks](crate::table).
+//! the drafts' own rows expire. Those of vectors serve their [marks](crate::table). They pass to higher revisions too, for as long
+//! as a draft can be read.
 
 use std::io;
 
@@ -36,6 +37,26 @@ impl Drafts {
             _ if F::INDEX != Index::Keyword => {}
             _ => self.0 = None,
         }
+    }
+
+    /// Turns those of the vector `last` into those of `first`, which replaces it under a higher revision. That lists itself
+    /// too, since it has replaced nothing of its own revision.
+    pub fn passed_on<F: IndexFormat>(mut self, last: &[u8], first: &[u8]) -> Self {
+        if let Some(known) = self.0.as_mut().filter(|known| known.len() < MAX_DRAFTS) {
+            let last = F::digest(last);
+            known.retain(|&digest| Some(digest) != last);
+            if known.is_empty() {
+                return Self::default();
+            }
+            self.add::<F>(first);
+        }
+        self
+    }
+
+    /// Whether a vector is among them, or may have found no place.
+    pub fn may_have(&self, vector: impl FnOnce() -> Option<Digest>) -> bool {
+        (self.0.as_ref())
+            .is_some_and(|known| known.len() == MAX_DRAFTS || vector().is_none_or(|it| known.contains(&it)))
     }
 
     /// Whether their row has replaced other content, and is known to be no return to any.

@@ -21,6 +21,8 @@ pub struct Contender {
     pub version: PutVersion,
     /// The store itself puts the held row again, as when it moves to a new codebook. Only such a put wins a tie.
     pub is_move: bool,
+    /// The index holds a text with stamp 0, whose fields show that it is veiled.
+    pub follows_veiled_text: bool,
 }
 
 /// What decides which arrivals of a document's revisions can be joined.
@@ -39,6 +41,8 @@ pub struct Born {
     pub replaced: Option<Version>,
     /// The index had an earlier version, held or deleted.
     pub has_predecessor: bool,
+    /// A readable commit may see a version from before that one.
+    pub has_readable_past: bool,
     /// Some index has a tombstone of the document.
     pub follows_a_delete: bool,
 }
@@ -180,15 +184,15 @@ impl Document {
         if !self.has_veils() {
             return undeleted;
         }
-        if undeleted.keyword.is_some_and(|text| !self.is_veiled(text, view.seals.keyword)) {
-            let sealed_before = |index| self.sealed_before(index, view.seals.keyword);
-            return PerIndex::from_fn(|index| {
-                undeleted[index].filter(|it| it.born() >= sealed_before(index))
-            });
-        }
         // A covered keyword version is never above this.
-        let veiled = self.veiled_through(view.seals.keyword).vectors;
-        undeleted.map(|version| version.filter(|version| version.revision() > veiled))
+        let veiled = match undeleted.keyword {
+            Some(text) if !self.is_veiled(text, view.seals.keyword) => Revision(0),
+            _ => self.veiled_through(view.seals.keyword).vectors,
+        };
+        PerIndex::from_fn(|index| {
+            let sealed_before = self.sealed_before(index, view.seals.keyword);
+            undeleted[index].filter(|it| it.revision() > veiled && it.born() >= sealed_before)
+        })
     }
 
     /// The unsealed versions that make the document missing from an index that lacks it. Each comes with the revision up
@@ -237,7 +241,7 @@ impl Document {
         &mut self,
         index: Index,
         stamp: &CommitStamp,
-        Contender { version: put, is_move }: Contender,
+        Contender { version: put, is_move, follows_veiled_text }: Contender,
         Joining { oldest, waivers }: &Joining,
     ) -> Option<Born> {
         let deleted = self.deleted(index, stamp.commit);
@@ -257,7 +261,7 @@ impl Document {
             Some(old)
                 if index == Index::Keyword
                     && !is_move
-                    && self.is_plainly_veiled(old.put_version(), stamp.commit) =>
+                    && (follows_veiled_text || self.is_plainly_veiled(old.put_version(), stamp.commit)) =>
             {
                 Version::first(stamp, put)
             }
@@ -269,8 +273,15 @@ impl Document {
             }
         };
         let has_predecessor = self.latest(index).is_some();
+        let has_readable_past = !self.earlier(index).is_empty();
         self.insert_version(index, version.clone());
-        Some(Born { version, replaced, has_predecessor, follows_a_delete: !self.tombstones.is_empty() })
+        Some(Born {
+            version,
+            replaced,
+            has_predecessor,
+            has_readable_past,
+            follows_a_delete: !self.tombstones.is_empty(),
+        })
     }
 
     /// A view from `oldest` on in which some index lacks the document has sealed the revisions up to this.
@@ -402,6 +413,10 @@ impl Contender {
     /// A writer's put that was sent just before the commit that has it.
     pub fn sent_before(commit: Commit, revision: u64) -> Self {
         let stamp = tidemark_core::PutStamp::after(Commit(commit.0 - 1));
-        Self { version: PutVersion { revision: Revision(revision), stamp }, is_move: false }
+        Self {
+            version: PutVersion { revision: Revision(revision), stamp },
+            is_move: false,
+            follows_veiled_text: false,
+        }
     }
 }

@@ -6,9 +6,12 @@
 //! - it was put under the correction's revision, after the correction, and is unlike all that this revision had before. That counts
 //!   only in the cluster that made the veil, since another need not have had the draft's; or
 //! - it lasted until a revision above the correction's, which thus had no other.
+//!
+//! An admin who finds a doubted filing public has seen only its last text. So that text counts as a correction, and every
+//! vector from before the finding as a draft's.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Commits, Index, MarkKind, Revision, VectorMark};
+use tidemark_core::{Commit, Commits, Index, MarkKind, Revision, VectorMark, View};
 
 use super::{Document, Version};
 
@@ -22,6 +25,24 @@ pub(super) struct NotedMark {
     at: Commits,
 }
 
+/// What one vector index's rows say of a document's versions. The table may remember one that can't be read any more, and has no row.
+pub trait VectorRows {
+    /// The commit since which the index has held the version's revision with its content.
+    fn written(&self, version: &Version) -> Option<Commit>;
+    /// Whether its content has replaced others of its revision, and is like none of them.
+    fn is_new(&self, version: &Version) -> bool;
+    /// Whether a version of a higher revision says that `earlier`'s content may have been replaced under its own.
+    fn has_draft(&self, later: &Version, earlier: &Version) -> bool;
+}
+
+/// Which vectors are a draft's, once a correction has its own.
+struct Suspects {
+    /// Their highest revision.
+    through: Revision,
+    /// The correction's revision.
+    corrected: Revision,
+}
+
 impl Document {
     fn marks(&self, kind: MarkKind) -> impl DoubleEndedIterator<Item = &NotedMark> {
         self.veils.iter().flat_map(|veils| &veils.marks).filter(move |mark| mark.kind == kind)
@@ -33,13 +54,19 @@ impl Document {
 
     /// Adds a mark of the newest commit that has been sealed. Returns false if it says nothing new.
     pub fn add_mark(&mut self, commit: Commit, &VectorMark { kind, at, .. }: &VectorMark) -> bool {
-        let Some(veiled) = self.needed_veils(commit).last().map(|noted| noted.commit) else { return false };
+        let veiled = self.needed_veils(commit).last().map(|noted| noted.commit);
         let is_new = match kind {
             MarkKind::Veiled | MarkKind::Imported => {
-                veiled == commit && self.marks(kind).all(|it| it.commit < commit)
+                (veiled == Some(commit) || kind == MarkKind::Veiled && self.was_found_public(commit))
+                    && self.marks(kind).all(|it| it.commit < commit)
             }
-            MarkKind::Corrected => veiled <= at.keyword && self.marks(kind).all(|it| it.at.keyword < veiled),
-            MarkKind::Replaced => VECTOR_INDEXES.iter().any(|&it| at[it] > self.sealed_before(it, commit)),
+            MarkKind::Corrected => veiled.is_some_and(|veiled| {
+                veiled <= at.keyword && self.marks(kind).all(|it| it.at.keyword < veiled)
+            }),
+            MarkKind::Replaced => {
+                (veiled.is_some() || self.finding_mark().is_some())
+                    && VECTOR_INDEXES.iter().any(|&it| at[it] > self.sealed_before(it, commit))
+            }
         };
         if is_new {
             self.veils.get_or_insert_default().marks.push(NotedMark { commit, kind, at });
@@ -71,6 +98,32 @@ impl Document {
         self.marks(kind).next_back().filter(|it| Some(it.commit) == self.last_veil()).map(|it| it.at)
     }
 
+    fn was_found_public(&self, commit: Commit) -> bool {
+        self.was_settled_between(Commit(commit.0 - 1), commit)
+            && self.veils(commit).last().is_none_or(|noted| noted.commit < commit)
+    }
+
+    /// That of the last finding that it is public.
+    fn finding_mark(&self) -> Option<&NotedMark> {
+        self.marks(MarkKind::Veiled).rfind(|mark| self.was_found_public(mark.commit))
+    }
+
+    /// The highest revision that any doubt had hidden by a keyword commit.
+    fn doubted_by(&self, commit: Commit) -> Revision {
+        self.doubted(&View { at: Commits::default(), seals: Commits::from_fn(|_| commit) })
+    }
+
+    /// The highest revision that its text may have had at a keyword commit, though that text may be forgotten.
+    fn text_revision_at(&self, commit: Commit) -> Revision {
+        let next = self.versions_above(Index::Keyword, Revision(0)).find(|text| text.born() > commit);
+        let before_next =
+            next.into_iter().flat_map(|it| it.arrived_revisions().filter(|&one| one < it.revision()));
+        before_next
+            .chain(self.version_at(Index::Keyword, commit).map(Version::revision))
+            .max()
+            .unwrap_or_default()
+    }
+
     fn corrected_mark(&self) -> Option<Commits> {
         self.marks(MarkKind::Corrected)
             .next_back()
@@ -90,13 +143,12 @@ impl Document {
         self.corrected_mark().is_none() && self.correction(at).is_some_and(|text| text.revision() == veiled)
     }
 
-    /// The vectors of veiled revisions that have ended and are not sealed for good, each with its end.
-    fn ended_vectors(&self, index: Index) -> impl Iterator<Item = (&Version, Commit)> {
-        let veiled = self.veiled_through(Commit::NEVER).vectors;
+    /// The vectors through a revision that have ended and are not sealed for good, each with its end.
+    fn ended_vectors(&self, index: Index, through: Revision) -> impl Iterator<Item = (&Version, Commit)> {
         let sealed_before = self.sealed_before(index, Commit::NEVER);
         let versions = || self.versions_above(index, self.all_sealed());
         (versions().zip(versions().skip(1).map(Some).chain([None])))
-            .take_while(move |(version, _)| version.revision() <= veiled)
+            .take_while(move |(version, _)| version.revision() <= through)
             .filter(move |(version, _)| version.born() >= sealed_before)
             .filter_map(move |(version, next)| {
                 Some((
@@ -108,40 +160,64 @@ impl Document {
 
     /// Whether some view may find a mark due.
     pub(super) fn may_lack_marks(&self) -> bool {
+        let have_ended =
+            |through| VECTOR_INDEXES.iter().any(|&index| self.ended_vectors(index, through).next().is_some());
         self.has_veils()
             && self.correction(Commit::NEVER).is_some()
             && (self.lacks_corrected_mark(Commit::NEVER)
-                || VECTOR_INDEXES.iter().any(|&index| self.ended_vectors(index).next().is_some()))
+                || have_ended(self.veiled_through(Commit::NEVER).vectors)
+                || self.finding_mark().is_some_and(|mark| have_ended(self.doubted_by(mark.commit))))
     }
 
     /// If the puts through `at` show more of its vectors to be a draft's: the commit before which those were born.
-    /// `written` gives the commit since which the index has held a version's revision with its content, and `is_new` says
-    /// whether that content has replaced others of its revision, and is like none of them.
-    pub fn drafts_end(
-        &self,
-        index: Index,
-        at: Commits,
-        written: impl Fn(&Version) -> Option<Commit>,
-        is_new: impl Fn(&Version) -> bool,
-    ) -> Option<Commit> {
+    pub fn drafts_end(&self, index: Index, at: Commits, rows: &impl VectorRows) -> Option<Commit> {
+        self.veiled_drafts_end(index, at, rows).max(self.doubted_drafts_end(index, at, rows))
+    }
+
+    fn veiled_drafts_end(&self, index: Index, at: Commits, rows: &impl VectorRows) -> Option<Commit> {
         // Without a public text, the veil itself hides them in every view.
         let first = self.correction(at.keyword)?.revision();
-        let mark = self.corrected_mark();
-        let corrected = if mark.is_some() { self.veiled_through(Commit::NEVER).vectors } else { first };
-        // The table may remember a version that can't be read any more, and has no row.
-        let is_a_drafts = |&(version, end): &(&Version, Commit)| {
-            let Some(since) = written(version) else { return false };
-            let came_after = version.revision() == corrected
+        let (mark, through) = (self.corrected_mark(), self.veiled_through(Commit::NEVER).vectors);
+        let corrected = if mark.is_some() { through } else { first };
+        self.replaced_end(index, at[index], rows, Suspects { through, corrected }, |version, since| {
+            version.revision() == corrected
                 && mark.is_some_and(|at| since > at[index])
                 && self.mark_of_last_veil(MarkKind::Veiled).is_some()
-                && is_new(version);
+                && rows.is_new(version)
+        })
+    }
+
+    fn doubted_drafts_end(&self, index: Index, at: Commits, rows: &impl VectorRows) -> Option<Commit> {
+        let mark = self.finding_mark().filter(|mark| mark.commit <= at.keyword)?;
+        let suspects =
+            Suspects { through: self.doubted_by(mark.commit), corrected: self.text_revision_at(mark.commit) };
+        self.replaced_end(index, at[index], rows, suspects, |_, since| since > mark.at[index])
+    }
+
+    /// The end of the last suspect that was removed by the commit `at`, or replaced by a vector which may be the correction's.
+    /// `came_after` takes a version and when it was written, and says whether it is known not to be the draft's.
+    fn replaced_end(
+        &self,
+        index: Index,
+        at: Commit,
+        rows: &impl VectorRows,
+        Suspects { through, corrected }: Suspects,
+        came_after: impl Fn(&Version, Commit) -> bool,
+    ) -> Option<Commit> {
+        let is_a_drafts = |&(version, end): &(&Version, Commit)| {
+            let Some(since) = rows.written(version) else { return false };
             let mut successors = (self.versions_above(index, Revision(version.revision().0 - 1)))
-                .take_while(|it| it.born() <= at[index] && it.revision() <= corrected)
+                .take_while(|it| it.born() <= at)
                 .filter(|it| it.put_version() > version.put_version());
-            let is_other = |it: &Version| it.revision() > version.revision() || written(it) > Some(since);
-            !came_after && (self.removed_by(index, version) == Some(end) || successors.any(is_other))
+            let shows_replacement = |it: &Version| match it.revision() <= corrected {
+                true => it.revision() > version.revision() || rows.written(it) > Some(since),
+                // The correction's own vector may have expired, while a hold keeps the draft's.
+                false => it.may_follow(version.revision(), corrected) || rows.has_draft(it, version),
+            };
+            !came_after(version, since)
+                && (self.removed_by(index, version) == Some(end) || successors.any(shows_replacement))
         };
-        let ended = self.ended_vectors(index).filter(|&(_, end)| end <= at[index]);
+        let ended = self.ended_vectors(index, through).filter(|&(_, end)| end <= at);
         ended.filter(is_a_drafts).map(|(_, end)| end).max()
     }
 }

@@ -14,7 +14,7 @@ use crate::{
 
 const FILING: u32 = 777;
 
-fn doubt(document: u32, through: u64) -> Op {
+pub fn doubt(document: u32, through: u64) -> Op {
     let (key, through) = (key(document), Revision(through));
     Op::Doubt(Doubt {
         key,
@@ -26,7 +26,7 @@ fn doubt(document: u32, through: u64) -> Op {
     })
 }
 
-fn settle(document: u32) -> Op {
+pub fn settle(document: u32) -> Op {
     Op::Settle(Settled { key: key(document), nonce: 1, public: None })
 }
 

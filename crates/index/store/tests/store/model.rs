@@ -36,10 +36,12 @@ impl Held {
         veils.iter().any(|veil| veil.covers(self.version(), || self.filing.fields()))
     }
 
-    /// Whether its version shows that it is sealed. Its successor's arrivals then begin anew.
+    /// Whether its version shows that it is sealed, or with stamp 0 its fields. Its successor's arrivals then begin anew.
     fn is_plainly_under(&self, veils: &[Veil]) -> bool {
-        let is_its_own = |veil: &Veil| veil.version == self.version() && self.stamp != PutStamp::ZERO;
-        veils.iter().any(|veil| is_its_own(veil) || veil.covers(self.version(), || "{}"))
+        if self.stamp == PutStamp::ZERO {
+            return self.is_under(veils);
+        }
+        veils.iter().any(|veil| veil.version == self.version() || veil.covers(self.version(), || "{}"))
     }
 }
 

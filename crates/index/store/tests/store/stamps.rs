@@ -106,9 +106,7 @@ fn a_late_copy_of_removed_vectors_does_not_push_aside_the_new_ones_in_its_commit
     }
 }
 
-/// A known issue: a veil with stamp 0 does not end its text's run of arrivals. See journal/bugs/restores-and-veils.md.
 #[test]
-#[should_panic(expected = "missing since before its correction")]
 fn a_correction_of_an_unstamped_text_is_missing_from_its_own_time_once_an_erasure_takes_its_vector() {
     let (mut history, _, store) = loaded(0);
     let in_court = |court| Filing { court, ..Filing::from_seed(1) };

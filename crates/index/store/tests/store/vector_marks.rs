@@ -1,11 +1,12 @@
 //! Which of a veiled filing's vectors are sealed for good, and which an erasure takes.
 
-use tidemark_core::{Commits, Index, MarkKind, PutStamp, SlotRange, VectorMark, View};
+use tidemark_core::{Commits, Index, MarkKind, PutStamp, SlotRange, VectorMark, View, limits::MAX_REVISION};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{FindSealed, GetDueMarks, SealedFound};
 use tidemark_store::Store;
 
 use crate::{
+    doubts::{doubt, settle},
     erasure::erase,
     history::{Filing, History, Op, child_of, compact, key, open, restart, veil},
     queries::{finds, read},
@@ -33,6 +34,27 @@ impl Story {
         let veil = veil(FILING, 1, PutStamp::after(mark.at.keyword), SEALED_COURT);
         story.history.commit(Index::Keyword, [Op::Veil(veil), Op::Mark(mark)]);
         story
+    }
+
+    /// Revision 1 has vectors, and all revisions are in doubt.
+    fn doubted() -> Self {
+        let (history, disk, store) = loaded(3);
+        let mut story = Self { history, disk, store, holds: Vec::new() }.text(1, SEALED_COURT).vectors(1, 0);
+        story.history.commit(Index::Keyword, [doubt(FILING, MAX_REVISION)]);
+        story
+    }
+
+    fn found_public(mut self) -> Self {
+        let mark = VectorMark { key: key(FILING), kind: MarkKind::Veiled, at: self.history.newest() };
+        self.history.commit(Index::Keyword, [settle(FILING), Op::Mark(mark)]);
+        self
+    }
+
+    fn expired(mut self) -> Self {
+        self.history.expire();
+        self.history.feed(&self.store);
+        compact(&self.store);
+        self
     }
 
     fn text(mut self, revision: u64, court: u32) -> Self {
@@ -128,14 +150,12 @@ fn is_draft_shown_after_expiry(revision: u64) -> bool {
     story.shown()[0]
 }
 
-/// A known issue. See journal/bugs/hold-gives-veiled-vectors.md.
 #[test]
-#[should_panic(expected = "the draft's vectors are shown")]
 fn a_drafts_vectors_are_sealed_though_those_of_the_correction_have_expired() {
     assert!(![1, 2].into_iter().any(is_draft_shown_after_expiry), "the draft's vectors are shown");
 }
 
-/// A known issue, which has the same entry.
+/// A known issue. See journal/bugs/hold-gives-veiled-vectors.md.
 #[test]
 #[should_panic(expected = "the correction's vectors are sealed")]
 fn a_corrections_vectors_that_came_before_its_text_outlast_later_edits() {
@@ -210,4 +230,30 @@ fn a_veil_without_a_mark_spares_all_vectors_once() {
 fn a_drafts_vectors_that_first_come_after_the_corrected_text_are_sealed() {
     let story = Story::veiled().text(1, PUBLIC_COURT).marked().vectors(1, 1).vectors(1, 2);
     assert!(!story.shown()[1], "the late draft's vectors are shown");
+}
+
+#[test]
+fn vectors_that_a_correction_kept_stay_public_though_those_of_later_edits_have_expired() {
+    for revision in [1, 2] {
+        let mut story = Story::veiled().text(revision, PUBLIC_COURT).vectors(1, 0).text(3, PUBLIC_COURT);
+        for content in [1, 2] {
+            story.history.commit(Index::Dense, [Op::Put(FILING, 3, Filing::from_seed(content))]);
+        }
+        assert_eq!(story.text(4, PUBLIC_COURT).vectors(4, 3).expired().shown(), [true; 3]);
+    }
+}
+
+#[test]
+fn a_finding_that_a_redaction_is_public_gives_back_no_vectors_of_its_draft() {
+    for revision in [1, 2] {
+        let redacted = || Story::doubted().text(revision, PUBLIC_COURT);
+        assert_eq!(redacted().found_public().shown(), [true]);
+        assert_eq!(redacted().vectors(revision, 1).found_public().shown(), [false, true]);
+        assert_eq!(
+            redacted().found_public().vectors(revision, 1).vectors(revision, 2).shown(),
+            [false, true, true]
+        );
+        let edited = redacted().vectors(revision, 1).found_public().text(3, PUBLIC_COURT).vectors(3, 2);
+        assert_eq!(edited.expired().shown(), [false, true, true]);
+    }
 }
