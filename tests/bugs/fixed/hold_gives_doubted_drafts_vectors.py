@@ -14,16 +14,22 @@ def case():
     def file(revision, text, docket, vector):
         c.send(("a", revision, text, docket))
         for index, key in (("dense", "vector"), ("token", "tokens")):
-            c.write(index, [{"op": "put", "id": "a", "revision": revision, key: pack(vector)}], wait="searchable")
+            c.write(
+                index, [{"op": "put", "id": "a", "revision": revision, key: pack(vector)}], wait="searchable"
+            )
 
     def leaks():
-        newest = commits(c.must("POST", "/v1/search", {"text": "any", "session": c.write("keyword", [])["session"]}))
+        newest = commits(
+            c.must("POST", "/v1/search", {"text": "any", "session": c.write("keyword", [])["session"]})
+        )
         mixed = at | {"keyword": newest["keyword"]}
         found = {
             "text": c.read("a", at=at["keyword"]).get("text"),
             "vector": c.read("a", "dense", at=at["dense"]).get("vector"),
             "tokens": c.read("a", "token", at=at["token"]).get("tokens"),
-            "scores": [hit["score"] for hit in c.must("POST", "/v1/search", {"vector": DRAFT, "at": mixed})["hits"]],
+            "scores": [
+                hit["score"] for hit in c.must("POST", "/v1/search", {"vector": DRAFT, "at": mixed})["hits"]
+            ],
         }
         print("under the hold:", found)
         return any(found.values())
