@@ -22,10 +22,11 @@ pub struct VectorMark {
 pub enum MarkKind {
     /// The indexes had reached these commits when the filing was veiled. Later vectors may be those of a correction whose
     /// text is on its way, so the next erasure leaves them.
-    ///
-    /// Beside a settlement and no veil, they had reached these when the filing was found public. Earlier vectors may be a draft's.
     Veiled,
     /// They had reached these when the veiled revision had a public text. That revision's later vectors are the correction's.
+    ///
+    /// Beside a settlement, it says the same of the revision that was found public. If that has had no other text, all its vectors
+    /// are its own, and their commits here are 0.
     Corrected,
     /// The vectors that were born before these commits are a draft's, and no public text uses them. They are sealed for good.
     Replaced,

@@ -7,8 +7,8 @@
 //!   only in the cluster that made the veil, since another need not have had the draft's; or
 //! - it lasted until a revision above the correction's, which thus had no other.
 //!
-//! An admin who finds a doubted filing public has seen only its last text. So that text counts as a correction, and every
-//! vector from before the finding as a draft's.
+//! An admin who finds a doubted filing public has seen only its last text. So that text counts as a correction, and the
+//! earlier ones as drafts.
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, Index, MarkKind, Revision, VectorMark, View};
@@ -57,14 +57,16 @@ impl Document {
         let veiled = self.needed_veils(commit).last().map(|noted| noted.commit);
         let is_new = match kind {
             MarkKind::Veiled | MarkKind::Imported => {
-                (veiled == Some(commit) || kind == MarkKind::Veiled && self.was_found_public(commit))
-                    && self.marks(kind).all(|it| it.commit < commit)
+                veiled == Some(commit) && self.marks(kind).all(|it| it.commit < commit)
             }
-            MarkKind::Corrected => veiled.is_some_and(|veiled| {
-                veiled <= at.keyword && self.marks(kind).all(|it| it.at.keyword < veiled)
-            }),
+            MarkKind::Corrected if self.was_settled_at(commit) => {
+                self.marks(kind).all(|it| it.commit < commit)
+            }
+            MarkKind::Corrected => {
+                veiled.is_some_and(|it| it <= at.keyword) && self.corrected_mark().is_none()
+            }
             MarkKind::Replaced => {
-                (veiled.is_some() || self.finding_mark().is_some())
+                (veiled.is_some() || self.finding_marks().next().is_some())
                     && VECTOR_INDEXES.iter().any(|&it| at[it] > self.sealed_before(it, commit))
             }
         };
@@ -98,14 +100,13 @@ impl Document {
         self.marks(kind).next_back().filter(|it| Some(it.commit) == self.last_veil()).map(|it| it.at)
     }
 
-    fn was_found_public(&self, commit: Commit) -> bool {
+    fn was_settled_at(&self, commit: Commit) -> bool {
         self.was_settled_between(Commit(commit.0 - 1), commit)
-            && self.veils(commit).last().is_none_or(|noted| noted.commit < commit)
     }
 
-    /// That of the last finding that it is public.
-    fn finding_mark(&self) -> Option<&NotedMark> {
-        self.marks(MarkKind::Veiled).rfind(|mark| self.was_found_public(mark.commit))
+    /// Those of the findings that it is public.
+    fn finding_marks(&self) -> impl Iterator<Item = &NotedMark> {
+        self.marks(MarkKind::Corrected).filter(|mark| self.was_settled_at(mark.commit))
     }
 
     /// The highest revision that any doubt had hidden by a keyword commit.
@@ -124,11 +125,10 @@ impl Document {
             .unwrap_or_default()
     }
 
-    fn corrected_mark(&self) -> Option<Commits> {
+    /// The first since its last veil that says how far the vector indexes had come.
+    fn corrected_mark(&self) -> Option<&NotedMark> {
         self.marks(MarkKind::Corrected)
-            .next_back()
-            .map(|it| it.at)
-            .filter(|at| Some(at.keyword) >= self.last_veil())
+            .find(|it| Some(it.at.keyword) >= self.last_veil() && it.at.dense > Commit::ZERO)
     }
 
     /// The first remembered text through the commit `at` that nothing seals.
@@ -166,7 +166,7 @@ impl Document {
             && self.correction(Commit::NEVER).is_some()
             && (self.lacks_corrected_mark(Commit::NEVER)
                 || have_ended(self.veiled_through(Commit::NEVER).vectors)
-                || self.finding_mark().is_some_and(|mark| have_ended(self.doubted_by(mark.commit))))
+                || self.finding_marks().any(|mark| have_ended(self.doubted_by(mark.commit))))
     }
 
     /// If the puts through `at` show more of its vectors to be a draft's: the commit before which those were born.
@@ -178,20 +178,27 @@ impl Document {
         // Without a public text, the veil itself hides them in every view.
         let first = self.correction(at.keyword)?.revision();
         let (mark, through) = (self.corrected_mark(), self.veiled_through(Commit::NEVER).vectors);
-        let corrected = if mark.is_some() { through } else { first };
+        let corrected = match mark {
+            Some(mark) if self.was_settled_at(mark.commit) => through.max(self.text_revision_at(mark.commit)),
+            Some(_) => through,
+            None => first,
+        };
         self.replaced_end(index, at[index], rows, Suspects { through, corrected }, |version, since| {
             version.revision() == corrected
-                && mark.is_some_and(|at| since > at[index])
+                && mark.is_some_and(|mark| since > mark.at[index])
                 && self.mark_of_last_veil(MarkKind::Veiled).is_some()
                 && rows.is_new(version)
         })
     }
 
     fn doubted_drafts_end(&self, index: Index, at: Commits, rows: &impl VectorRows) -> Option<Commit> {
-        let mark = self.finding_mark().filter(|mark| mark.commit <= at.keyword)?;
-        let suspects =
-            Suspects { through: self.doubted_by(mark.commit), corrected: self.text_revision_at(mark.commit) };
-        self.replaced_end(index, at[index], rows, suspects, |_, since| since > mark.at[index])
+        let end = |mark: &NotedMark| {
+            let (through, corrected) = (self.doubted_by(mark.commit), self.text_revision_at(mark.commit));
+            self.replaced_end(index, at[index], rows, Suspects { through, corrected }, |version, since| {
+                version.revision() > corrected || version.revision() == corrected && since > mark.at[index]
+            })
+        };
+        self.finding_marks().filter(|mark| mark.commit <= at.keyword).filter_map(end).max()
     }
 
     /// The end of the last suspect that was removed by the commit `at`, or replaced by a vector which may be the correction's.

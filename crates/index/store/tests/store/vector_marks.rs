@@ -45,7 +45,7 @@ impl Story {
     }
 
     fn found_public(mut self) -> Self {
-        let mark = VectorMark { key: key(FILING), kind: MarkKind::Veiled, at: self.history.newest() };
+        let mark = VectorMark { key: key(FILING), kind: MarkKind::Corrected, at: self.history.newest() };
         self.history.commit(Index::Keyword, [settle(FILING), Op::Mark(mark)]);
         self
     }
