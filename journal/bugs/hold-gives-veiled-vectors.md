@@ -29,6 +29,7 @@ The first version took a successor whose row had been merged away for other cont
 | A hold from between a correction's text and its vectors gave the draft's, if it was first used after the correction's had expired | Without that row, the draft's looked like those of a correction of the docket alone | A later version's arrivals show a correction that raised the revision. For one that kept it, vector rows pass their digests on to higher revisions while an earlier version can be read, and through a move to a new codebook |
 
 For the last, sealing in both cases was tried first. That takes a public filing from holds at its next edit, and two seeds of the simulated stories failed at once.
+The digests then passed on without their revisions, and a tester (a model) showed that a later revision which replaced its copy of a public vector sealed that too.
 
 **What stays.** Each has a test in `vector_marks` that is expected to fail.
 

@@ -118,6 +118,6 @@ impl<F: IndexFormat> VectorRows for Rows<'_, F> {
     }
 
     fn has_draft(&self, later: &Version, earlier: &Version) -> bool {
-        self.drafts(later).may_have(|| self.digest(earlier)) && self.digest(later) != self.digest(earlier)
+        self.drafts(later).may_have(earlier.revision(), || self.digest(earlier))
     }
 }

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use tidemark_core::{Digest, Index};
+use tidemark_core::{Digest, Index, Revision};
 use tidemark_segment::{Paged, SectionWriter, Sections, undecodable};
 
 use super::columns;
@@ -18,6 +18,21 @@ const DIGESTS: &str = "s.drafts";
 
 /// Bounds a row's size, and a veil's, for a writer that never raises its revisions.
 const MAX_DRAFTS: usize = 16;
+/// In a vector's list, it follows the digests from lower revisions.
+const DIVIDER: Digest = Digest([0; 16]);
+
+/// The digests from lower revisions, and those of the row's own.
+fn parted(known: &[Digest]) -> (&[Digest], &[Digest]) {
+    known
+        .iter()
+        .position(|&it| it == DIVIDER)
+        .map_or((&[], known), |place| (&known[..place], &known[place + 1..]))
+}
+
+/// How higher revisions list a vector.
+fn of_revision(revision: Revision, vector: Digest) -> Digest {
+    Digest::of_vectors([&revision.0.to_le_bytes()[..], &vector.0])
+}
 
 /// Unknown for a row of 0.4.0 or earlier, and for a text past [`MAX_DRAFTS`]. So are those of vectors that have none, which saves the column.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -31,38 +46,35 @@ impl Drafts {
             self.0.get_or_insert_default();
         }
         let Some(known) = &mut self.0 else { return };
+        let (_, own) = parted(known);
         match F::digest(content) {
-            Some(digest) if known.contains(&digest) => {}
-            Some(digest) if known.len() < MAX_DRAFTS => known.push(digest),
+            Some(digest) if own.contains(&digest) => {}
+            Some(digest) if own.len() < MAX_DRAFTS => known.push(digest),
             _ if F::INDEX != Index::Keyword => {}
             _ => self.0 = None,
         }
     }
 
-    /// Turns those of the vector `last` into those of `first`, which replaces it under a higher revision. That lists itself
-    /// too, since it has replaced nothing of its own revision.
-    pub fn passed_on<F: IndexFormat>(mut self, last: &[u8], first: &[u8]) -> Self {
-        if let Some(known) = self.0.as_mut().filter(|known| known.len() < MAX_DRAFTS) {
-            let last = F::digest(last);
-            known.retain(|&digest| Some(digest) != last);
-            if known.is_empty() {
-                return Self::default();
-            }
-            self.add::<F>(first);
-        }
-        self
+    /// Turns those of a revision's `last` vector into those of a higher revision's first.
+    pub fn passed_on<F: IndexFormat>(&self, revision: Revision, last: &[u8]) -> Self {
+        let Some((lower, own)) = self.0.as_deref().map(parted) else { return Self::default() };
+        // A full list must stay full, since it may lack some.
+        let last = F::digest(last).filter(|_| own.len() < MAX_DRAFTS);
+        let replaced = own.iter().filter(|&&it| Some(it) != last).map(|&it| of_revision(revision, it));
+        Self(Some(lower.iter().copied().chain(replaced).take(MAX_DRAFTS).chain([DIVIDER]).collect()))
     }
 
-    /// Whether a vector is among them, or may have found no place.
-    pub fn may_have(&self, vector: impl FnOnce() -> Option<Digest>) -> bool {
-        (self.0.as_ref())
-            .is_some_and(|known| known.len() == MAX_DRAFTS || vector().is_none_or(|it| known.contains(&it)))
+    /// Whether a lower revision's vector is among them, or may have found no place.
+    pub fn may_have(&self, revision: Revision, vector: impl FnOnce() -> Option<Digest>) -> bool {
+        let (lower, _) = parted(self.0.as_deref().unwrap_or_default());
+        lower.len() == MAX_DRAFTS
+            || !lower.is_empty() && vector().is_none_or(|it| lower.contains(&of_revision(revision, it)))
     }
 
-    /// Whether their row has replaced other content, and is known to be no return to any.
+    /// Whether their row has replaced other content of its revision, and is known to be no return to any.
     pub fn all_differ_from(&self, row: Option<Digest>) -> bool {
-        (self.0.as_ref().zip(row))
-            .is_some_and(|(known, row)| (1..MAX_DRAFTS).contains(&known.len()) && !known.contains(&row))
+        let (_, own) = parted(self.0.as_deref().unwrap_or_default());
+        row.is_some_and(|row| (1..MAX_DRAFTS).contains(&own.len()) && !own.contains(&row))
     }
 }
 

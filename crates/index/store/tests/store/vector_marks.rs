@@ -257,3 +257,9 @@ fn a_finding_that_a_redaction_is_public_gives_back_no_vectors_of_its_draft() {
         assert_eq!(edited.expired().shown(), [false, true, true]);
     }
 }
+
+#[test]
+fn vectors_that_a_correction_kept_stay_public_though_a_later_revision_replaces_its_copy_of_them() {
+    let corrected = Story::veiled().text(1, PUBLIC_COURT).marked();
+    assert_eq!(corrected.text(2, PUBLIC_COURT).vectors(2, 0).vectors(2, 1).shown(), [true; 3]);
+}
