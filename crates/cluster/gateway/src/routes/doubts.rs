@@ -246,6 +246,10 @@ impl Services {
                 }
             }
         }
+        if let Some(row) = row.filter(|_| finding == Finding::Public) {
+            let is_only_text = row.drafts.as_ref().is_some_and(BTreeSet::is_empty);
+            to.facts.push(self.views.mark_of_finding(key, is_only_text));
+        }
         if let Some(revision) = deleted {
             match &filing.id {
                 Some(id) => listed.push_judged(id, revision),

@@ -27,6 +27,13 @@ impl Views {
         FilingFact::VectorMark(VectorMark { key, kind, at: self.barriers.saved() })
     }
 
+    /// For a text that is found public. If its revision has had no other, none of that revision's vectors is a draft's.
+    pub fn mark_of_finding(&self, key: DocKey, is_only_text: bool) -> FilingFact {
+        let now = self.barriers.saved();
+        let at = if is_only_text { Commits { keyword: now.keyword, ..Commits::default() } } else { now };
+        FilingFact::VectorMark(VectorMark { key, kind: MarkKind::Corrected, at })
+    }
+
     /// Marks the corrections that a sweep has passed, so that the vectors which follow are known to be theirs. If it fails, the
     /// next request that names a view does so.
     pub async fn save_due_marks(&self) {

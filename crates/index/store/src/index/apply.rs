@@ -19,7 +19,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tidemark_core::{
-    Commit, CommitStamp, FilingFact, Index, PutStamp,
+    Commit, CommitStamp, FilingFact, Index, PutStamp, Revision,
     record::{Delete, Put, Record},
 };
 use tidemark_requests::Removals;
@@ -52,8 +52,8 @@ struct Winner {
     written: Commit,
     /// The birth and stamp of the row that it replaces, if that has the same revision. A vector that the store moves has none.
     repeats: Option<(Commit, PutStamp)>,
-    /// Otherwise the birth of the vector that it replaces, if it must carry that one's drafts on.
-    succeeds: Option<Commit>,
+    /// Otherwise the birth and revision of the vector that it replaces, if it must carry that one's drafts on.
+    succeeds: Option<(Commit, Revision)>,
     is_move: bool,
     /// It comes from a backup or a lost history, where it may have replaced others of its revision.
     has_past: bool,
@@ -139,14 +139,13 @@ impl Outcome {
                     }
                 }
             }
-            if let Some(born) = winner.succeeds
+            if let Some((born, revision)) = winner.succeeds
                 && let Some((last, drafts)) = match in_this_run.map(|held| &rows[held]) {
                     Some(held) => Some((held.put.content.clone(), held.drafts.clone())),
                     None => vector_with_drafts(published, winner.ordinal, born),
                 }
             {
-                row.drafts =
-                    if winner.is_move { drafts } else { drafts.passed_on::<F>(&last, &row.put.content) };
+                row.drafts = if winner.is_move { drafts } else { drafts.passed_on::<F>(revision, &last) };
             }
             for &put in self.beaten.get(&place).into_iter().flatten() {
                 row.drafts.add::<F>(&steps[self.place_of(winner.version.born())].puts[put].content);
@@ -316,7 +315,7 @@ impl<F: IndexFormat> IndexStore<F> {
             let repeats = born.replaced.as_ref().filter(|old| old.revision() == put.revision);
             let repeats = repeats.filter(|_| !is_move || F::INDEX == Index::Keyword);
             let repeats = repeats.map(|old| (old.born(), old.put_version().stamp));
-            let succeeds = born.replaced.as_ref().map(Version::born);
+            let succeeds = born.replaced.as_ref().map(|old| (old.born(), old.revision()));
             let succeeds = succeeds.filter(|_| {
                 F::INDEX != Index::Keyword && repeats.is_none() && (is_move || born.has_readable_past)
             });
