@@ -224,10 +224,9 @@ impl OwnFiling<'_> {
     /// For a veil that the shown row may never have been tested against.
     pub fn doubt_past_late_veil(&self, veil: &Veil) -> Option<FilingFact> {
         let own @ &OwnRow { row, digest, .. } = self.shown()?;
-        let clearance = puts::clearance(self.key, Cause::EarlierText, row.version.revision, digest);
-        (puts::may_be_draft(veil, self.settled, row.version.revision, digest)
-            && !self.settled.contains(&clearance))
-        .then(|| self.doubt_draft(own, veil, Cause::EarlierText))
+        let is_cleared = self.settled.iter().any(|it| it.public == Some(digest));
+        (puts::may_be_draft(veil, self.settled, row.version.revision, digest) && !is_cleared)
+            .then(|| self.doubt_draft(own, veil, Cause::EarlierText))
     }
 
     fn doubt_draft(&self, own: &OwnRow, veil: &Veil, cause: Cause) -> FilingFact {

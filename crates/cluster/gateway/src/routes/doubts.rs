@@ -11,7 +11,7 @@ use tidemark_api::{
 };
 use tidemark_core::{
     Commit, Commits, Digest, DocKey, Index, MarkKind, PutStamp, PutVersion, Revision, Sealing, Settled, Veil,
-    record::Delete,
+    record::Delete, unstored,
 };
 use tidemark_log::Submission;
 use tidemark_seals::{ExportedFact, Fact, clearance, traces, unjudged};
@@ -208,6 +208,11 @@ impl Services {
                 if finding == Finding::Public {
                     self.add_notes(notes_if_public(filing, row), &mut submission, &mut listed);
                 }
+            }
+            let veiled = BTreeMap::from_iter(submission.veils.iter().map(|it| (it.key, it.version.revision)));
+            let standings = self.standings_from(at, &Vec::from_iter(veiled.keys().copied())).await?;
+            for ((key, revision), now) in veiled.into_iter().zip(standings) {
+                self.add_notes(unstored::for_veil(&now.settled, key, revision), &mut submission, &mut listed);
             }
             at = self.ingest.save(Index::Keyword, submission, listed).await?.commit;
             // So the next search mostly has it, even without the session.

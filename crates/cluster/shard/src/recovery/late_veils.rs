@@ -40,7 +40,7 @@ async fn try_once(shard: &Shard, replica: &Replica) -> Result<(), Obstacle> {
     let passed = shard.log.pass_barrier(Instant::now() + CALL_TIME).await?;
     let recoveries = passed.terms.lost.iter().filter(|(index, _)| *index == Index::Keyword);
     let resumed = Vec::from_iter(recoveries.map(|(_, lost)| lost.end));
-    if resumed.is_empty() {
+    if resumed.is_empty() || (passed.terms.refilled_since.is_none() && !passed.terms.may_lack_seals()) {
         return Ok(());
     }
     let store = replica.store.clone();
@@ -52,9 +52,9 @@ async fn try_once(shard: &Shard, replica: &Replica) -> Result<(), Obstacle> {
 }
 
 fn doubts(store: &Store, resumed: &[Commit]) -> Result<Vec<FilingFact>, ReadError> {
-    let mut doubts = Vec::new();
-    for veil in store.veils_passed_across(resumed) {
-        let (key, view) = (veil.key, View { at: store.applied(), seals: store.sealed() });
+    let (mut doubts, view) = (Vec::new(), View { at: store.applied(), seals: store.sealed() });
+    for veil in store.veils_passed_across(view, resumed)? {
+        let key = veil.key;
         let rows = ListRows { view, from: Commit::NEVER, of: RowsOf::Keys(vec![key]) };
         let rows = store.list_rows(&rows, &|| false)?.filings.pop();
         let standing = store.standings(&GetStandings { view, keys: vec![key] })?.remove(0);

@@ -23,9 +23,9 @@ impl Loser {
     /// Takes a put that the commit has not stored.
     pub fn new(document: &Document, ordinal: Ordinal, commit: Commit, put: &Put) -> Option<Self> {
         let held = document.held(Index::Keyword, commit).filter(|it| it.revision() == put.revision)?;
-        // Stamp 0 says nothing of a put's order, so one that comes after the veil may be the correction.
-        let may_correct =
-            put.stamp == PutStamp::ZERO && put.revision <= document.veiled_through(commit).vectors;
+        // Stamp 0 says nothing of a put's order, so one that loses to a veiled row may be the correction.
+        let may_correct = put.stamp == PutStamp::ZERO
+            && document.veils(commit).iter().any(|it| held.put_version() <= it.veil.version);
         let settled = document.settlements(commit).iter().map(|it| it.1).collect();
         (!may_correct).then(|| Self { commit, rival: (ordinal, held.born()), put: put.clone(), settled })
     }

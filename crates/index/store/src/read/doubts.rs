@@ -6,7 +6,8 @@ use tidemark_core::{Commit, Commits, Digest, FilingFact, Index, PutVersion, Veil
 use tidemark_requests::{InDoubt, ListDoubts, ReadError};
 
 use crate::{
-    Store,
+    Store, segment,
+    store::with_index,
     table::{Ordinal, Version},
     view::{Halt, Reader, check},
 };
@@ -52,25 +53,37 @@ impl Store {
         self.documents.table.unusual.last_veiling() > Commit::ZERO
     }
 
-    /// The veils that a row of their own revision has passed, with one of these keyword commits between the two. Also those that
+    /// The veils that a text of their own revision has passed, with one of these keyword commits between the two. Also those that
     /// were given back to the log after such a row had landed, which have drafts but no mark.
-    pub fn veils_passed_across(&self, commits: &[Commit]) -> Vec<Veil> {
-        let (table, mut veils) = (&self.documents.table, Vec::new());
-        for ordinal in table.unusual.veiled.members() {
-            let document = table.lock(ordinal);
-            let held = document.held(Index::Keyword, Commit::NEVER);
-            if let Some(held) = held.filter(|it| document.veiled_at(it).is_none())
-                && let Some(&between) = commits.iter().filter(|&&it| it <= held.born()).max()
-            {
-                let is_unmarked = document.veiled_mark().is_none();
-                let all = document.veils(Commit::NEVER).iter();
-                let late = all.filter(|it| it.commit <= between || (is_unmarked && it.veil.drafts.is_some()));
-                veils.extend(
-                    late.map(|it| &it.veil).filter(|it| it.version.revision == held.revision()).cloned(),
-                );
+    pub fn veils_passed_across(&self, view: View, commits: &[Commit]) -> Result<Vec<Veil>, ReadError> {
+        self.with_view(view, |reader| {
+            let (table, mut veils) = (&self.documents.table, Vec::new());
+            let segments = &reader.keyword.snapshot.segments;
+            for ordinal in table.unusual.veiled.members() {
+                let document = table.lock(ordinal);
+                let held = document.held(Index::Keyword, view.at.keyword);
+                if let Some(held) = held.filter(|it| document.veiled_at(it).is_none())
+                    && let Some(found) = segment::locate(segments, ordinal, held.born())
+                    && let Some(&between) = commits.iter().filter(|&&it| it <= held.born()).max()
+                {
+                    let written = segments[found.segment].first_put(found.row);
+                    let mut first = held.put_version();
+                    first.stamp.0 = first.stamp.0.saturating_sub(written.stamp_rise);
+                    // A copy of a text that was shown already has passed nothing.
+                    let has_passed = |veil: &Veil| between <= written.commit || first < veil.covers_below();
+                    let is_unmarked = document.veiled_mark().is_none();
+                    let all = document.veils(Commit::NEVER).iter();
+                    let late =
+                        all.filter(|it| it.commit <= between || (is_unmarked && it.veil.drafts.is_some()));
+                    veils.extend(
+                        late.map(|it| &it.veil)
+                            .filter(|it| it.version.revision == held.revision() && has_passed(it))
+                            .cloned(),
+                    );
+                }
             }
-        }
-        veils
+            Ok(veils)
+        })
     }
 
     /// The doubts and settlements that have been noted since the keyword index's last checkpoint, applied or not.
@@ -104,12 +117,19 @@ impl Reader<'_> {
             to_beat: held.unwrap_or_default().max(PutVersion::whole(sealed)),
         };
         let text = document.kept(&self.view).keyword.map(|it| (it.born(), it.put_version()));
+        let vector = [Index::Dense, Index::Token]
+            .into_iter()
+            .find_map(|index| Some((index, document.kept(&self.view)[index]?.born())));
         drop(document);
         if let Some((born, version)) = text {
             let (segment, row) = self.keyword.row(ordinal, born)?;
             let stored = &segment.format.text;
             listed.text = Some((version, Digest::of(&stored.text(row), stored.fields(row))));
             listed.id = Some(segment.catalog.id(row).into());
+        } else if let Some((index, born)) = vector.filter(|_| listed.id.is_none()) {
+            listed.id = Some(with_index!(self, index, |pinned| pinned
+                .row(ordinal, born)
+                .map(|(segment, row)| segment.catalog.id(row).into()))?);
         }
         Ok(listed)
     }
