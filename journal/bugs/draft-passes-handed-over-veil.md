@@ -12,6 +12,8 @@
 stories forbid. So a shard [tests its veils](../../crates/cluster/shard/src/recovery/late_veils.rs) against the puts since a recovery before it is ready, and doubts the drafts.
 `a_draft_that_comes_before_its_veil_returns_is_withheld` failed before.
 
+**What stays,** by reading alone. A shard that hands its veil to a peer makes that test only once it has copied the peer. The cluster can be opened before then, and the peer shows the draft meanwhile.
+
 **Test.** `tests/bugs/fixed/draft_passes_handed_over_veil.py`.
 
 **Cost.** In such a cluster each keyword batch makes a round trip to the shards, as in one that has had a seal by filter.
