@@ -8,7 +8,7 @@ This bug is fixed while any node that knows of the recovery is in reach, and ope
 
 **Cause.** They greeted only their old roster, and went on working until an answer came.
 
-**Fix.** A voter that has stood still for 2 s confirms nothing and answers no barrier until it has asked its fellow voters and the shards which era they follow. If one names a later era, it waits for an operator.
+**Fix.** A voter that has stood still for 2 s confirms nothing and answers no barrier until it has asked its fellow voters and the shards which era they follow. If one names a later era, it waits for an operator. An entry that waited meanwhile is never confirmed, since the wait may end with the log set aside.
 
 **What stays open.** With the forced voter and all shards out of reach, the woken ones get the same messages as if no recovery had been forced. Waiting for the third voter would end service with one voter down after any pause.
 A freeze that also stops the monotonic clock, as a suspended machine's may, is not noticed.

@@ -30,12 +30,18 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(crate) struct Waking {
     /// The voter has asked about every freeze that began before this.
     checked: watch::Sender<Instant>,
+    /// Changes with each round of questions that began with a later era known.
+    held: watch::Sender<()>,
     pub shards: Mutex<BTreeSet<Address>>,
 }
 
 impl Default for Waking {
     fn default() -> Self {
-        Self { checked: watch::Sender::new(Instant::now()), shards: Mutex::default() }
+        Self {
+            checked: watch::Sender::new(Instant::now()),
+            held: watch::Sender::new(()),
+            shards: Mutex::default(),
+        }
     }
 }
 
@@ -44,9 +50,10 @@ impl Waking {
         self.checked.borrow().elapsed() < FREEZE
     }
 
-    pub async fn until_awake(&self) {
-        let mut checks = self.checked.subscribe();
-        while !self.is_awake() {
+    /// Never returns if a recovery is found meanwhile. The voter may wake by giving up its log, and the caller's entry with it.
+    pub async fn until_cleared(&self) {
+        let (mut checks, held) = (self.checked.subscribe(), self.held.subscribe());
+        while !self.is_awake() || held.has_changed().unwrap_or(true) {
             let _ = checks.changed().await;
         }
     }
@@ -61,6 +68,9 @@ impl Waking {
         let mut ahead = BTreeMap::<Address, u64>::new();
         loop {
             let began = Instant::now();
+            if !ahead.is_empty() {
+                self.held.send_replace(());
+            }
             if let Some(own) = own_era().filter(|_| !self.is_awake()) {
                 let known = &fellows() | &self.shards.lock();
                 let asked = if ahead.is_empty() { known } else { ahead.keys().cloned().collect() };

@@ -136,7 +136,7 @@ impl Replica {
     pub(super) async fn wait_until_applied(&self, index: u64) {
         let _ = self.status.subscribe().wait_for(|status| status.ready).await;
         let _ = self.storage.machine.applied_count().wait_for(|count| *count > index).await;
-        self.host.waking.until_awake().await;
+        self.host.waking.until_cleared().await;
     }
 
     pub(super) async fn change_voters(
