@@ -8,7 +8,7 @@ This bug is fixed for shards, and open for voters.
 
 **Cause.** An empty folder has no time at which the old log worked, so the forced log took the shard at once.
 
-**Fix.** [No shard follows before the gateways do](forced-voter-takes-over.md).
+**Fix.** [No shard follows before a gateway does](forced-voter-takes-over.md).
 
 **What stays open.** With one voter forced and another emptied, one disk of three has the true log. It can't know that it has every confirmed write, so going on by itself could lose some. Empty the two others, and force a recovery on that voter.
 

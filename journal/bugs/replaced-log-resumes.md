@@ -1,6 +1,6 @@
 # Frozen voters confirmed writes after a forced recovery
 
-This bug is fixed while any node that knows of the recovery is in reach, and open otherwise.
+This bug is partly fixed.
 
 **Found by** a tester, a model, on 506b0334.
 
@@ -12,6 +12,7 @@ This bug is fixed while any node that knows of the recovery is in reach, and ope
 
 **What stays open.** With the forced voter and all shards out of reach, the woken ones get the same messages as if no recovery had been forced. Waiting for the third voter would end service with one voter down after any pause.
 A freeze that also stops the monotonic clock, as a suspended machine's may, is not noticed.
+A tester also found that a rolling restart of the woken voters ends their wait, which is only in memory. A voter that starts has no list of shards to ask, and none was built. `tests/bugs/open/restart_ends_woken_voters_wait.py` shows this.
 
 **Test.** `one_log::frozen` in the simulation. Its last test shows the open part, and is expected to fail.
 

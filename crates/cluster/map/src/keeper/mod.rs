@@ -192,12 +192,12 @@ impl Keeper {
     fn rivalry(&self) -> Rivalry {
         let (following, forced_here) = (self.callers().following, self.group.forced());
         let rivalry = self.read(|history| {
-            let mut gateways = history.roster.members().filter(|it| it.role == Role::Gateway).peekable();
+            let mut gateways = history.roster.members().filter(|it| it.role == Role::Gateway);
             Rivalry {
                 rivals: history.left_out.difference(&following).cloned().collect(),
                 forced_at: history.forced_at,
                 forced_here,
-                has_gateways: gateways.peek().is_some() && gateways.all(|it| following.contains(&it.address)),
+                has_gateway: gateways.any(|it| following.contains(&it.address)),
             }
         });
         rivalry.unwrap_or_default()

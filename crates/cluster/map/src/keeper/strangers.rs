@@ -10,7 +10,7 @@
 //!
 //! A recovery can be forced by mistake on a true voter too. So while the replaced log may still run on a log node that was
 //! left out, every gateway that has not followed yet is a stranger, since it would confirm writes. So is any other node, until
-//! the gateways follow: the replaced log may have confirmed writes through them. After that, a node is a stranger only if
+//! a gateway follows: so far only the replaced log can have confirmed writes. After that, a node is a stranger only if
 //! wall clocks say that it has known the replaced log to work after the recovery.
 
 use std::{
@@ -46,8 +46,8 @@ pub(super) struct Rivalry {
     pub forced_at: Timestamp,
     /// And by this process's own clock, if it was the forced one.
     pub forced_here: Option<Instant>,
-    /// The map has gateways, and all follow this log.
-    pub has_gateways: bool,
+    /// A gateway follows this log, which may then be serving searches and need a late shard's deletes.
+    pub has_gateway: bool,
 }
 
 pub(super) struct Strangers {
@@ -86,9 +86,9 @@ impl Strangers {
             || allegiance.voters.is_empty()
             || allegiance.voters.iter().any(is_own)
             || voters.contains(&identity.address);
-        let Rivalry { mut rivals, forced_at, forced_here, has_gateways } =
+        let Rivalry { mut rivals, forced_at, forced_here, has_gateway } =
             if allegiance.era < era { rivalry() } else { Rivalry::default() };
-        let is_in_doubt = !(has_gateways || forced_here.is_some_and(|when| self.is_under_way(when)))
+        let is_in_doubt = !(has_gateway || forced_here.is_some_and(|when| self.is_under_way(when)))
             || allegiance.last_served.is_none_or(|served| served > forced_at);
         let has_no_log = allegiance.last_served == Some(Timestamp::default());
         let must_wait_for_rivals = match identity.role {

@@ -34,8 +34,18 @@ async fn woken_voters_confirm_nothing_while_only_the_forced_voter_knows() {
 #[tokio::test(start_paused = true)]
 async fn woken_voters_that_were_forgotten_confirm_nothing_as_they_join_the_forced_log() {
     let forget = async |cluster: &Cluster, logs: &[Address]| {
+        sleep(seconds(10)).await;
         for voter in &logs[1..] {
-            cluster.administer(voter, NodeAction::Forget).await.unwrap();
+            let deadline = Instant::now() + seconds(10);
+            tidemark_map::administer(
+                &cluster.operator,
+                &logs[..1],
+                voter.clone(),
+                NodeAction::Forget,
+                deadline,
+            )
+            .await
+            .unwrap();
         }
         cluster.bed.network.cut(&cluster.with_role(Role::Gateway)[0], &logs[0]);
     };

@@ -1,5 +1,7 @@
 //! A recovery is forced on one of the voters while the other two work out of its sight.
 
+use tidemark_wire::map::GetCallers;
+
 use super::*;
 
 /// Returns the log nodes, of which the first was forced.
@@ -133,8 +135,11 @@ async fn an_emptied_shard_does_not_join_the_forced_log() {
     let session = delete(&client, 0).await.unwrap();
     cluster.bed.network.heal();
     sleep(seconds(3)).await;
-    return_with(&cluster, &cluster.with_role(Role::Shard)[0], &DiskImage::default());
+    let shard = &cluster.with_role(Role::Shard)[0];
+    return_with(&cluster, shard, &DiskImage::default());
     sleep(seconds(60)).await;
+    let callers = cluster.operator.call(&logs[0], &GetCallers, Instant::now() + seconds(5)).await.unwrap();
+    assert!(callers.awaiting_adoption.contains(shard), "the shard went over");
     assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
 }
 
@@ -151,4 +156,26 @@ async fn the_true_log_resumes_though_a_voter_was_emptied_while_it_stood_still() 
     return_with(&cluster, &logs[0], &DiskImage::default());
     assert!(cluster.until_healthy(seconds(60)).await.is_ok(), "the true log stays down");
     assert_eq!(count_held(&client, 0..2, session).await, 1);
+}
+
+/// An open bug: see journal/bugs/forced-voter-takes-over.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a shard went over")]
+async fn no_shard_goes_over_though_the_forced_voter_has_a_gateway_and_a_clock_that_is_ahead() {
+    let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
+    let (logs, other) = (cluster.with_role(Role::Log), cluster.clients().remove(1));
+    cluster.bed.clock(&logs[0]).set_skew_ms(3_600_000);
+    for node in [&"operator:1".into(), &logs[0], &other.address] {
+        for voter in &logs[1..] {
+            cluster.bed.network.cut(node, voter);
+            cluster.bed.network.cut(voter, node);
+        }
+    }
+    sleep(seconds(10)).await;
+    force_recovery(&cluster, &logs[0]).await.unwrap();
+    delete(&client, 0).await.unwrap();
+    logs[1..].iter().for_each(|voter| cluster.kill(voter));
+    sleep(seconds(60)).await;
+    let callers = cluster.operator.call(&logs[0], &GetCallers, Instant::now() + seconds(5)).await.unwrap();
+    assert!(!callers.following.contains(&cluster.with_role(Role::Shard)[0]), "a shard went over");
 }
