@@ -11,10 +11,12 @@ async fn confirms_after_waking(meanwhile: impl AsyncFnOnce(&Cluster, &[Address])
     frozen.iter().for_each(|speed| speed.pause());
     sleep(seconds(10)).await;
     force_recovery(&cluster, &logs[0]).await.unwrap();
-    delete(&cluster.clients()[1], 1).await.unwrap();
+    let on_forced_log = delete(&cluster.clients()[1], 1).await.unwrap();
     meanwhile(&cluster, &logs).await;
     frozen.iter().for_each(|speed| speed.resume());
-    within(seconds(30), async || delete(&client, 0).await).await.is_ok()
+    let confirmed = within(seconds(30), async || delete(&client, 0).await).await;
+    // The gateway may rightly have gone over to the forced log, whose numbers are far higher.
+    confirmed.is_ok_and(|session| session.0.keyword < on_forced_log.0.keyword)
 }
 
 #[tokio::test(start_paused = true)]
